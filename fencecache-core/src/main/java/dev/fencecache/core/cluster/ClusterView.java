@@ -1,0 +1,38 @@
+package dev.fencecache.core.cluster;
+
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.runtime.Permission;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The member list and the settings that all nodes and clients share. It guides routing only: an
+ * outdated view costs time, never a wrong answer.
+ *
+ * @param version 0 for the view in the configuration file; each change stored in the row {@link
+ *     #ROW_KEY} increments it
+ * @param copyCount how many nodes at the head of a slot's preference list keep its values
+ * @param uncachedPrefixes keys with one of these prefixes are always read from the primary
+ */
+public record ClusterView(
+    long version, List<Member> members, int copyCount, List<String> uncachedPrefixes) {
+  /** Only {@link Permission#ADMIN} may write a key with this prefix. */
+  public static final String RESERVED_PREFIX = "__fencecache:";
+
+  public static final Key ROW_KEY = Key.of(RESERVED_PREFIX + "members");
+
+  public ClusterView {
+    members = List.copyOf(members);
+    uncachedPrefixes = List.copyOf(uncachedPrefixes);
+    Limits.checkRange("copy_count", copyCount, 1, SlotAssignment.MAX_PREFERENCE_COUNT);
+  }
+
+  public List<Member> getMembers(Role role) {
+    return members.stream().filter(member -> member.role() == role).toList();
+  }
+
+  public Optional<Member> findMember(String id) {
+    return members.stream().filter(member -> member.id().equals(id)).findFirst();
+  }
+}

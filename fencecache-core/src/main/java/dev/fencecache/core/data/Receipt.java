@@ -1,0 +1,24 @@
+package dev.fencecache.core.data;
+
+/**
+ * The result of a durable commit. The arrays are parallel to the transaction's writes.
+ *
+ * @param position at or after the commit's own position
+ * @param exact whether {@code position} is the commit's own and no other transaction writes these
+ *     keys at it; only then may the written values be offered as fills
+ * @param versions the version of each write, deletes included
+ * @param slotSequences the {@link OutboxRecord#slotSequence} of each write
+ */
+public record Receipt(
+    long historyId, long position, boolean exact, long[] versions, long[] slotSequences) {
+  /** Returns the invalidation for {@code write}, the transaction's write at {@code index}. */
+  public OutboxRecord toRecord(int index, Write write) {
+    return new OutboxRecord(position, write.key(), slotSequences[index]);
+  }
+
+  /** Returns the row that {@code write}, at {@code index}, produced. Requires {@code exact}. */
+  public Answer toAnswer(int index, Write write) {
+    long version = write.value() == null ? Answer.NO_VERSION : versions[index];
+    return new Answer(historyId, write.value(), version, position, position);
+  }
+}

@@ -1,0 +1,82 @@
+package dev.fencecache.core.database;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.OutboxBatch;
+import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.core.data.Transaction;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contract between an origin and one database instance.
+ *
+ * <p>Methods are called on the origin's event loop and never block. Callbacks and the listener run
+ * on that loop, possibly before the call returns. Nothing is released before it is durable.
+ */
+public interface Database {
+  DatabaseState getState();
+
+  /** Registers the listener that runs after {@link #getState} changes. Calls can be coalesced. */
+  void setStateListener(Runnable listener);
+
+  /**
+   * Commits rows, versions and outbox records in one durable transaction.
+   *
+   * <p>A repeated request id yields the first receipt if the writes are identical, and {@link
+   * ErrorCode#INVALID_REQUEST} otherwise. The comparison must be collision resistant, because the
+   * origin signs the request's keys and values on the strength of the receipt.
+   */
+  void commit(Transaction transaction, Callback<Receipt> callback);
+
+  /**
+   * Yields a position at or after that of every write committed before the call. Linearizable: a
+   * deposed primary fails. Repeated probes reach every position that was handed out, even when no
+   * one writes.
+   */
+  void probe(Callback<LogPosition> callback);
+
+  /**
+   * Yields an answer per key, in order, at a cost of one read each. A null element means that this
+   * instance cannot answer for the key and the primary must be asked.
+   */
+  void read(List<Key> keys, Callback<List<@Nullable Answer>> callback);
+
+  /**
+   * Yields the batch that follows {@code after}, without waiting for new commits and free of
+   * charge. Fails with {@link ErrorCode#TRUNCATED} or {@link ErrorCode#HISTORY_MISMATCH}, and with
+   * {@link ErrorCode#BEHIND} if the instance has not reached {@code after}.
+   *
+   * @param maxRecordCount exceeded only to complete the batch's first position that has records
+   */
+  void readOutbox(LogPosition after, int maxRecordCount, Callback<OutboxBatch> callback);
+
+  /**
+   * Yields the position of about {@code age} ago, or the oldest one that {@link #readOutbox}
+   * accepts if that is later.
+   */
+  void findReplayPosition(Duration age, Callback<LogPosition> callback);
+
+  /**
+   * Yields the write count of every slot. Free of charge up to ten times a second. Fails with
+   * {@link ErrorCode#UNSUPPORTED} if writes are unnumbered.
+   */
+  void readSlotCounts(Callback<SlotCounts> callback);
+
+  /**
+   * Yields the records of {@code slot} whose sequence is in {@code (afterSequence,
+   * throughSequence]}, at a cost of one read each. Fails like {@link #readOutbox} and {@link
+   * #readSlotCounts}.
+   */
+  void readSlotRecords(
+      long historyId,
+      int slot,
+      long afterSequence,
+      long throughSequence,
+      Callback<List<OutboxRecord>> callback);
+}

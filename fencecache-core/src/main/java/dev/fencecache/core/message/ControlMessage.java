@@ -1,0 +1,32 @@
+package dev.fencecache.core.message;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.RequestError;
+
+/** Messages that origins, relays and cache nodes all serve. */
+public sealed interface ControlMessage extends Message {
+  /** The negative reply to any request. With {@code callId} 0, the connection itself is refused. */
+  record Failure(long callId, RequestError error) implements ControlMessage {}
+
+  /** Asks for a {@link Pong}, to test the connection. */
+  record Ping(long callId) implements ControlMessage, ReaderMessage {}
+
+  /** The reply to a {@link Ping}. */
+  record Pong(long callId) implements ControlMessage {}
+
+  /** Asks for the result of a database probe that starts after this request arrives. */
+  record ProbeRequest(long callId) implements ControlMessage, ReaderMessage {}
+
+  /** A position at or after every write committed before the {@link ProbeRequest} was sent. */
+  record ProbeReply(long callId, LogPosition position) implements ControlMessage {}
+
+  /**
+   * Asks for a {@link ViewUpdate} whenever the node's view is newer than {@code knownVersion} (-1
+   * if none), now or later.
+   */
+  record WatchView(long knownVersion) implements ControlMessage, ReaderMessage {}
+
+  /** The node's current view. */
+  record ViewUpdate(ClusterView view) implements ControlMessage {}
+}

@@ -1,0 +1,80 @@
+package dev.fencecache.core.message;
+
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.Signature;
+import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.data.Transaction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and commits, served by origins. */
+public sealed interface OriginMessage extends Message {
+  /** Admission order under overload, highest first. The order is part of the wire format. */
+  enum ReadPriority {
+    /** A read with a session floor or many waiters, or a read that must use the primary. */
+    HIGH,
+    /** A cold key with a waiting caller. */
+    NORMAL,
+    /** A refill or revalidation that no caller waits for. */
+    BACKGROUND
+  }
+
+  /**
+   * Reads rows. A request that is refused costs no database read.
+   *
+   * @param floor the lowest acceptable {@code validThrough}. A replica waits up to {@code
+   *     maxWaitMillis} for it and then fails with {@code BEHIND}; the primary reaches any position
+   *     that it handed out. With {@link LogPosition#NO_HISTORY}, any history is accepted
+   * @param maxWaitMillis how long the request may wait for the floor or for admission
+   * @param withProbe whether the primary probes first and reads at or after the probed position
+   */
+  record ReadRequest(
+      long callId,
+      List<Key> keys,
+      LogPosition floor,
+      ReadPriority priority,
+      int maxWaitMillis,
+      boolean withProbe)
+      implements OriginMessage, ReaderMessage {}
+
+  /**
+   * The reply to a {@link ReadRequest}.
+   *
+   * @param answers one per key; null where the primary must be asked instead
+   * @param probe present if the request had {@code withProbe}
+   */
+  record ReadReply(long callId, List<@Nullable SignedAnswer> answers, @Nullable LogPosition probe)
+      implements OriginMessage {}
+
+  /** Commits a transaction on the primary. */
+  record CommitRequest(long callId, Transaction transaction)
+      implements OriginMessage, WriterMessage {}
+
+  /**
+   * Acknowledges a durable commit.
+   *
+   * @param invalidationSignatures for each write, over {@link Receipt#toRecord}
+   * @param answerSignatures for each write, over {@link Receipt#toAnswer}; empty unless the receipt
+   *     is exact
+   */
+  record CommitReply(
+      long callId,
+      Receipt receipt,
+      List<Signature> invalidationSignatures,
+      List<Signature> answerSignatures)
+      implements OriginMessage {}
+
+  /**
+   * Reads one slot's records in {@code (afterSequence, throughSequence]}, at one database read
+   * each.
+   */
+  record SlotRecordsRequest(
+      long callId, long historyId, int slot, long afterSequence, long throughSequence)
+      implements OriginMessage {}
+
+  /** Every record that the {@link SlotRecordsRequest} named, in sequence order. */
+  record SlotRecordsReply(long callId, List<OutboxRecord> records) implements OriginMessage {}
+}

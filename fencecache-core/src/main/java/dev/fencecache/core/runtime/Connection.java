@@ -1,0 +1,32 @@
+package dev.fencecache.core.runtime;
+
+import dev.fencecache.core.message.Message;
+
+/**
+ * A bidirectional message channel, confined to its event loop. Messages normally arrive once and in
+ * order, but a connection can go silent without closing, and safety must not depend on delivery:
+ * the simulator loses, delays and duplicates messages.
+ */
+public interface Connection {
+  /**
+   * Queues {@code message}, which must not be modified afterwards. Messages sent in one event loop
+   * iteration share a system call. Before the connection opens they are buffered, and after it
+   * closes they are discarded. A connection whose send buffer overflows is closed.
+   */
+  void send(Message message);
+
+  /** Returns false while the send buffer is above its high watermark. */
+  boolean isWritable();
+
+  /**
+   * Closes the connection. The only further event is {@link ConnectionHandler#onClose}, in a later
+   * task.
+   */
+  void close();
+
+  /** Returns the id of the node or client at the other end. */
+  String getPeerId();
+
+  /** Returns whether the peer of an accepted connection has {@code permission}. */
+  boolean hasPermission(Permission permission);
+}

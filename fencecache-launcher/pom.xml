@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+  xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.fencecache</groupId>
+    <artifactId>fencecache-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>fencecache-launcher</artifactId>
+  <description>Cluster configuration; starts, stops and supervises local processes</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,23 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+  xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.fencecache</groupId>
+    <artifactId>fencecache-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>fencecache-simulated-runtime</artifactId>
+  <description>Simulated time and network for tests and the simulator</description>
+
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-core</artifactId>
+    </dependency>
+  </dependencies>
+</project>

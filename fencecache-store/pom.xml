@@ -1,0 +1,28 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+  xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.fencecache</groupId>
+    <artifactId>fencecache-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>fencecache-store</artifactId>
+  <description>The built-in database: a Raft primary group and asynchronous replicas</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-core</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-simulated-runtime</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+</project>
