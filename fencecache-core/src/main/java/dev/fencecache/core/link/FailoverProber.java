@@ -1,0 +1,272 @@
+package dev.fencecache.core.link;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Obtains probes from other nodes, on connections that carry nothing else. A probe goes to the node
+ * that answered last; after a failure or a short silence it also goes to one more tier of
+ * candidates per round, and the first reply wins. Calls are batched. Confined to the event loop.
+ */
+public final class FailoverProber implements ProbeSource {
+  private static final long ROUND_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int MAX_ROUND_COUNT = 35;
+  private static final long RESEND_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long RECONNECT_NANOS = Duration.ofSeconds(4).toNanos();
+  private static final long IDLE_LINK_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final int SAMPLE_SIZE = 3;
+
+  private final NodeContext context;
+  private final List<Role> tierRoles;
+  private final Consumer<Member> responderListener;
+  private final ProbeBatcher batcher;
+  private final Map<Member, Candidate> candidates = new LinkedHashMap<>();
+  // Invariant: a reply completes a caller only if its callId is at least the caller's firstCallId,
+  // that is, only if its request was sent after the caller arrived.
+  private final Deque<Caller> callers = new ArrayDeque<>();
+  private List<List<Member>> tiers = List.of();
+  private @Nullable Member preferredMember;
+  private @Nullable Timer roundTimer;
+  private int activeTierCount;
+  private long roundCount;
+  private long nextCallId = 1;
+
+  private record Caller(long firstCallId, long lastRound, Callback<LogPosition> callback) {}
+
+  /**
+   * Creates a prober that opens no connection before its first probe.
+   *
+   * @param tierRoles the roles to ask, most preferred first. A cache node must not list {@link
+   *     Role#CACHE}, which would forward probes in a cycle
+   */
+  public FailoverProber(NodeContext context, ClusterView view, List<Role> tierRoles) {
+    this(context, view, tierRoles, member -> {});
+  }
+
+  FailoverProber(
+      NodeContext context,
+      ClusterView view,
+      List<Role> tierRoles,
+      Consumer<Member> responderListener) {
+    this.context = context;
+    this.tierRoles = List.copyOf(tierRoles);
+    this.responderListener = responderListener;
+    this.batcher = new ProbeBatcher(context, this::startProbe);
+    updateView(view);
+  }
+
+  /** Fails with {@link ErrorCode#UNAVAILABLE} if no candidate answers within 3.5 s. */
+  @Override
+  public void probe(Callback<LogPosition> callback) {
+    batcher.probe(callback);
+  }
+
+  public void updateView(ClusterView view) {
+    tiers =
+        tierRoles.stream()
+            .map(role -> selectTier(view, role))
+            .filter(tier -> !tier.isEmpty())
+            .toList();
+    closeCandidates(candidate -> !view.members().contains(candidate.link.getMember()));
+    if (preferredMember == null || !view.members().contains(preferredMember)) {
+      preferredMember = tiers.isEmpty() ? null : tiers.get(0).get(0);
+    }
+  }
+
+  /** Closes the connections and fails the calls in progress and all later ones. */
+  public void close() {
+    preferredMember = null;
+    tiers = List.of();
+    closeCandidates(candidate -> true);
+    failCallers(caller -> true, "the prober is closed");
+  }
+
+  @Nullable Member getPreferredMember() {
+    return preferredMember;
+  }
+
+  /** Sends the calls in progress, and the next ones, to {@code member}. */
+  void setPreferredMember(Member member) {
+    preferredMember = member;
+    if (!callers.isEmpty()) {
+      getCandidate(member).sendRequestIfIdle();
+    }
+  }
+
+  /** Returns every origin of a role, since only one can answer, or a sample of other nodes. */
+  private List<Member> selectTier(ClusterView view, Role role) {
+    List<Member> members = view.getMembers(role);
+    if (role == Role.PRIMARY_GROUP || role == Role.REPLICA || members.isEmpty()) {
+      return members;
+    }
+    int offset = context.getRandom().nextInt(members.size());
+    return IntStream.range(0, Math.min(SAMPLE_SIZE, members.size()))
+        .mapToObj(index -> members.get((offset + index) % members.size()))
+        .toList();
+  }
+
+  private void startProbe(Callback<LogPosition> callback) {
+    Member member = preferredMember;
+    if (member == null) {
+      callback.onFailure(
+          RequestError.of(ErrorCode.UNAVAILABLE, "no member to probe among roles=" + tierRoles));
+      return;
+    }
+    callers.add(new Caller(nextCallId, roundCount + MAX_ROUND_COUNT, callback));
+    getCandidate(member).sendRequest();
+    if (member.role() != Role.RELAY && tiers.get(0).get(0).role() == Role.RELAY) {
+      // Detects the recovery of a relay, which then takes this prober's load off the primary.
+      tiers.get(0).forEach(relay -> getCandidate(relay).sendRequestIfIdle());
+    }
+    if (roundTimer == null) {
+      activeTierCount = 0;
+      roundTimer = context.scheduleRepeating(ROUND_NANOS, this::runRound);
+    }
+  }
+
+  private void runRound() {
+    roundCount++;
+    askNextTier();
+    failCallers(
+        caller -> caller.lastRound() <= roundCount,
+        "no member answered a probe among roles=" + tierRoles);
+  }
+
+  private void askNextTier() {
+    context.getMetrics().getCounter("probe_failover_rounds_total").increment();
+    activeTierCount = Math.min(tiers.size(), activeTierCount + 1);
+    for (List<Member> tier : tiers.subList(0, activeTierCount)) {
+      tier.forEach(member -> getCandidate(member).sendRequestIfIdle());
+    }
+  }
+
+  private void handleReply(Candidate source, ControlMessage.ProbeReply reply) {
+    Member member = source.link.getMember();
+    long nowNanos = context.getClock().readNanos();
+    List<Caller> answered = removeCallers(caller -> caller.firstCallId() <= reply.callId());
+    boolean prompt =
+        reply.callId() == source.lastCallId && nowNanos - source.sentAtNanos < ROUND_NANOS;
+    if (!answered.isEmpty() || (member.role() == Role.RELAY && prompt)) {
+      preferredMember = member;
+      responderListener.accept(member);
+    }
+    closeCandidates(candidate -> nowNanos - candidate.sentAtNanos > IDLE_LINK_NANOS);
+    answered.forEach(caller -> caller.callback().onSuccess(reply.position()));
+  }
+
+  private void handleFailure(Candidate source) {
+    if (!callers.isEmpty()
+        && activeTierCount == 0
+        && source.link.getMember().equals(preferredMember)) {
+      askNextTier();
+    }
+  }
+
+  private void failCallers(Predicate<Caller> condition, String detail) {
+    for (Caller caller : removeCallers(condition)) {
+      caller.callback().onFailure(RequestError.of(ErrorCode.UNAVAILABLE, detail));
+    }
+  }
+
+  private List<Caller> removeCallers(Predicate<Caller> condition) {
+    var removed = new ArrayList<Caller>();
+    while (!callers.isEmpty() && condition.test(callers.getFirst())) {
+      removed.add(callers.removeFirst());
+    }
+    if (callers.isEmpty() && roundTimer != null) {
+      roundTimer.cancel();
+      roundTimer = null;
+    }
+    return removed;
+  }
+
+  private Candidate getCandidate(Member member) {
+    return candidates.computeIfAbsent(member, Candidate::new);
+  }
+
+  private void closeCandidates(Predicate<Candidate> condition) {
+    for (Iterator<Candidate> iterator = candidates.values().iterator(); iterator.hasNext(); ) {
+      Candidate candidate = iterator.next();
+      if (condition.test(candidate)) {
+        candidate.link.close();
+        iterator.remove();
+      }
+    }
+  }
+
+  private final class Candidate implements ConnectionHandler {
+    private final PeerLink link;
+    private boolean awaitingReply;
+    private long silentSinceNanos;
+    private long sentAtNanos;
+    private long lastCallId;
+
+    Candidate(Member member) {
+      link = new PeerLink(context, member, this);
+    }
+
+    void sendRequestIfIdle() {
+      if (!awaitingReply || context.getClock().readNanos() - sentAtNanos >= RESEND_NANOS) {
+        sendRequest();
+      }
+    }
+
+    void sendRequest() {
+      sentAtNanos = context.getClock().readNanos();
+      if (!awaitingReply) {
+        awaitingReply = true;
+        silentSinceNanos = sentAtNanos;
+      } else if (link.isOpen() && sentAtNanos - silentSinceNanos > RECONNECT_NANOS) {
+        // After a partition, a new connection works long before TCP retransmits on the old one.
+        link.reconnect();
+      }
+      lastCallId = nextCallId++;
+      link.send(new ControlMessage.ProbeRequest(lastCallId));
+    }
+
+    @Override
+    public void onOpen(Connection connection) {
+      // A request that was sent between two connection attempts has been discarded.
+      awaitingReply = false;
+    }
+
+    @Override
+    public void onMessage(Connection connection, Message message) {
+      awaitingReply = false;
+      if (message instanceof ControlMessage.ProbeReply reply) {
+        handleReply(this, reply);
+      } else {
+        handleFailure(this);
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+      awaitingReply = false;
+      handleFailure(this);
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package dev.fencecache.core.link;
+
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shares upstream probes among callers, so that the upstream rate does not depend on their number.
+ * Every call completes, by a timeout if need be. Confined to the event loop.
+ */
+public final class ProbeBatcher implements ProbeSource {
+  private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  // An upstream probe that is slower than this no longer delays the next batch.
+  private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final Duration TIMEOUT = Duration.ofSeconds(4);
+  private static final int MAX_BATCH_SIZE = 50_000;
+
+  private final NodeContext context;
+  private final ProbeSource upstream;
+  // Invariant: a caller is in a sent batch only if it arrived before that batch's probe was sent.
+  // An earlier probe could miss a write that was committed before the caller's request.
+  private final Deque<SentBatch> sentBatches = new ArrayDeque<>();
+  private List<Callback<LogPosition>> unsentCallers = new ArrayList<>();
+  private @Nullable Timer sendTimer;
+  private long sentBatchCount;
+  private long sentAtNanos;
+
+  private record SentBatch(long index, List<Callback<LogPosition>> callers, Timer timeout) {}
+
+  public ProbeBatcher(NodeContext context, ProbeSource upstream) {
+    this.context = context;
+    this.upstream = upstream;
+    this.sentAtNanos = context.getClock().readNanos() - MIN_INTERVAL_NANOS;
+  }
+
+  @Override
+  public void probe(Callback<LogPosition> callback) {
+    if (unsentCallers.size() >= MAX_BATCH_SIZE) {
+      callback.onFailure(
+          RequestError.of(ErrorCode.OVERLOADED, "probe batch is full at size=" + MAX_BATCH_SIZE));
+      return;
+    }
+    unsentCallers.add(callback);
+    if (unsentCallers.size() == 1) {
+      scheduleBatch();
+    }
+  }
+
+  private void scheduleBatch() {
+    if (sendTimer != null) {
+      sendTimer.cancel();
+      sendTimer = null;
+    }
+    if (unsentCallers.isEmpty()) {
+      return;
+    }
+    long intervalNanos = sentBatches.isEmpty() ? MIN_INTERVAL_NANOS : MAX_INTERVAL_NANOS;
+    long delayNanos = sentAtNanos + intervalNanos - context.getClock().readNanos();
+    if (delayNanos > 0) {
+      sendTimer = context.schedule(delayNanos, this::sendBatch);
+    } else {
+      sendBatch();
+    }
+  }
+
+  private void sendBatch() {
+    long index = sentBatchCount++;
+    Timer timeout = context.schedule(TIMEOUT.toNanos(), () -> expireBatch(index));
+    sentBatches.add(new SentBatch(index, unsentCallers, timeout));
+    unsentCallers = new ArrayList<>();
+    sentAtNanos = context.getClock().readNanos();
+    context.getMetrics().getCounter("upstream_probes_total").increment();
+    upstream.probe(
+        Callback.of(
+            position -> completeBatches(index, caller -> caller.onSuccess(position)),
+            error -> completeBatches(index, caller -> caller.onFailure(error))));
+  }
+
+  private void expireBatch(long index) {
+    var error =
+        RequestError.of(ErrorCode.UNAVAILABLE, "probe exceeded timeout_ms=" + TIMEOUT.toMillis());
+    completeBatches(index, caller -> caller.onFailure(error));
+  }
+
+  /** Completes batch {@code lastIndex} and the earlier ones, whose callers also preceded it. */
+  private void completeBatches(long lastIndex, Consumer<Callback<LogPosition>> completion) {
+    var callers = new ArrayList<Callback<LogPosition>>();
+    while (!sentBatches.isEmpty() && sentBatches.getFirst().index() <= lastIndex) {
+      SentBatch batch = sentBatches.removeFirst();
+      batch.timeout().cancel();
+      callers.addAll(batch.callers());
+    }
+    callers.forEach(completion);
+    scheduleBatch();
+  }
+}

@@ -1,0 +1,32 @@
+package dev.fencecache.core.link;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.data.OutboxBatch;
+import dev.fencecache.core.data.SlotCounts;
+
+/** Receives the events of a {@link StreamSubscriber}, never from within a call to it. */
+public interface StreamListener {
+  /**
+   * A gap-free stream starts after {@code position}: the first one, or a later one because no
+   * source retains the records up to {@code position}.
+   */
+  void onStreamStart(long position);
+
+  /**
+   * Delivers the next batch. Its {@code after} equals the stream's start or the previous batch's
+   * {@code completeThrough}; when the database is idle, so does its own {@code completeThrough}.
+   */
+  void onBatch(OutboxBatch batch);
+
+  /** A source is in another history. Either side can be the outdated one. */
+  void onHistoryMismatch();
+
+  /** Delivers a slot heartbeat of the subscriber's history. It can be ahead of the batches. */
+  default void onSlotCounts(SlotCounts counts) {}
+
+  /** Delivers a source's view, which can be older than the receiver's. */
+  default void onView(ClusterView view) {}
+
+  /** The current source failed, closed its connection, went silent or fell behind. */
+  default void onSourceFailure() {}
+}

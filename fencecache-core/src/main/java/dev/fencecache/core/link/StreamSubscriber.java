@@ -1,0 +1,305 @@
+package dev.fencecache.core.link;
+
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.OutboxBatch;
+import dev.fencecache.core.data.SlotSet;
+import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.StreamMessage;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maintains a gap-free invalidation stream for a set of slots in one history. It resumes from
+ * another source when the current one fails, goes silent, or stays behind a position that a standby
+ * source has reported. Confined to the event loop.
+ */
+public final class StreamSubscriber {
+  /** The value of {@link #getPosition} before the first batch. */
+  public static final long NO_POSITION = -1;
+
+  // Timeouts count checks instead of time, so a pause of this process does not blame the source.
+  private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+  private static final int MIN_SILENCE_CHECK_COUNT = 3;
+  private static final int MAX_SILENCE_CHECK_COUNT = 16;
+  private static final int STANDBY_QUERY_CHECK_COUNT = 2;
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+
+  private final NodeContext context;
+  private final long historyId;
+  private final SlotSet slots;
+  private final StreamListener listener;
+  private final Map<Member, PeerLink> links = new LinkedHashMap<>();
+  private final Timer checkTimer;
+  private List<Member> sources = List.of();
+  private @Nullable Call subscription;
+  private @Nullable Call standbyQuery;
+  private @Nullable Member source;
+  private long nextCallId = 1;
+
+  // Invariant: the listener has received every record of the slots from the stream's start through
+  // this position.
+  private long position = NO_POSITION;
+  private long standbyPosition = NO_POSITION;
+  private int standbyIndex;
+  private int standbyCheckCount;
+  private int silentCheckCount;
+  private int consecutiveFailureCount;
+  private boolean truncated;
+  private boolean newStreamAllowed;
+  private long viewVersion;
+
+  private record Call(long callId, PeerLink link) {}
+
+  /** Subscribes to a random one of {@code sources}, starting about 60 s back. */
+  public StreamSubscriber(
+      NodeContext context,
+      List<Member> sources,
+      long historyId,
+      SlotSet slots,
+      StreamListener listener) {
+    this.context = context;
+    this.historyId = historyId;
+    this.slots = slots;
+    this.listener = listener;
+    this.checkTimer = context.scheduleRepeating(CHECK_INTERVAL_NANOS, this::checkSource);
+    setSources(sources);
+  }
+
+  /** Returns the {@code completeThrough} of the last batch, or {@link #NO_POSITION}. */
+  public long getPosition() {
+    return position;
+  }
+
+  /** Replaces the sources. The subscription moves only if its source is not among them. */
+  public void setSources(List<Member> newSources) {
+    sources = List.copyOf(newSources);
+    for (Member member : List.copyOf(links.keySet())) {
+      if (!sources.contains(member)) {
+        closeLink(member);
+      }
+    }
+    if (source == null || !sources.contains(source)) {
+      source = sources.isEmpty() ? null : sources.get(context.getRandom().nextInt(sources.size()));
+      subscribe();
+    }
+  }
+
+  /** Ends the subscription, with no further call to the listener. */
+  public void close() {
+    checkTimer.cancel();
+    setSources(List.of());
+  }
+
+  private void subscribe() {
+    cancelCalls();
+    if (source == null) {
+      return;
+    }
+    // One source's retention can be shorter than another's, so all are tried before giving up.
+    newStreamAllowed =
+        position == NO_POSITION || (truncated && consecutiveFailureCount >= sources.size());
+    silentCheckCount = 0;
+    subscription = startCall(source, slots, !newStreamAllowed);
+    subscription.link().send(new ControlMessage.WatchView(viewVersion));
+  }
+
+  private Call startCall(Member member, SlotSet callSlots, boolean resume) {
+    PeerLink link =
+        links.computeIfAbsent(member, key -> new PeerLink(context, key, new SourceHandler(key)));
+    var call = new Call(nextCallId++, link);
+    LogPosition after = resume ? new LogPosition(historyId, position) : null;
+    link.send(new StreamMessage.Subscribe(call.callId(), callSlots, after, false));
+    return call;
+  }
+
+  private void cancelCalls() {
+    sendUnsubscribe(subscription);
+    subscription = null;
+    cancelStandbyQuery();
+  }
+
+  private void cancelStandbyQuery() {
+    if (standbyPosition == NO_POSITION) {
+      sendUnsubscribe(standbyQuery);
+    }
+    standbyQuery = null;
+    standbyPosition = NO_POSITION;
+    standbyCheckCount = 0;
+  }
+
+  private static void sendUnsubscribe(@Nullable Call call) {
+    if (call != null) {
+      call.link().send(new StreamMessage.Unsubscribe(call.callId()));
+    }
+  }
+
+  private void closeLink(Member member) {
+    PeerLink link = links.remove(member);
+    if (link != null) {
+      link.close();
+    }
+  }
+
+  private void checkSource() {
+    if (subscription == null) {
+      return;
+    }
+    // The timeout grows once every source has failed, so that slow links still get a stream.
+    int maxCheckCount =
+        Math.min(
+            MAX_SILENCE_CHECK_COUNT,
+            MIN_SILENCE_CHECK_COUNT * (1 + consecutiveFailureCount / sources.size()));
+    if (++silentCheckCount >= maxCheckCount) {
+      closeLink(subscription.link().getMember());
+      switchToNextSource("silent");
+    } else if (sources.size() > 1
+        && position != NO_POSITION
+        && ++standbyCheckCount >= STANDBY_QUERY_CHECK_COUNT) {
+      compareWithStandby();
+    }
+  }
+
+  /** Queries a standby's position with a subscription to no slots, which reports progress only. */
+  private void compareWithStandby() {
+    if (standbyQuery != null
+        && standbyPosition > position
+        && sources.contains(standbyQuery.link().getMember())) {
+      switchSource(standbyQuery.link().getMember(), "lagging");
+      return;
+    }
+    cancelStandbyQuery();
+    standbyIndex = (standbyIndex + 1) % Math.min(2, sources.size() - 1);
+    standbyQuery = startCall(getSourceAtOffset(1 + standbyIndex), SlotSet.of(), true);
+  }
+
+  private Member getSourceAtOffset(int offset) {
+    return sources.get((sources.indexOf(source) + offset) % sources.size());
+  }
+
+  private void switchToNextSource(String reason) {
+    switchSource(getSourceAtOffset(1), reason);
+  }
+
+  private void switchSource(Member nextSource, String reason) {
+    context.getMetrics().getCounter("stream_failovers_total", "reason", reason).increment();
+    source = nextSource;
+    if (++consecutiveFailureCount < sources.size()) {
+      subscribe();
+    } else {
+      cancelCalls();
+      context.schedule(
+          RETRY_DELAY_NANOS,
+          () -> {
+            if (subscription == null) {
+              subscribe();
+            }
+          });
+    }
+    listener.onSourceFailure();
+  }
+
+  private void handleFailure(ErrorCode code) {
+    truncated |= code == ErrorCode.TRUNCATED;
+    switchToNextSource(code.name().toLowerCase(Locale.ROOT));
+    if (code == ErrorCode.HISTORY_MISMATCH) {
+      listener.onHistoryMismatch();
+    }
+  }
+
+  private void handleBatch(OutboxBatch batch) {
+    if (batch.historyId() != historyId) {
+      handleFailure(ErrorCode.HISTORY_MISMATCH);
+      return;
+    }
+    boolean hasGap = batch.after() > position;
+    if (hasGap && !newStreamAllowed) {
+      context.getMetrics().getCounter("stream_gaps_total").increment();
+      subscribe();
+      return;
+    }
+    silentCheckCount = 0;
+    consecutiveFailureCount = 0;
+    truncated = false;
+    newStreamAllowed = false;
+    if (hasGap) {
+      if (position != NO_POSITION) {
+        context.getMetrics().getCounter("stream_truncations_total").increment();
+      }
+      position = batch.after();
+      listener.onStreamStart(position);
+    }
+    if (subscription != null && batch.completeThrough() >= position) {
+      OutboxBatch remainder = removeDeliveredRecords(batch);
+      position = batch.completeThrough();
+      listener.onBatch(remainder);
+    }
+  }
+
+  private OutboxBatch removeDeliveredRecords(OutboxBatch batch) {
+    if (batch.after() == position) {
+      return batch;
+    }
+    return new OutboxBatch(
+        historyId,
+        position,
+        batch.completeThrough(),
+        batch.everyKey() && batch.completeThrough() > position,
+        batch.records().stream().filter(record -> record.position() > position).toList());
+  }
+
+  private final class SourceHandler implements ConnectionHandler {
+    private final Member member;
+
+    SourceHandler(Member member) {
+      this.member = member;
+    }
+
+    @Override
+    public void onMessage(Connection connection, Message message) {
+      if (message instanceof ControlMessage.ViewUpdate update) {
+        viewVersion = Math.max(viewVersion, update.view().version());
+        listener.onView(update.view());
+      } else if (subscription != null && message.callId() == subscription.callId()) {
+        handleSubscriptionMessage(message);
+      } else if (message instanceof StreamMessage.StreamBatch reply) {
+        connection.send(new StreamMessage.Unsubscribe(reply.callId()));
+        if (standbyQuery != null
+            && reply.callId() == standbyQuery.callId()
+            && standbyPosition == NO_POSITION) {
+          standbyPosition = reply.batch().completeThrough();
+          standbyCheckCount = 0;
+        }
+      }
+    }
+
+    private void handleSubscriptionMessage(Message message) {
+      if (message instanceof StreamMessage.StreamBatch reply) {
+        handleBatch(reply.batch());
+      } else if (message instanceof ControlMessage.Failure failure) {
+        handleFailure(failure.error().code());
+      } else if (message instanceof StreamMessage.SlotHeartbeat heartbeat
+          && heartbeat.counts().historyId() == historyId) {
+        listener.onSlotCounts(heartbeat.counts());
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+      closeLink(member);
+      if (subscription != null && member.equals(source)) {
+        switchToNextSource("closed");
+      }
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.fencecache.server.control;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.link.ProbeSource;
+import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.NodeContext;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Serves the {@link ControlMessage} requests for an origin, a relay or a cache node, and holds the
+ * node's view. Confined to the event loop.
+ */
+public final class ControlService {
+  private final ProbeSource probeSource;
+  private final Counter probeRequestCounter;
+  // The view version that each watcher is known to have.
+  private final Map<Connection, Long> watcherVersions = new LinkedHashMap<>();
+  private ClusterView view;
+
+  /**
+   * Creates the service.
+   *
+   * @param probeSource called once per request, so it must batch, as {@link
+   *     dev.fencecache.core.link.ProbeBatcher} and the probers built on it do
+   */
+  public ControlService(NodeContext context, ClusterView view, ProbeSource probeSource) {
+    this.view = view;
+    this.probeSource = probeSource;
+    this.probeRequestCounter = context.getMetrics().getCounter("probe_requests_total");
+  }
+
+  public ClusterView getView() {
+    return view;
+  }
+
+  /** Adopts and publishes {@code newView} if it is newer, and returns whether it was. */
+  public boolean updateView(ClusterView newView) {
+    if (newView.version() <= view.version()) {
+      return false;
+    }
+    view = newView;
+    watcherVersions.forEach(this::sendViewIfNewer);
+    return true;
+  }
+
+  /** Serves a control request, and fails any other request with {@link ErrorCode#UNSUPPORTED}. */
+  public void handleMessage(Connection connection, Message message) {
+    long callId = message.callId();
+    switch (message) {
+      case ControlMessage.Ping _ -> connection.send(new ControlMessage.Pong(callId));
+      case ControlMessage.ProbeRequest _ -> {
+        probeRequestCounter.increment();
+        probeSource.probe(
+            Callback.of(
+                position -> connection.send(new ControlMessage.ProbeReply(callId, position)),
+                error -> connection.send(new ControlMessage.Failure(callId, error))));
+      }
+      case ControlMessage.WatchView(long knownVersion) -> {
+        watcherVersions.put(connection, knownVersion);
+        sendViewIfNewer(connection, knownVersion);
+      }
+      default -> {
+        if (callId != 0) {
+          String detail = "this node does not serve message=" + message.getClass().getSimpleName();
+          connection.send(
+              new ControlMessage.Failure(callId, RequestError.of(ErrorCode.UNSUPPORTED, detail)));
+        }
+      }
+    }
+  }
+
+  /** Releases the state of a closed connection. */
+  public void removeConnection(Connection connection) {
+    watcherVersions.remove(connection);
+  }
+
+  private void sendViewIfNewer(Connection connection, long knownVersion) {
+    if (view.version() > knownVersion) {
+      connection.send(new ControlMessage.ViewUpdate(view));
+    }
+  }
+}
