@@ -19,5 +19,21 @@
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-store</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-postgres</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-gateway</artifactId>
+    </dependency>
   </dependencies>
 </project>

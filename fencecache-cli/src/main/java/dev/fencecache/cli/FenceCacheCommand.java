@@ -1,0 +1,74 @@
+package dev.fencecache.cli;
+
+import dev.fencecache.launcher.config.ByteSize;
+import dev.fencecache.server.admin.BuildInfo;
+import java.io.UncheckedIOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The root command. It maps every outcome to the documented exit codes. */
+@Command(
+    name = "fencecache",
+    description = "A distributed read cache whose answers are at most five seconds stale.",
+    version = "fencecache " + BuildInfo.VERSION,
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = CommandLine.ScopeType.INHERIT,
+    subcommands = {
+      CommandLine.HelpCommand.class,
+    })
+public final class FenceCacheCommand {
+  public static final int EXIT_SUCCESS = 0;
+
+  /** A check failed or a request was refused. */
+  public static final int EXIT_FAILURE = 1;
+
+  /** Bad usage or input. Commands report it by throwing {@link IllegalArgumentException}. */
+  public static final int EXIT_USAGE = 2;
+
+  private FenceCacheCommand() {}
+
+  public static void main(String[] arguments) {
+    System.exit(createCommandLine().execute(arguments));
+  }
+
+  /** Returns the configured parser. */
+  public static CommandLine createCommandLine() {
+    return new CommandLine(new FenceCacheCommand())
+        // A key or value can start with "@".
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(ByteSize.class, ByteSize::parse)
+        .setExecutionExceptionHandler((error, command, parsed) -> reportError(error, command));
+  }
+
+  private static int reportError(Throwable error, CommandLine command) {
+    Throwable cause = error.getCause();
+    if (cause != null
+        && (error instanceof UncheckedIOException || error instanceof CompletionException)) {
+      return reportError(cause, command);
+    }
+    command.getErr().println("error: " + describeError(error));
+    if (error.getMessage() == null || System.getenv("FENCECACHE_DEBUG") != null) {
+      error.printStackTrace(command.getErr());
+    }
+    return error instanceof IllegalArgumentException || error instanceof FileSystemException
+        ? EXIT_USAGE
+        : EXIT_FAILURE;
+  }
+
+  private static String describeError(Throwable error) {
+    return switch (error) {
+      case NoSuchFileException missing -> "path=" + missing.getFile() + " does not exist";
+      case AccessDeniedException denied -> "path=" + denied.getFile() + ": permission denied";
+      case FileAlreadyExistsException existing -> "path=" + existing.getFile() + " already exists";
+      default -> Objects.requireNonNullElse(error.getMessage(), error.toString());
+    };
+  }
+}

@@ -1,0 +1,35 @@
+package dev.fencecache.launcher;
+
+import dev.fencecache.launcher.config.ConfigFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+
+/** The files of a local cluster under its data directory. */
+public record ClusterDirectory(Path root) {
+  public ClusterDirectory {
+    // Processes are recognized by this path, so every spelling of it must give the same result.
+    try {
+      root = root.toFile().getCanonicalFile().toPath();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public Path getConfigFile() {
+    return root.resolve(ConfigFile.DEFAULT_NAME);
+  }
+
+  /** Returns {@code cluster.json}, which lists each node's pid and ports. */
+  public Path getProcessListFile() {
+    return root.resolve("cluster.json");
+  }
+
+  public Path getNodeDirectory(String nodeId) {
+    return root.resolve("nodes").resolve(nodeId);
+  }
+
+  public Path getLogFile(String nodeId) {
+    return root.resolve("logs").resolve(nodeId + ".log");
+  }
+}

@@ -1,0 +1,311 @@
+package dev.fencecache.launcher;
+
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.runtime.InjectedFaults;
+import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.FileOperations;
+import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.config.Topology;
+import dev.fencecache.launcher.process.Polling;
+import dev.fencecache.launcher.process.PortReservation;
+import dev.fencecache.server.admin.NodeState;
+import dev.fencecache.server.admin.NodeStatus;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts, stops and observes the node processes of a cluster on this machine. It never restarts a
+ * node by itself. Thread-safe: operations on different nodes run concurrently.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration FAULT_DELIVERY_TIMEOUT = Duration.ofSeconds(60);
+
+  private final ClusterDirectory directory;
+  private final Deployment deployment;
+  private final Lifetime lifetime;
+  private final @Nullable PortReservation portReservation;
+  private final AdminClient adminClient;
+  private final Map<String, NodeProcess> processes = new LinkedHashMap<>();
+
+  private LocalCluster(
+      ClusterDirectory directory,
+      Deployment deployment,
+      Lifetime lifetime,
+      @Nullable PortReservation portReservation) {
+    this.directory = directory;
+    this.deployment = deployment;
+    this.lifetime = lifetime;
+    this.portReservation = portReservation;
+    this.adminClient = new AdminClient(deployment);
+    Map<String, Long> pids = ProcessList.readPids(directory);
+    for (MemberConfig member : deployment.config().members()) {
+      processes.put(member.id(), new NodeProcess(directory, member.id(), pids.get(member.id())));
+    }
+  }
+
+  /**
+   * Reserves loopback ports and writes the configuration and secrets of a new cluster. Starts no
+   * process.
+   *
+   * @param settings everything but the members, which {@code topology} determines
+   */
+  public static LocalCluster create(
+      Path dataDirectory, Topology topology, ClusterConfig.Builder settings, Lifetime lifetime) {
+    var directory = new ClusterDirectory(dataDirectory);
+    if (Files.exists(directory.getConfigFile())) {
+      throw new IllegalArgumentException(
+          "data_directory=" + directory.root() + " already holds a cluster");
+    }
+    PortReservation ports = PortReservation.reserve(topology.countPorts());
+    try {
+      ClusterConfig config =
+          settings.members(topology.createLoopbackMembers(ports.getPorts().iterator())).build();
+      return new LocalCluster(
+          directory, Deployment.save(directory.getConfigFile(), config), lifetime, ports);
+    } catch (RuntimeException e) {
+      ports.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Opens the cluster whose configuration file is in {@code dataDirectory} and adopts its running
+   * processes. If the cluster spans several hosts, the caller starts only the nodes of this one.
+   */
+  public static LocalCluster open(Path dataDirectory, Lifetime lifetime) {
+    var directory = new ClusterDirectory(dataDirectory);
+    return new LocalCluster(directory, Deployment.load(directory.getConfigFile()), lifetime, null);
+  }
+
+  public ClusterDirectory getDirectory() {
+    return directory;
+  }
+
+  public Deployment getDeployment() {
+    return deployment;
+  }
+
+  public ClusterConfig getConfig() {
+    return deployment.config();
+  }
+
+  public List<String> getNodeIds() {
+    return List.copyOf(processes.keySet());
+  }
+
+  public List<String> getNodeIds(Role role) {
+    return getConfig().getMembers(role).stream().map(MemberConfig::id).toList();
+  }
+
+  /** Returns the node's process if it is running or paused. */
+  public Optional<ProcessHandle> findProcess(String nodeId) {
+    return getProcess(nodeId).findHandle();
+  }
+
+  /** Starts every node that is not running, and waits until all serve and there is a primary. */
+  public void startAll(Duration timeout) {
+    startNodes(getNodeIds());
+    waitUntilServing(getNodeIds(), timeout);
+    if (!Polling.waitUntil(timeout, () -> findLeader().isPresent())) {
+      throw new IllegalStateException(
+          "no primary was elected within timeout=" + timeout.toSeconds() + " s");
+    }
+  }
+
+  /** Starts the node unless it is running. Does not wait until it serves. */
+  public void startNode(String nodeId) {
+    startNodes(List.of(nodeId));
+  }
+
+  /** Starts those of the nodes that are not running. Does not wait until they serve. */
+  public void startNodes(List<String> nodeIds) {
+    var pids = new ConcurrentHashMap<String, Long>();
+    try {
+      runConcurrently(
+          nodeIds,
+          nodeId -> {
+            List<String> jvmOptions =
+                JvmOptions.create(getConfig(), getConfig().getMember(nodeId).role());
+            pids.put(nodeId, getProcess(nodeId).start(jvmOptions, lifetime));
+          });
+    } finally {
+      ProcessList.recordPids(directory, getConfig().members(), pids);
+    }
+  }
+
+  /** Throws {@link IllegalStateException}, with the end of its log, if a node exits or is late. */
+  public void waitUntilServing(List<String> nodeIds, Duration timeout) {
+    long startNanos = System.nanoTime();
+    for (String nodeId : nodeIds) {
+      boolean serving =
+          Polling.waitUntil(
+              timeout.minusNanos(System.nanoTime() - startNanos),
+              () -> {
+                if (fetchStatus(nodeId)
+                    .filter(status -> status.state() == NodeState.SERVING)
+                    .isPresent()) {
+                  return true;
+                }
+                nodeIds.forEach(this::checkRunning);
+                return false;
+              });
+      if (!serving) {
+        throw new IllegalStateException(
+            "node_id=%s is not serving after timeout=%d s; %s"
+                .formatted(nodeId, timeout.toSeconds(), getProcess(nodeId).describeLog()));
+      }
+    }
+  }
+
+  /** Stops the node gracefully with SIGTERM and waits for its exit. */
+  public void stopNode(String nodeId) {
+    getProcess(nodeId).stop();
+  }
+
+  /** Stops every node gracefully: the gateways first, so that their commits complete. */
+  public void stopAll() {
+    runConcurrently(getNodeIds(Role.GATEWAY), this::stopNode);
+    runConcurrently(getNodeIds(), this::stopNode);
+  }
+
+  /** Sends SIGKILL and waits for the exit. */
+  public void killNode(String nodeId) {
+    getProcess(nodeId).kill();
+  }
+
+  /** Deletes the files of a node that is not running. */
+  public void wipeNode(String nodeId) {
+    if (findProcess(nodeId).isPresent()) {
+      throw new IllegalStateException("node_id=" + nodeId + " must be stopped before it is wiped");
+    }
+    FileOperations.deleteRecursively(directory.getNodeDirectory(nodeId));
+  }
+
+  /** Sends SIGSTOP. */
+  public void pauseNode(String nodeId) {
+    getProcess(nodeId).setPaused(true);
+  }
+
+  /** Sends SIGCONT, followed by the faults that were set during the pause. */
+  public void resumeNode(String nodeId) {
+    getProcess(nodeId).setPaused(false);
+    if (getConfig().faultInjection()) {
+      deliverFaults(nodeId);
+    }
+  }
+
+  /**
+   * Replaces the node's faults. A running node has applied them when this method returns, a paused
+   * node receives them when it is resumed, and every later process of the node starts with them.
+   */
+  public void setFaults(String nodeId, InjectedFaults faults) {
+    if (!getConfig().faultInjection()) {
+      throw new IllegalStateException(
+          "faults on node_id=" + nodeId + " require fault_injection=true");
+    }
+    getProcess(nodeId).setFaults(faults);
+    deliverFaults(nodeId);
+  }
+
+  /** Returns the node's status, or nothing if it is down, paused or not answering. */
+  public Optional<NodeStatus> fetchStatus(String nodeId) {
+    return getProcess(nodeId).isResponsive()
+        ? adminClient.fetchStatus(getConfig().getMember(nodeId)).join()
+        : Optional.empty();
+  }
+
+  /** Returns by node id the status of each local node that answers within {@code timeout}. */
+  public Map<String, NodeStatus> fetchStatuses(Duration timeout) {
+    return fetchStatuses(getConfig().members().stream(), timeout);
+  }
+
+  private Map<String, NodeStatus> fetchStatuses(Stream<MemberConfig> members, Duration timeout) {
+    return adminClient.fetchStatuses(
+        members.filter(member -> getProcess(member.id()).isResponsive()).toList(), timeout);
+  }
+
+  /**
+   * Returns the id of the primary. If a deposed one still claims the role, the higher position
+   * wins.
+   */
+  public Optional<String> findLeader() {
+    Stream<MemberConfig> origins =
+        Stream.of(Role.PRIMARY_GROUP, Role.REPLICA)
+            .flatMap(role -> getConfig().getMembers(role).stream());
+    return fetchStatuses(origins, Duration.ofSeconds(1)).values().stream()
+        .filter(status -> status.getMetric("is_primary") == 1)
+        .max(Comparator.comparingDouble(status -> status.getMetric("applied_position")))
+        .map(NodeStatus::id);
+  }
+
+  /** Kills the nodes if they are {@link Lifetime#OWNED}. The data directory is kept. */
+  @Override
+  public void close() {
+    if (lifetime == Lifetime.OWNED) {
+      runConcurrently(getNodeIds(), this::killNode);
+    }
+    adminClient.close();
+    if (portReservation != null) {
+      portReservation.close();
+    }
+  }
+
+  private NodeProcess getProcess(String nodeId) {
+    return Objects.requireNonNull(processes.get(getConfig().getMember(nodeId).id()));
+  }
+
+  private void checkRunning(String nodeId) {
+    if (findProcess(nodeId).isEmpty()) {
+      throw new IllegalStateException(
+          "node_id=" + nodeId + " exited; " + getProcess(nodeId).describeLog());
+    }
+  }
+
+  private void deliverFaults(String nodeId) {
+    NodeProcess process = getProcess(nodeId);
+    // The admin port of a starting node refuses connections, so the request is repeated.
+    boolean delivered =
+        Polling.waitUntil(
+            FAULT_DELIVERY_TIMEOUT,
+            () -> {
+              InjectedFaults faults = process.getFaults();
+              return !process.isResponsive()
+                  || (adminClient
+                          .sendFaults(getConfig().getMember(nodeId), faults)
+                          .handle((result, error) -> error == null)
+                          .join()
+                      && faults.equals(process.getFaults()));
+            });
+    if (!delivered) {
+      throw new IllegalStateException(
+          "node_id=" + nodeId + " did not accept its faults; " + process.describeLog());
+    }
+  }
+
+  private static void runConcurrently(List<String> nodeIds, Consumer<String> action) {
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      nodeIds.stream()
+          .map(nodeId -> CompletableFuture.runAsync(() -> action.accept(nodeId), executor))
+          .toList()
+          .forEach(CompletableFuture::join);
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}

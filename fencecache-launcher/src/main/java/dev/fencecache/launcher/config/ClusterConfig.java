@@ -1,0 +1,225 @@
+package dev.fencecache.launcher.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import com.fasterxml.jackson.databind.annotation.JsonPOJOBuilder;
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.cluster.SlotAssignment;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.server.admin.Json;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contents of the configuration file, which every node shares. It holds no secret.
+ *
+ * @param primaryReadsPerS the primary's read capacity, in rows per second
+ * @param replicaReadsPerS the read capacity of each replica
+ * @param cacheMemory the memory that each cache node reserves for entries and fences
+ * @param storeHeap the maximum heap of each process of the built-in store, which holds every row
+ * @param authentication whether connections must present a credential
+ * @param jvmOptions further JVM options by role; they follow and so override the built-in ones
+ */
+@JsonDeserialize(builder = ClusterConfig.Builder.class)
+public record ClusterConfig(
+    int formatVersion,
+    int copyCount,
+    List<String> uncachedPrefixes,
+    int primaryReadsPerS,
+    int replicaReadsPerS,
+    ByteSize cacheMemory,
+    ByteSize storeHeap,
+    boolean authentication,
+    boolean tls,
+    boolean faultInjection,
+    Map<Role, List<String>> jvmOptions,
+    List<MemberConfig> members) {
+  private static final int FORMAT_VERSION = 1;
+
+  public ClusterConfig {
+    Limits.checkRange("format_version", formatVersion, 1, FORMAT_VERSION);
+    Limits.checkRange("copy_count", copyCount, 1, SlotAssignment.MAX_PREFERENCE_COUNT);
+    Limits.checkRange("primary_reads_per_s", primaryReadsPerS, 1, Integer.MAX_VALUE);
+    Limits.checkRange("replica_reads_per_s", replicaReadsPerS, 1, Integer.MAX_VALUE);
+    Limits.checkRange("cache_memory", cacheMemory.byteCount(), 1, 1L << 40);
+    Limits.checkRange("store_heap", storeHeap.byteCount(), 128L << 20, 1L << 43);
+    for (String prefix : uncachedPrefixes) {
+      Limits.checkRange(
+          "uncached_prefixes entry length", prefix.getBytes(UTF_8).length, 1, Limits.MAX_KEY_BYTES);
+    }
+    uncachedPrefixes = List.copyOf(uncachedPrefixes);
+    jvmOptions = Map.copyOf(jvmOptions);
+    members = List.copyOf(members);
+    checkMembers(members, authentication);
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** Returns a builder that holds this configuration. */
+  public Builder toBuilder() {
+    return Json.parseKnownKeys(Json.formatCompact(this), Builder.class);
+  }
+
+  /** Returns the member, or throws {@link IllegalArgumentException}. */
+  public MemberConfig getMember(String nodeId) {
+    return findMember(nodeId)
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "node_id=" + nodeId + " is not a member of the cluster"));
+  }
+
+  public Optional<MemberConfig> findMember(String nodeId) {
+    return members.stream().filter(member -> member.id().equals(nodeId)).findFirst();
+  }
+
+  public List<MemberConfig> getMembers(Role role) {
+    return members.stream().filter(member -> member.role() == role).toList();
+  }
+
+  /** Returns the view that applies until the database holds one. */
+  public ClusterView toView() {
+    return new ClusterView(
+        0, members.stream().map(MemberConfig::toMember).toList(), copyCount, uncachedPrefixes);
+  }
+
+  private static void checkMembers(List<MemberConfig> members, boolean authentication) {
+    var ids = new HashSet<String>();
+    var addresses = new HashSet<String>();
+    var roles = EnumSet.noneOf(Role.class);
+    for (MemberConfig member : members) {
+      roles.add(member.role());
+      if (!ids.add(member.id())) {
+        throw new IllegalArgumentException("members has id=" + member.id() + " twice");
+      }
+      for (int port : member.listPorts()) {
+        if (!addresses.add(member.host() + ":" + port)) {
+          throw new IllegalArgumentException(
+              "port=%d of id=%s is used twice on host=%s"
+                  .formatted(port, member.id(), member.host()));
+        }
+      }
+      if (!authentication && !member.isLoopbackOnly()) {
+        throw new IllegalArgumentException(
+            "id=" + member.id() + " listens beyond loopback, which requires authentication=true");
+      }
+    }
+    if (!roles.contains(Role.PRIMARY_GROUP)) {
+      throw new IllegalArgumentException("members must include a node with role=primary_group");
+    }
+    if (roles.contains(Role.CACHE) && !roles.contains(Role.RELAY)) {
+      throw new IllegalArgumentException(
+          "members has role=cache, which requires a node with role=relay");
+    }
+  }
+
+  /** Holds the defaults, for the configuration file and for programs alike. */
+  @JsonPOJOBuilder(withPrefix = "")
+  @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
+  public static final class Builder {
+    private int formatVersion = FORMAT_VERSION;
+    private int copyCount = 1;
+    private List<String> uncachedPrefixes = List.of();
+    private int primaryReadsPerS = 30_000;
+    private int replicaReadsPerS = 30_000;
+    private ByteSize cacheMemory = ByteSize.ofMebibytes(256);
+    private ByteSize storeHeap = ByteSize.ofMebibytes(4096);
+    private @Nullable Boolean authentication;
+    private @Nullable Boolean tls;
+    private boolean faultInjection;
+    private Map<Role, List<String>> jvmOptions = Map.of();
+    private List<MemberConfig> members = List.of();
+
+    private Builder() {}
+
+    Builder formatVersion(int value) {
+      formatVersion = value;
+      return this;
+    }
+
+    public Builder copyCount(int value) {
+      copyCount = value;
+      return this;
+    }
+
+    public Builder uncachedPrefixes(List<String> value) {
+      uncachedPrefixes = value;
+      return this;
+    }
+
+    public Builder primaryReadsPerS(int value) {
+      primaryReadsPerS = value;
+      return this;
+    }
+
+    public Builder replicaReadsPerS(int value) {
+      replicaReadsPerS = value;
+      return this;
+    }
+
+    public Builder cacheMemory(ByteSize value) {
+      cacheMemory = value;
+      return this;
+    }
+
+    public Builder storeHeap(ByteSize value) {
+      storeHeap = value;
+      return this;
+    }
+
+    /** The default is true if TLS is enabled or any member listens beyond loopback. */
+    public Builder authentication(boolean value) {
+      authentication = value;
+      return this;
+    }
+
+    /** The default is true if any member listens beyond loopback. */
+    public Builder tls(boolean value) {
+      tls = value;
+      return this;
+    }
+
+    public Builder faultInjection(boolean value) {
+      faultInjection = value;
+      return this;
+    }
+
+    public Builder jvmOptions(Map<Role, List<String>> value) {
+      jvmOptions = value;
+      return this;
+    }
+
+    public Builder members(List<MemberConfig> value) {
+      members = value;
+      return this;
+    }
+
+    public ClusterConfig build() {
+      boolean beyondLoopback = !members.stream().allMatch(MemberConfig::isLoopbackOnly);
+      boolean tlsEnabled = Objects.requireNonNullElse(tls, beyondLoopback);
+      return new ClusterConfig(
+          formatVersion,
+          copyCount,
+          uncachedPrefixes,
+          primaryReadsPerS,
+          replicaReadsPerS,
+          cacheMemory,
+          storeHeap,
+          Objects.requireNonNullElse(authentication, beyondLoopback || tlsEnabled),
+          tlsEnabled,
+          faultInjection,
+          jvmOptions,
+          members);
+    }
+  }
+}

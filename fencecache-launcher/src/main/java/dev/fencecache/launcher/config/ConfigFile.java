@@ -1,0 +1,93 @@
+package dev.fencecache.launcher.config;
+
+import com.fasterxml.jackson.core.JsonLocation;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.exc.InvalidFormatException;
+import com.fasterxml.jackson.databind.exc.InvalidNullException;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import dev.fencecache.server.admin.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Locale;
+
+/** Reads and writes the configuration file. */
+public final class ConfigFile {
+  public static final String DEFAULT_NAME = "fencecache.json";
+
+  private ConfigFile() {}
+
+  /**
+   * Throws {@link IllegalArgumentException}, naming the line and the key, if the file is invalid.
+   */
+  public static ClusterConfig read(Path file) {
+    try {
+      ClusterConfig config = Json.parse(Files.readAllBytes(file), ClusterConfig.class);
+      if (config == null) {
+        throw new IllegalArgumentException(file + ": the file must be one JSON object");
+      }
+      return config;
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(file + describeLocation(e) + ": " + describeProblem(e), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public static void write(Path file, ClusterConfig config) {
+    FileOperations.replaceFile(file, Json.formatIndented(config));
+  }
+
+  private static String describeLocation(JsonProcessingException error) {
+    var path = new StringBuilder();
+    if (error instanceof JsonMappingException mapping) {
+      if (mapping.getPath().isEmpty()) {
+        return "";
+      }
+      for (JsonMappingException.Reference reference : mapping.getPath()) {
+        String key = reference.getFieldName();
+        path.append(
+            key == null ? "[" + reference.getIndex() + "]" : (path.isEmpty() ? ", " : ".") + key);
+      }
+    }
+    JsonLocation location = error.getLocation();
+    return (location == null ? "" : ", line " + location.getLineNr()) + path;
+  }
+
+  private static String describeProblem(JsonProcessingException error) {
+    if (error.getCause() instanceof IllegalArgumentException cause) {
+      return String.valueOf(cause.getMessage());
+    }
+    return switch (error) {
+      case UnrecognizedPropertyException unknown ->
+          "unknown key; expected one of "
+              + unknown.getKnownPropertyIds().stream().map(String::valueOf).sorted().toList();
+      case InvalidNullException _ -> "a value is required";
+      case InvalidFormatException invalid ->
+          "value=" + invalid.getValue() + " must be " + describeType(invalid.getTargetType());
+      case MismatchedInputException mismatch when mismatch.getTargetType() != null ->
+          "expected " + describeType(mismatch.getTargetType());
+      default -> error.getOriginalMessage();
+    };
+  }
+
+  private static String describeType(Class<?> type) {
+    if (type.isEnum()) {
+      return "one of " + Arrays.toString(type.getEnumConstants()).toLowerCase(Locale.ROOT);
+    }
+    if (Collection.class.isAssignableFrom(type)) {
+      return "an array";
+    }
+    return switch (type.getSimpleName()) {
+      case "int", "long", "Integer", "Long" -> "an integer";
+      case "boolean", "Boolean" -> "true or false";
+      case "String" -> "a string";
+      default -> "one JSON object";
+    };
+  }
+}

@@ -1,0 +1,50 @@
+package dev.fencecache.launcher.config;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Comparator;
+import java.util.stream.Stream;
+
+/** File operations that the JDK has no single call for. */
+public final class FileOperations {
+  private FileOperations() {}
+
+  /** Replaces the file atomically, so that a reader never sees partial contents. */
+  public static void replaceFile(Path file, String contents) {
+    replaceFile(file, contents, "rw-r--r--");
+  }
+
+  static void replaceFile(Path file, String contents, String permissions) {
+    try {
+      Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+      Path temporaryFile =
+          Files.createTempFile(
+              directory,
+              ".",
+              ".tmp",
+              PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
+      Files.writeString(temporaryFile, contents);
+      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Deletes the directory and its contents, if it exists. Symbolic links are not followed. */
+  public static void deleteRecursively(Path directory) {
+    if (!Files.exists(directory)) {
+      return;
+    }
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(path);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

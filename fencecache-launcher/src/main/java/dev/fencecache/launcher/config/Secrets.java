@@ -1,0 +1,74 @@
+package dev.fencecache.launcher.config;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.core.signing.Signer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Locale;
+
+/** The {@code secrets} directory beside a configuration file: one file of mode 0600 per secret. */
+public record Secrets(Path directory) {
+  private static final String SIGNING_SECRET = "signing.secret";
+  private static final String MONITORING_CREDENTIAL = "monitoring.credential";
+
+  public static Secrets locate(Path configFile) {
+    return new Secrets(configFile.toAbsolutePath().resolveSibling("secrets"));
+  }
+
+  /** Generates the signing secret and each credential, keeping those that exist. */
+  public void generateMissing() {
+    var names = new ArrayList<>(List.of(SIGNING_SECRET, MONITORING_CREDENTIAL));
+    Arrays.stream(Permission.values()).map(Secrets::formatCredentialName).forEach(names::add);
+    var random = new SecureRandom();
+    for (String name : names) {
+      if (!Files.exists(directory.resolve(name))) {
+        byte[] secret = new byte[Signer.SECRET_BYTES];
+        random.nextBytes(secret);
+        writeSecret(name, HexFormat.of().formatHex(secret));
+      }
+    }
+  }
+
+  public byte[] readSigningSecret() {
+    return readSecret(SIGNING_SECRET).getBytes(UTF_8);
+  }
+
+  public String readCredential(Permission permission) {
+    return readSecret(formatCredentialName(permission));
+  }
+
+  /** Returns the credential that allows reading metrics and status, and no row. */
+  public String readMonitoringCredential() {
+    return readSecret(MONITORING_CREDENTIAL);
+  }
+
+  public String readSecret(String name) {
+    Path file = directory.resolve(name);
+    try {
+      String secret = Files.readString(file).strip();
+      if (secret.isEmpty()) {
+        throw new IllegalArgumentException("secret file=" + file + " is empty");
+      }
+      return secret;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public void writeSecret(String name, String secret) {
+    FileOperations.replaceFile(directory.resolve(name), secret.strip() + "\n", "rw-------");
+  }
+
+  private static String formatCredentialName(Permission permission) {
+    return permission.name().toLowerCase(Locale.ROOT) + ".credential";
+  }
+}

@@ -1,0 +1,54 @@
+package dev.fencecache.launcher.config;
+
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.Limits;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+
+/** The number of nodes in each role. */
+public record Topology(
+    int primaryCount, int replicaCount, int relayCount, int cacheCount, int gatewayCount) {
+  /** The size of the built-in store's primary group. */
+  public static final int PRIMARY_GROUP_SIZE = 3;
+
+  private static final int MAX_COUNT = 2000;
+
+  public Topology {
+    Limits.checkRange("primary_count", primaryCount, 1, PRIMARY_GROUP_SIZE);
+    Limits.checkRange("replica_count", replicaCount, 0, MAX_COUNT);
+    Limits.checkRange("relay_count", relayCount, 0, MAX_COUNT);
+    Limits.checkRange("cache_count", cacheCount, 0, MAX_COUNT);
+    Limits.checkRange("gateway_count", gatewayCount, 0, MAX_COUNT);
+  }
+
+  public int getCount(Role role) {
+    return switch (role) {
+      case PRIMARY_GROUP -> primaryCount;
+      case REPLICA -> replicaCount;
+      case RELAY -> relayCount;
+      case CACHE -> cacheCount;
+      case GATEWAY -> gatewayCount;
+    };
+  }
+
+  public int countPorts() {
+    return Arrays.stream(Role.values())
+        .mapToInt(role -> getCount(role) * MemberConfig.countPorts(role))
+        .sum();
+  }
+
+  /** Creates members on the loopback address, with conventional ids and the given ports. */
+  public List<MemberConfig> createLoopbackMembers(Iterator<Integer> ports) {
+    var members = new ArrayList<MemberConfig>();
+    for (Role role : Role.values()) {
+      for (int number = 1; number <= getCount(role); number++) {
+        members.add(
+            MemberConfig.create(
+                MemberConfig.formatId(role, number), role, MemberConfig.LOOPBACK_HOST, ports));
+      }
+    }
+    return members;
+  }
+}
