@@ -1,0 +1,63 @@
+package dev.fencecache.core.codec;
+
+import dev.fencecache.core.message.CacheMessage;
+
+/** Wire encodings of {@link CacheMessage}, with type ids from 96. */
+final class CacheMessageCodec {
+  private CacheMessageCodec() {}
+
+  static void registerTypes(MessageCodec codec) {
+    codec.registerType(
+        96,
+        CacheMessage.Get.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeKey(message.key())
+                .writeLong(message.historyId())
+                .writeLong(message.floor()),
+        in -> new CacheMessage.Get(in.readLong(), in.readKey(), in.readLong(), in.readLong()));
+    codec.registerType(
+        97,
+        CacheMessage.Hit.class,
+        (out, message) ->
+            out.writeLong(message.callId()).writeObject(message.answer(), DataCodec::writeAnswer),
+        in -> new CacheMessage.Hit(in.readLong(), DataCodec.readAnswer(in)));
+    codec.registerType(
+        98,
+        CacheMessage.LeaseGrant.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeLong(message.leaseId())
+                .writeLong(message.leaseFloor())
+                .writeLong(message.promisedThrough()),
+        in ->
+            new CacheMessage.LeaseGrant(
+                in.readLong(), in.readLong(), in.readLong(), in.readLong()));
+    codec.registerType(
+        99,
+        CacheMessage.Fill.class,
+        (out, message) ->
+            out.writeKey(message.key())
+                .writeLong(message.leaseId())
+                .writeObject(message.answer(), DataCodec::writeSignedAnswer),
+        in -> new CacheMessage.Fill(in.readKey(), in.readLong(), DataCodec.readSignedAnswer(in)));
+    codec.registerType(
+        100,
+        CacheMessage.ReleaseLease.class,
+        (out, message) ->
+            out.writeKey(message.key())
+                .writeLong(message.leaseId())
+                .writeObject(message.error(), DataCodec::writeError),
+        in -> new CacheMessage.ReleaseLease(in.readKey(), in.readLong(), DataCodec.readError(in)));
+    codec.registerType(
+        101,
+        CacheMessage.Delete.class,
+        (out, message) ->
+            out.writeLong(message.historyId())
+                .writeObject(message.record(), DataCodec::writeRecord)
+                .writeObject(message.signature(), DataCodec::writeSignature),
+        in ->
+            new CacheMessage.Delete(
+                in.readLong(), DataCodec.readRecord(in), DataCodec.readSignature(in)));
+  }
+}

@@ -1,0 +1,54 @@
+package dev.fencecache.core.codec;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.Limits;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+
+/**
+ * The versioned encoding of a view, on the wire and as the value of {@link ClusterView#ROW_KEY}.
+ */
+public final class ClusterViewCodec {
+  private static final int FORMAT_VERSION = 1;
+  private static final int MAX_LIST_SIZE = 16_384;
+
+  private ClusterViewCodec() {}
+
+  public static byte[] encodeView(ClusterView view) {
+    ByteBuf buffer = Unpooled.buffer();
+    new WireWriter(buffer)
+        .writeInt(FORMAT_VERSION)
+        .writeLong(view.version())
+        .writeList(
+            view.members(),
+            (out, member) ->
+                out.writeString(member.id())
+                    .writeEnum(member.role())
+                    .writeString(member.host())
+                    .writeInt(member.port()))
+        .writeInt(view.copyCount())
+        .writeList(view.uncachedPrefixes(), WireWriter::writeString);
+    return ByteBufUtil.getBytes(buffer);
+  }
+
+  /** Decodes a view, or throws {@link MalformedMessageException}. */
+  public static ClusterView decodeView(byte[] bytes) {
+    return WireReader.decodeFully(Unpooled.wrappedBuffer(bytes), ClusterViewCodec::readView);
+  }
+
+  private static ClusterView readView(WireReader in) {
+    Limits.checkRange("view_format_version", in.readInt(), 1, FORMAT_VERSION);
+    return new ClusterView(
+        in.readLong(),
+        in.readList(MAX_LIST_SIZE, ClusterViewCodec::readMember),
+        in.readInt(),
+        in.readList(MAX_LIST_SIZE, WireReader::readString));
+  }
+
+  private static Member readMember(WireReader in) {
+    return new Member(in.readString(), in.readEnum(Role.values()), in.readString(), in.readInt());
+  }
+}

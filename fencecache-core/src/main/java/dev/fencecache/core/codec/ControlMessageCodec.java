@@ -1,0 +1,66 @@
+package dev.fencecache.core.codec;
+
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.HandshakeMessage;
+
+/** Wire encodings of {@link ControlMessage}, with type ids from 1. */
+final class ControlMessageCodec {
+  private ControlMessageCodec() {}
+
+  static void registerTypes(MessageCodec codec) {
+    codec.registerType(
+        1,
+        HandshakeMessage.Hello.class,
+        (out, message) ->
+            out.writeInt(message.protocolVersion())
+                .writeString(message.senderId())
+                .writeString(message.credential()),
+        in -> new HandshakeMessage.Hello(in.readInt(), in.readString(), in.readString()));
+    codec.registerType(
+        2,
+        HandshakeMessage.HelloReply.class,
+        (out, message) -> out.writeString(message.senderId()),
+        in -> new HandshakeMessage.HelloReply(in.readString()));
+    codec.registerType(
+        3,
+        ControlMessage.Failure.class,
+        (out, message) ->
+            out.writeLong(message.callId()).writeObject(message.error(), DataCodec::writeError),
+        in -> new ControlMessage.Failure(in.readLong(), DataCodec.readError(in)));
+    codec.registerType(
+        4,
+        ControlMessage.Ping.class,
+        (out, message) -> out.writeLong(message.callId()),
+        in -> new ControlMessage.Ping(in.readLong()));
+    codec.registerType(
+        5,
+        ControlMessage.Pong.class,
+        (out, message) -> out.writeLong(message.callId()),
+        in -> new ControlMessage.Pong(in.readLong()));
+    codec.registerType(
+        6,
+        ControlMessage.ProbeRequest.class,
+        (out, message) -> out.writeLong(message.callId()),
+        in -> new ControlMessage.ProbeRequest(in.readLong()));
+    codec.registerType(
+        7,
+        ControlMessage.ProbeReply.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeObject(message.position(), DataCodec::writePosition),
+        in -> new ControlMessage.ProbeReply(in.readLong(), DataCodec.readPosition(in)));
+    codec.registerType(
+        8,
+        ControlMessage.WatchView.class,
+        (out, message) -> out.writeLong(message.knownVersion()),
+        in -> new ControlMessage.WatchView(in.readLong()));
+    codec.registerType(
+        9,
+        ControlMessage.ViewUpdate.class,
+        (out, message) -> out.writeBytes(ClusterViewCodec.encodeView(message.view())),
+        in ->
+            new ControlMessage.ViewUpdate(
+                ClusterViewCodec.decodeView(in.readBytes(Limits.MAX_VALUE_BYTES))));
+  }
+}

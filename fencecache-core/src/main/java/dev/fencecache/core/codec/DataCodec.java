@@ -1,0 +1,118 @@
+package dev.fencecache.core.codec;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.Signature;
+import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.data.SlotSet;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.Write;
+
+/** Wire encodings of the data types that messages share. */
+public final class DataCodec {
+  private DataCodec() {}
+
+  public static void writePosition(WireWriter out, LogPosition position) {
+    out.writeLong(position.historyId()).writeLong(position.position());
+  }
+
+  public static LogPosition readPosition(WireReader in) {
+    return new LogPosition(in.readLong(), in.readLong());
+  }
+
+  public static void writeSignature(WireWriter out, Signature signature) {
+    out.writeLong(signature.high()).writeLong(signature.low());
+  }
+
+  public static Signature readSignature(WireReader in) {
+    return new Signature(in.readLong(), in.readLong());
+  }
+
+  public static void writeAnswer(WireWriter out, Answer answer) {
+    out.writeLong(answer.historyId())
+        .writeNullableBytes(answer.value())
+        .writeLong(answer.version())
+        .writeLong(answer.validFrom())
+        .writeLong(answer.validThrough());
+  }
+
+  public static Answer readAnswer(WireReader in) {
+    return new Answer(
+        in.readLong(),
+        in.readNullableBytes(Limits.MAX_VALUE_BYTES),
+        in.readLong(),
+        in.readLong(),
+        in.readLong());
+  }
+
+  public static void writeSignedAnswer(WireWriter out, SignedAnswer signed) {
+    writeAnswer(out, signed.answer());
+    writeSignature(out, signed.signature());
+  }
+
+  public static SignedAnswer readSignedAnswer(WireReader in) {
+    return new SignedAnswer(readAnswer(in), readSignature(in));
+  }
+
+  public static void writeRecord(WireWriter out, OutboxRecord record) {
+    out.writeLong(record.position()).writeKey(record.key()).writeVarLong(record.slotSequence());
+  }
+
+  public static OutboxRecord readRecord(WireReader in) {
+    return new OutboxRecord(in.readLong(), in.readKey(), in.readVarLong());
+  }
+
+  public static void writeSlots(WireWriter out, SlotSet slots) {
+    out.writeBytes(slots.toBitmap());
+  }
+
+  public static SlotSet readSlots(WireReader in) {
+    return SlotSet.fromBitmap(in.readBytes(Key.SLOT_COUNT / Byte.SIZE));
+  }
+
+  public static void writeTransaction(WireWriter out, Transaction transaction) {
+    out.writeLong(transaction.requestId().high()).writeLong(transaction.requestId().low());
+    out.writeList(
+        transaction.writes(),
+        (writer, write) ->
+            writer
+                .writeKey(write.key())
+                .writeNullableBytes(write.value())
+                .writeLong(write.expectedVersion()));
+  }
+
+  public static Transaction readTransaction(WireReader in) {
+    return new Transaction(
+        new RequestId(in.readLong(), in.readLong()),
+        in.readList(
+            Limits.MAX_TRANSACTION_ROW_COUNT,
+            reader ->
+                new Write(
+                    reader.readKey(),
+                    reader.readNullableBytes(Limits.MAX_VALUE_BYTES),
+                    reader.readLong())));
+  }
+
+  public static void writeError(WireWriter out, RequestError error) {
+    out.writeEnum(error.code())
+        .writeString(error.detail())
+        .writeInt(error.retryAfterMillis())
+        .writeNullable(error.primaryId(), WireWriter::writeString)
+        .writeNullable(error.sourcePosition(), DataCodec::writePosition);
+  }
+
+  public static RequestError readError(WireReader in) {
+    return new RequestError(
+        in.readEnum(ErrorCode.values()),
+        in.readString(),
+        in.readInt(),
+        in.readNullable(WireReader::readString),
+        in.readNullable(DataCodec::readPosition));
+  }
+}

@@ -1,0 +1,112 @@
+package dev.fencecache.core.codec;
+
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.message.OriginMessage;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Wire encodings of {@link OriginMessage}, with type ids from 32. */
+final class OriginMessageCodec {
+  private OriginMessageCodec() {}
+
+  static void registerTypes(MessageCodec codec) {
+    codec.registerType(
+        32,
+        OriginMessage.ReadRequest.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeList(message.keys(), WireWriter::writeKey)
+                .writeObject(message.floor(), DataCodec::writePosition)
+                .writeEnum(message.priority())
+                .writeInt(message.maxWaitMillis())
+                .writeBoolean(message.withProbe()),
+        in ->
+            new OriginMessage.ReadRequest(
+                in.readLong(),
+                in.readList(Limits.MAX_READ_KEY_COUNT, WireReader::readKey),
+                DataCodec.readPosition(in),
+                in.readEnum(OriginMessage.ReadPriority.values()),
+                in.readInt(),
+                in.readBoolean()));
+    codec.registerType(
+        33,
+        OriginMessage.ReadReply.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeObject(message.answers(), OriginMessageCodec::writeAnswers)
+                .writeNullable(message.probe(), DataCodec::writePosition),
+        in ->
+            new OriginMessage.ReadReply(
+                in.readLong(), readAnswers(in), in.readNullable(DataCodec::readPosition)));
+    codec.registerType(
+        34,
+        OriginMessage.CommitRequest.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeObject(message.transaction(), DataCodec::writeTransaction),
+        in -> new OriginMessage.CommitRequest(in.readLong(), DataCodec.readTransaction(in)));
+    codec.registerType(
+        35,
+        OriginMessage.CommitReply.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeObject(message.receipt(), OriginMessageCodec::writeReceipt)
+                .writeList(message.invalidationSignatures(), DataCodec::writeSignature)
+                .writeList(message.answerSignatures(), DataCodec::writeSignature),
+        in ->
+            new OriginMessage.CommitReply(
+                in.readLong(),
+                readReceipt(in),
+                in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, DataCodec::readSignature),
+                in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, DataCodec::readSignature)));
+    codec.registerType(
+        36,
+        OriginMessage.SlotRecordsRequest.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeLong(message.historyId())
+                .writeInt(message.slot())
+                .writeLong(message.afterSequence())
+                .writeLong(message.throughSequence()),
+        in ->
+            new OriginMessage.SlotRecordsRequest(
+                in.readLong(), in.readLong(), in.readInt(), in.readLong(), in.readLong()));
+    codec.registerType(
+        37,
+        OriginMessage.SlotRecordsReply.class,
+        (out, message) ->
+            out.writeLong(message.callId()).writeList(message.records(), DataCodec::writeRecord),
+        in ->
+            new OriginMessage.SlotRecordsReply(
+                in.readLong(), in.readList(Integer.MAX_VALUE, DataCodec::readRecord)));
+  }
+
+  private static void writeAnswers(WireWriter out, List<@Nullable SignedAnswer> answers) {
+    out.writeList(
+        answers, (writer, answer) -> writer.writeNullable(answer, DataCodec::writeSignedAnswer));
+  }
+
+  private static List<@Nullable SignedAnswer> readAnswers(WireReader in) {
+    return in.readList(
+        Limits.MAX_READ_KEY_COUNT, reader -> reader.readNullable(DataCodec::readSignedAnswer));
+  }
+
+  private static void writeReceipt(WireWriter out, Receipt receipt) {
+    out.writeLong(receipt.historyId())
+        .writeLong(receipt.position())
+        .writeBoolean(receipt.exact())
+        .writeVarLongs(receipt.versions())
+        .writeVarLongs(receipt.slotSequences());
+  }
+
+  private static Receipt readReceipt(WireReader in) {
+    return new Receipt(
+        in.readLong(),
+        in.readLong(),
+        in.readBoolean(),
+        in.readVarLongs(Limits.MAX_TRANSACTION_ROW_COUNT),
+        in.readVarLongs(Limits.MAX_TRANSACTION_ROW_COUNT));
+  }
+}

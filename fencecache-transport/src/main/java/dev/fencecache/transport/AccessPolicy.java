@@ -1,0 +1,65 @@
+package dev.fencecache.transport;
+
+import dev.fencecache.core.runtime.Permission;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+
+/** Maps the credentials that a listener accepts to their permissions. Immutable. */
+public final class AccessPolicy {
+  /** Accepts no one. */
+  public static final AccessPolicy NONE = new AccessPolicy(List.of());
+
+  /** The credential of a peer that has none. A listener accepts it on loopback only. */
+  public static final String ANONYMOUS = "";
+
+  private record Grant(byte[] credential, Set<Permission> permissions) {}
+
+  private final List<Grant> grants;
+
+  private AccessPolicy(List<Grant> grants) {
+    this.grants = grants;
+  }
+
+  /** Returns a policy that also grants {@code permissions} to holders of {@code credential}. */
+  public AccessPolicy withGrant(String credential, Permission... permissions) {
+    var extended = new ArrayList<>(grants);
+    extended.add(new Grant(credential.getBytes(StandardCharsets.UTF_8), Set.of(permissions)));
+    return new AccessPolicy(extended);
+  }
+
+  /**
+   * Returns the permissions of {@code credential}, empty if it is unknown. The comparison takes
+   * constant time.
+   */
+  public Set<Permission> findPermissions(String credential) {
+    byte[] presented = credential.getBytes(StandardCharsets.UTF_8);
+    Set<Permission> permissions = EnumSet.noneOf(Permission.class);
+    for (Grant grant : grants) {
+      if (MessageDigest.isEqual(presented, grant.credential())) {
+        permissions.addAll(grant.permissions());
+      }
+    }
+    return permissions;
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if anonymous peers could connect from beyond loopback.
+   */
+  public void checkListenAddress(InetSocketAddress address) {
+    if (address.isUnresolved()) {
+      throw new IllegalArgumentException(
+          "listen host=" + address.getHostString() + " does not resolve");
+    }
+    if (!address.getAddress().isLoopbackAddress() && !findPermissions(ANONYMOUS).isEmpty()) {
+      throw new IllegalArgumentException(
+          "listen host="
+              + address.getHostString()
+              + " is not loopback, so authentication is required");
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package dev.fencecache.transport;
+
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.metrics.Metrics;
+import io.netty.channel.Channel;
+import io.netty.channel.SingleThreadEventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The connections of one event loop: their batched flush, their shared limits and their error
+ * reports. Confined to the event loop.
+ */
+final class ConnectionSet {
+  private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+  private final SingleThreadEventLoop eventLoop;
+  private final TransportSettings settings;
+  private final Metrics metrics;
+  private final Set<NettyConnection> connections = new HashSet<>();
+  private final ArrayDeque<NettyConnection> flushQueue = new ArrayDeque<>();
+  private final Runnable flushTask = this::flushConnections;
+  private int acceptedCount;
+  // The sum of each connection's last measurement; an overestimate, since sockets drain unobserved.
+  private long bufferedBytes;
+  private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
+  private volatile @Nullable RequestError lastHandshakeError;
+
+  ConnectionSet(SingleThreadEventLoop eventLoop, TransportSettings settings, Metrics metrics) {
+    this.eventLoop = eventLoop;
+    this.settings = settings;
+    this.metrics = metrics;
+  }
+
+  void addConnection(NettyConnection connection) {
+    connections.add(connection);
+  }
+
+  void removeConnection(NettyConnection connection) {
+    connections.remove(connection);
+    bufferedBytes += connection.measureBufferGrowth();
+  }
+
+  /**
+   * Counts {@code channel} against the connection limit until it closes; returns false at the
+   * limit.
+   */
+  boolean tryAccept(Channel channel) {
+    if (acceptedCount >= settings.maxConnectionCount()) {
+      reportDroppedConnection(
+          "connection_limit",
+          String.valueOf(channel.remoteAddress()),
+          "max_connection_count=" + acceptedCount + " is reached");
+      return false;
+    }
+    if (acceptedCount++ == 0) {
+      metrics.registerGauge("connected_clients", () -> acceptedCount);
+    }
+    channel.closeFuture().addListener(closed -> acceptedCount--);
+    return true;
+  }
+
+  /** Flushes {@code connection} at the end of this event loop iteration. */
+  void enqueueFlush(NettyConnection connection) {
+    if (flushQueue.isEmpty() && !eventLoop.isShutdown()) {
+      eventLoop.executeAfterEventLoopIteration(flushTask);
+    }
+    flushQueue.add(connection);
+  }
+
+  void requestFlushOfAll() {
+    connections.forEach(NettyConnection::requestFlush);
+  }
+
+  void closeAll() {
+    List.copyOf(connections).forEach(NettyConnection::close);
+  }
+
+  /**
+   * Accounts for the buffers of {@code changed}, then closes the largest buffers until the total is
+   * within the limit.
+   */
+  void enforceBufferLimit(NettyConnection changed) {
+    bufferedBytes += changed.measureBufferGrowth();
+    if (bufferedBytes <= settings.maxBufferedBytes()) {
+      return;
+    }
+    for (NettyConnection connection : connections) {
+      bufferedBytes += connection.measureBufferGrowth();
+    }
+    while (bufferedBytes > settings.maxBufferedBytes()) {
+      Collections.max(connections, Comparator.comparingLong(NettyConnection::getMeasuredBytes))
+          .abort(
+              "buffer_limit", "max_buffered_bytes=" + settings.maxBufferedBytes() + " is exceeded");
+    }
+  }
+
+  void reportDroppedConnection(String reason, String peer, String detail) {
+    metrics.getCounter("dropped_connections_total", "reason", reason).increment();
+    if (System.nanoTime() - lastWarningNanos >= WARNING_INTERVAL_NANOS) {
+      lastWarningNanos = System.nanoTime();
+      LoggerFactory.getLogger(NettyRuntime.class)
+          .warn(
+              "Closed the connection with peer={}: {}", peer, detail.replaceAll("\\p{Cntrl}", "?"));
+    }
+  }
+
+  void reportInternalError(Throwable error) {
+    metrics.getCounter("internal_errors_total").increment();
+    LoggerFactory.getLogger(NettyRuntime.class)
+        .error("Uncaught exception on the event loop", error);
+  }
+
+  void setLastHandshakeError(RequestError error) {
+    lastHandshakeError = error;
+  }
+
+  @Nullable RequestError getLastHandshakeError() {
+    return lastHandshakeError;
+  }
+
+  private void flushConnections() {
+    while (!flushQueue.isEmpty()) {
+      flushQueue.remove().flush();
+    }
+  }
+}

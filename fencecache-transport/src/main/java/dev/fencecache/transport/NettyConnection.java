@@ -1,0 +1,351 @@
+package dev.fencecache.transport;
+
+import dev.fencecache.core.codec.MalformedMessageException;
+import dev.fencecache.core.codec.MessageCodec;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.HandshakeMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.core.runtime.Timer;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.NotSslRecordException;
+import java.io.IOException;
+import java.util.Locale;
+import java.util.Set;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One TCP connection. Its state moves from HANDSHAKE to OPEN, and from either to CLOSED.
+ *
+ * <p>The accepting side stops reading requests while it cannot write replies. The connecting side
+ * always reads, so the two cannot deadlock. Confined to the event loop.
+ */
+@SuppressWarnings(
+    "FutureReturnValueIgnored") // Nothing depends on the outcome of closing a channel.
+final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+  private static final WriteBufferWaterMark WATERMARK =
+      new WriteBufferWaterMark(256 * 1024, 1024 * 1024);
+
+  /** Fits a fill of the largest value or a read of the most keys. */
+  private static final int MAX_READER_FRAME_BYTES = 2 * Limits.MAX_VALUE_BYTES;
+
+  private enum State {
+    HANDSHAKE,
+    OPEN,
+    CLOSED
+  }
+
+  private final NodeContext context;
+  private final AccessPolicy accessPolicy;
+  private final ConnectionSet connections;
+  private final ConnectionHandler handler;
+  private final boolean accepted;
+  private final SendQueue sendQueue;
+  private final ReceiveBuffer receiveBuffer;
+  private final Timer handshakeTimer;
+  private @Nullable Channel channel;
+  private State state = State.HANDSHAKE;
+  private String peerId;
+  private Set<Permission> permissions = Set.of();
+  private int maxFrameBytes = Handshake.MAX_FRAME_BYTES;
+  private long measuredBytes;
+  private boolean flushRequested;
+  private boolean delayedFlushScheduled;
+  private boolean backpressured;
+
+  NettyConnection(
+      NodeContext context,
+      TransportSettings settings,
+      ConnectionSet connections,
+      boolean accepted,
+      String peerId,
+      ConnectionHandler handler) {
+    this.context = context;
+    this.accessPolicy = settings.accessPolicy();
+    this.connections = connections;
+    this.handler = handler;
+    this.accepted = accepted;
+    this.peerId = peerId;
+    sendQueue = new SendQueue(context, settings.codec());
+    receiveBuffer = new ReceiveBuffer(settings.codec());
+    handshakeTimer = context.schedule(Handshake.TIMEOUT.toNanos(), this::close);
+    if (!accepted) {
+      sendQueue.addMessage(
+          new HandshakeMessage.Hello(
+              Handshake.PROTOCOL_VERSION, context.getNodeId(), settings.credential()));
+    }
+    connections.addConnection(this);
+  }
+
+  @Override
+  public void send(Message message) {
+    if (isClosed()) {
+      return;
+    }
+    sendQueue.addMessage(message);
+    requestFlush();
+    if (sendQueue.getByteCount() > WATERMARK.high()) {
+      backpressured = true;
+      connections.enforceBufferLimit(this);
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    return !isClosed() && !backpressured;
+  }
+
+  @Override
+  public void close() {
+    if (isClosed()) {
+      return;
+    }
+    state = State.CLOSED;
+    handshakeTimer.cancel();
+    if (channel != null) {
+      writeDueFrames();
+      // Closing from the head of the pipeline skips the TLS shutdown, which would keep the buffers
+      // of a stalled peer for seconds.
+      ChannelHandlerContext head = channel.pipeline().firstContext();
+      if (head != null) {
+        head.close();
+      }
+    }
+    sendQueue.discardFrames();
+    receiveBuffer.discardBytes();
+    connections.removeConnection(this);
+    context.execute(() -> handler.onClose(this));
+  }
+
+  @Override
+  public String getPeerId() {
+    return peerId;
+  }
+
+  @Override
+  public boolean hasPermission(Permission permission) {
+    return permissions.contains(permission);
+  }
+
+  boolean isClosed() {
+    return state == State.CLOSED;
+  }
+
+  void abort(String reason, String detail) {
+    connections.reportDroppedConnection(reason, peerId, detail);
+    close();
+  }
+
+  void requestFlush() {
+    if (!flushRequested) {
+      flushRequested = true;
+      connections.enqueueFlush(this);
+    }
+  }
+
+  void flush() {
+    flushRequested = false;
+    if (isClosed()) {
+      return;
+    }
+    long waitNanos = writeDueFrames();
+    if (waitNanos > 0 && !delayedFlushScheduled) {
+      delayedFlushScheduled = true;
+      context.schedule(
+          waitNanos,
+          () -> {
+            delayedFlushScheduled = false;
+            requestFlush();
+          });
+    }
+    if (backpressured) {
+      context.execute(this::endBackpressureIfDrained);
+    }
+    connections.enforceBufferLimit(this);
+  }
+
+  /** Measures the buffers and returns their growth since the previous measurement. */
+  long measureBufferGrowth() {
+    long previousBytes = measuredBytes;
+    measuredBytes = sendQueue.getByteCount() + receiveBuffer.getCapacity();
+    if (!isClosed() && channel != null && channel.isActive()) {
+      measuredBytes +=
+          channel.isWritable()
+              ? Math.max(0, WATERMARK.high() - channel.bytesBeforeUnwritable())
+              : WATERMARK.low() + channel.bytesBeforeWritable();
+    }
+    return measuredBytes - previousBytes;
+  }
+
+  long getMeasuredBytes() {
+    return measuredBytes;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext handlerContext) {
+    channel = handlerContext.channel();
+    channel
+        .config()
+        .setWriteBufferWaterMark(WATERMARK)
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(8192, 8192, 256 * 1024));
+    Sockets.enableDeadPeerDetection(channel);
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext handlerContext) {
+    requestFlush();
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext handlerContext) {
+    close();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext handlerContext) {
+    if (handlerContext.channel().isWritable()) {
+      context.execute(this::endBackpressureIfDrained);
+    } else {
+      backpressured = true;
+    }
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext handlerContext, Object received) {
+    receiveBuffer.addBytes((ByteBuf) received);
+    if (isClosed()) {
+      receiveBuffer.discardBytes();
+    } else {
+      dispatchMessages(handlerContext.channel());
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable error) {
+    if (isClosed()) {
+      return;
+    }
+    if (error instanceof MalformedMessageException) {
+      refuse(RequestError.of(ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage())));
+    } else if ((error instanceof SSLException ? error : error.getCause())
+        instanceof SSLException cause) {
+      // The message of a NotSslRecordException can quote the peer's bytes, and so its credential.
+      String detail =
+          cause instanceof NotSslRecordException
+              ? "the peer does not use TLS"
+              : "TLS failed: " + cause.getMessage();
+      if (!accepted) {
+        connections.setLastHandshakeError(RequestError.of(ErrorCode.UNAVAILABLE, detail));
+      }
+      abort("tls", detail);
+    } else {
+      if (!(error instanceof IOException)) {
+        connections.reportInternalError(error);
+      }
+      close();
+    }
+  }
+
+  private long writeDueFrames() {
+    if (channel == null
+        || !channel.isActive()
+        || context.getFaults().blockedPeerIds().contains(peerId)) {
+      return 0;
+    }
+    return sendQueue.flushTo(channel);
+  }
+
+  private void endBackpressureIfDrained() {
+    if (!backpressured
+        || isClosed()
+        || channel == null
+        || !channel.isWritable()
+        || sendQueue.getByteCount() > WATERMARK.low()) {
+      return;
+    }
+    backpressured = false;
+    try {
+      dispatchMessages(channel);
+      if (state == State.OPEN && !backpressured) {
+        handler.onWritable(this);
+      }
+    } catch (RuntimeException e) {
+      channel.pipeline().fireExceptionCaught(e);
+    }
+  }
+
+  private void dispatchMessages(Channel source) {
+    while (!isClosed() && !(accepted && backpressured)) {
+      Message message = receiveBuffer.pollMessage(maxFrameBytes);
+      if (message == null) {
+        break;
+      }
+      if (state == State.HANDSHAKE) {
+        completeHandshake(message);
+      } else if (accepted && !hasPermission(message.getRequiredPermission())) {
+        send(
+            new ControlMessage.Failure(
+                message.callId(),
+                RequestError.of(
+                    ErrorCode.PERMISSION_DENIED,
+                    "the credential lacks permission=" + message.getRequiredPermission())));
+      } else {
+        handler.onMessage(this, message);
+      }
+    }
+    if (!isClosed()) {
+      source.config().setAutoRead(!(accepted && backpressured));
+      connections.enforceBufferLimit(this);
+    }
+  }
+
+  private void completeHandshake(Message message) {
+    if (accepted && message instanceof HandshakeMessage.Hello hello) {
+      permissions = accessPolicy.findPermissions(hello.credential());
+      RequestError refusal = Handshake.findRefusal(hello, permissions);
+      if (refusal != null) {
+        refuse(refusal);
+        return;
+      }
+      send(new HandshakeMessage.HelloReply(context.getNodeId()));
+      markOpen(hello.senderId());
+    } else if (!accepted && message instanceof HandshakeMessage.HelloReply reply) {
+      markOpen(reply.senderId());
+    } else if (!accepted && message instanceof ControlMessage.Failure failure) {
+      connections.setLastHandshakeError(failure.error());
+      abort("refused_by_peer", failure.error().detail());
+    } else {
+      throw new MalformedMessageException("the first message must be a handshake");
+    }
+  }
+
+  private void markOpen(String announcedPeerId) {
+    peerId = announcedPeerId;
+    state = State.OPEN;
+    maxFrameBytes =
+        permissions.equals(Set.of(Permission.READ))
+            ? MAX_READER_FRAME_BYTES
+            : MessageCodec.MAX_MESSAGE_BYTES;
+    handshakeTimer.cancel();
+    handler.onOpen(this);
+  }
+
+  private void refuse(RequestError error) {
+    if (accepted) {
+      send(new ControlMessage.Failure(0, error));
+    }
+    abort(error.code().name().toLowerCase(Locale.ROOT), error.detail());
+  }
+}

@@ -1,0 +1,297 @@
+package dev.fencecache.transport;
+
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.core.runtime.Clock;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.InjectedFaults;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The production {@link NodeContext}: one Netty event loop on a daemon thread, with real sockets
+ * and clocks.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Channel failures reach the pipeline's handlers.
+public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
+  private static final int CONNECT_TIMEOUT_MILLIS = 1500;
+
+  /** Tasks yield to socket reads and flushes after this long; Netty's default is a second. */
+  private static final int TASK_QUANTUM_MILLIS = 1;
+
+  private final String nodeId;
+  private final TransportSettings settings;
+  private final Metrics metrics;
+  private final SingleThreadIoEventLoop eventLoop;
+  private final ConnectionSet connections;
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  // Name resolution blocks, so it stays off the event loop.
+  private final ExecutorService resolver =
+      Executors.newFixedThreadPool(2, new DefaultThreadFactory("fencecache-resolver", true));
+  private volatile InjectedFaults faults = InjectedFaults.NONE;
+
+  public NettyRuntime(String nodeId, TransportSettings settings) {
+    this(nodeId, settings, new Metrics());
+  }
+
+  /** Creates a runtime that shares {@code metrics} with the process's other runtimes. */
+  public NettyRuntime(String nodeId, TransportSettings settings, Metrics metrics) {
+    Handshake.checkPeerId(nodeId);
+    this.nodeId = nodeId;
+    this.settings = settings;
+    this.metrics = metrics;
+    eventLoop =
+        new SingleThreadIoEventLoop(
+            null,
+            new DefaultThreadFactory("fencecache-loop", true),
+            Sockets.createIoHandlerFactory(),
+            Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            TASK_QUANTUM_MILLIS);
+    connections = new ConnectionSet(eventLoop, settings, metrics);
+  }
+
+  /**
+   * Serves the cluster protocol and returns the bound address. Blocks, so call it off the event
+   * loop.
+   */
+  public InetSocketAddress listen(InetSocketAddress address, ConnectionHandler handler) {
+    settings.accessPolicy().checkListenAddress(address);
+    return (InetSocketAddress)
+        bindServer(
+                address,
+                channel -> {
+                  if (!connections.tryAccept(channel)) {
+                    channel.close();
+                    return;
+                  }
+                  if (settings.tls() != null) {
+                    channel.pipeline().addLast(settings.tls().createServerHandler(channel.alloc()));
+                  }
+                  channel
+                      .pipeline()
+                      .addLast(
+                          new NettyConnection(
+                              this,
+                              settings,
+                              connections,
+                              /* accepted= */ true,
+                              String.valueOf(channel.remoteAddress()),
+                              handler));
+                })
+            .localAddress();
+  }
+
+  /** Binds a listener of any protocol to this event loop. Blocks, so call it off the event loop. */
+  public Channel bindServer(InetSocketAddress address, Consumer<Channel> initializer) {
+    ChannelFuture binding =
+        new ServerBootstrap()
+            .group(eventLoop)
+            .channelFactory((ChannelFactory<ServerChannel>) Sockets::createServerChannel)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(createInitializer(initializer))
+            .bind(address)
+            .awaitUninterruptibly();
+    if (!binding.isSuccess()) {
+      throw new UncheckedIOException(
+          "cannot listen on address=" + address + ": " + binding.cause().getMessage(),
+          new IOException(binding.cause()));
+    }
+    return binding.channel();
+  }
+
+  @Override
+  public Connection connect(Member member, ConnectionHandler handler) {
+    var connection =
+        new NettyConnection(
+            this, settings, connections, /* accepted= */ false, member.id(), handler);
+    if (eventLoop.isShuttingDown()) {
+      return connection;
+    }
+    CompletableFuture.supplyAsync(
+            () -> new InetSocketAddress(member.host(), member.port()), resolver)
+        .thenAcceptAsync(address -> openChannel(member, address, connection), this::execute)
+        .exceptionally(
+            failure -> {
+              execute(connection::close);
+              return null;
+            });
+    return connection;
+  }
+
+  private void openChannel(Member member, InetSocketAddress address, NettyConnection connection) {
+    if (address.isUnresolved() || connection.isClosed()) {
+      connection.close();
+      return;
+    }
+    new Bootstrap()
+        .group(eventLoop)
+        .channelFactory((ChannelFactory<Channel>) Sockets::createChannel)
+        .disableResolver()
+        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+        .handler(
+            createInitializer(
+                channel -> {
+                  if (settings.tls() != null) {
+                    channel
+                        .pipeline()
+                        .addLast(
+                            settings
+                                .tls()
+                                .createClientHandler(
+                                    channel.alloc(), member.host(), member.port()));
+                  }
+                  channel.pipeline().addLast(connection);
+                }))
+        .connect(address)
+        .addListener(
+            result -> {
+              if (!result.isSuccess()) {
+                execute(connection::close);
+              }
+            });
+  }
+
+  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        initializer.accept(channel);
+      }
+    };
+  }
+
+  /** Runs {@code supplier} on the event loop and waits for its result or exception. Thread-safe. */
+  public <T> T call(Supplier<T> supplier) {
+    return eventLoop.inEventLoop()
+        ? supplier.get()
+        : eventLoop.submit(supplier::get).syncUninterruptibly().getNow();
+  }
+
+  /** Replaces the injected faults. Thread-safe. */
+  public void setFaults(InjectedFaults faults) {
+    this.faults = faults;
+    execute(connections::requestFlushOfAll);
+  }
+
+  /**
+   * Returns why an outbound connection was last refused or failed its TLS handshake, for error
+   * messages. Thread-safe.
+   */
+  public @Nullable RequestError getLastHandshakeError() {
+    return connections.getLastHandshakeError();
+  }
+
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  @Override
+  public String getNodeId() {
+    return nodeId;
+  }
+
+  @Override
+  public Clock getClock() {
+    return this;
+  }
+
+  @Override
+  public long readNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long readWallMillis() {
+    return System.currentTimeMillis() + faults.clockOffsetMillis();
+  }
+
+  @Override
+  public Metrics getMetrics() {
+    return metrics;
+  }
+
+  @Override
+  public InjectedFaults getFaults() {
+    return faults;
+  }
+
+  /**
+   * Returns a generator seeded by the operating system, so that request and history ids differ
+   * between processes.
+   */
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  /** Runs {@code task} on the event loop, or discards it after {@link #close}. */
+  @Override
+  public void execute(Runnable task) {
+    try {
+      eventLoop.execute(task);
+    } catch (RejectedExecutionException e) {
+      if (!eventLoop.isShuttingDown()) {
+        throw e;
+      }
+    }
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    Future<?> future =
+        eventLoop.schedule(() -> runTimerTask(task), delayNanos, TimeUnit.NANOSECONDS);
+    return () -> future.cancel(false);
+  }
+
+  private void runTimerTask(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | Error e) {
+      connections.reportInternalError(e);
+    }
+  }
+
+  /** Flushes and closes all connections and stops the event loop. Thread-safe and idempotent. */
+  @Override
+  public void close() {
+    execute(
+        () -> {
+          eventLoop.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+          connections.closeAll();
+          resolver.shutdownNow();
+        });
+    if (!eventLoop.inEventLoop()) {
+      eventLoop.terminationFuture().awaitUninterruptibly(5, TimeUnit.SECONDS);
+    }
+  }
+}

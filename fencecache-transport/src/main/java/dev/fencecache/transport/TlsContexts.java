@@ -1,0 +1,98 @@
+package dev.fencecache.transport;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * TLS 1.3 from PEM files. New connections use files that were replaced since the start.
+ * Thread-safe.
+ */
+public final class TlsContexts {
+  private final ReloadingContext clientContext;
+  private final @Nullable ReloadingContext serverContext;
+
+  private TlsContexts(Path caFile, @Nullable ReloadingContext serverContext) {
+    this.clientContext =
+        new ReloadingContext(
+            List.of(caFile),
+            () ->
+                SslContextBuilder.forClient()
+                    .trustManager(caFile.toFile())
+                    .endpointIdentificationAlgorithm("HTTPS"));
+    this.serverContext = serverContext;
+  }
+
+  /** Loads contexts that trust only {@code caFile} and verify the server's host name. */
+  public static TlsContexts loadForClient(Path caFile) {
+    return new TlsContexts(caFile, null);
+  }
+
+  /** Loads contexts that can also accept connections. {@code keyFile} is unencrypted PKCS #8. */
+  public static TlsContexts loadForNode(Path caFile, Path certificateFile, Path keyFile) {
+    return new TlsContexts(
+        caFile,
+        new ReloadingContext(
+            List.of(certificateFile, keyFile),
+            () -> SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())));
+  }
+
+  public SslHandler createClientHandler(ByteBufAllocator allocator, String host, int port) {
+    return clientContext.getContext().newHandler(allocator, host, port);
+  }
+
+  public SslHandler createServerHandler(ByteBufAllocator allocator) {
+    return Objects.requireNonNull(serverContext, "a TLS listener needs a certificate and a key")
+        .getContext()
+        .newHandler(allocator);
+  }
+
+  private static final class ReloadingContext {
+    private final List<Path> files;
+    private final Supplier<SslContextBuilder> builderFactory;
+    private List<Long> modificationTimes;
+    private SslContext context;
+
+    ReloadingContext(List<Path> files, Supplier<SslContextBuilder> builderFactory) {
+      this.files = files;
+      this.builderFactory = builderFactory;
+      this.modificationTimes = readModificationTimes();
+      this.context = buildContext();
+    }
+
+    synchronized SslContext getContext() {
+      List<Long> currentTimes = readModificationTimes();
+      if (!currentTimes.equals(modificationTimes)) {
+        modificationTimes = currentTimes;
+        try {
+          context = buildContext();
+        } catch (IllegalArgumentException e) {
+          LoggerFactory.getLogger(TlsContexts.class)
+              .warn("Keeping the previous TLS context: {}", e.getMessage());
+        }
+      }
+      return context;
+    }
+
+    private List<Long> readModificationTimes() {
+      return files.stream().map(file -> file.toFile().lastModified()).toList();
+    }
+
+    private SslContext buildContext() {
+      try {
+        return builderFactory.get().protocols("TLSv1.3").build();
+      } catch (SSLException | IllegalArgumentException e) {
+        throw new IllegalArgumentException(
+            "cannot load TLS files=" + files + ": " + e.getMessage(), e);
+      }
+    }
+  }
+}

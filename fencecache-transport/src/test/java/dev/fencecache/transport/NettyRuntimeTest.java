@@ -1,0 +1,252 @@
+package dev.fencecache.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.codec.MessageCodec;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.ControlMessage.Failure;
+import dev.fencecache.core.message.ControlMessage.Ping;
+import dev.fencecache.core.message.ControlMessage.Pong;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.InjectedFaults;
+import dev.fencecache.core.runtime.Permission;
+import io.netty.pkitesting.CertificateBuilder;
+import io.netty.pkitesting.X509Bundle;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class NettyRuntimeTest {
+  private static final String CREDENTIAL = "reader-secret";
+  private static final String CLOSED = "closed";
+  private final List<NettyRuntime> runtimes = new ArrayList<>();
+  private final TransportSettings settings =
+      TransportSettings.createDefault()
+          .withCredential(CREDENTIAL)
+          .withAccessPolicy(AccessPolicy.NONE.withGrant(CREDENTIAL, Permission.READ));
+  @TempDir Path directory;
+  private NettyRuntime server;
+  private int port;
+
+  private final class Peer implements ConnectionHandler {
+    final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
+    final NettyRuntime runtime;
+    final Connection connection;
+
+    Peer(TransportSettings peerSettings) {
+      runtime = startRuntime("client-" + runtimes.size(), peerSettings);
+      connection =
+          runtime.call(
+              () -> runtime.connect(new Member("cache-1", Role.CACHE, "localhost", port), this));
+    }
+
+    void send(Message message) {
+      runtime.execute(() -> connection.send(message));
+    }
+
+    Object exchange(Message message) throws InterruptedException {
+      send(message);
+      return events.take();
+    }
+
+    @Override
+    public void onMessage(Connection source, Message message) {
+      events.add(message instanceof CacheMessage.Hit hit ? hit.callId() : message);
+    }
+
+    @Override
+    public void onClose(Connection source) {
+      events.add(CLOSED);
+    }
+  }
+
+  private NettyRuntime startRuntime(String id, TransportSettings runtimeSettings) {
+    var runtime = new NettyRuntime(id, runtimeSettings);
+    runtimes.add(runtime);
+    return runtime;
+  }
+
+  private void startServer(TransportSettings serverSettings) {
+    var largestAnswer = new Answer(1, new byte[Limits.MAX_VALUE_BYTES], 1, 1, 1);
+    server = startRuntime("cache-1", serverSettings);
+    port =
+        server
+            .listen(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                (connection, message) ->
+                    connection.send(
+                        message instanceof CacheMessage.Get
+                            ? new CacheMessage.Hit(message.callId(), largestAnswer)
+                            : new Pong(message.callId())))
+            .getPort();
+  }
+
+  private TlsContexts createTls(String name, String host) throws Exception {
+    X509Bundle authority =
+        new CertificateBuilder()
+            .subject("CN=" + name)
+            .setIsCertificateAuthority(true)
+            .buildSelfSigned();
+    X509Bundle node =
+        new CertificateBuilder().subject("CN=node").addSanDnsName(host).buildIssuedBy(authority);
+    return TlsContexts.loadForNode(
+        Files.writeString(directory.resolve(name + ".ca"), authority.getCertificatePEM()),
+        Files.writeString(directory.resolve(name + ".crt"), node.getCertificatePEM()),
+        Files.writeString(directory.resolve(name + ".key"), node.getPrivateKeyPEM()));
+  }
+
+  @AfterEach
+  void closeRuntimes() {
+    runtimes.forEach(NettyRuntime::close);
+  }
+
+  @Test
+  void deliversRepliesInOrderWhenTheyExceedTheBufferLimit() throws Exception {
+    startServer(settings.withLimits(10, MessageCodec.MAX_MESSAGE_BYTES));
+    var peer = new Peer(settings);
+    for (long callId = 1; callId <= 200; callId++) {
+      peer.send(new CacheMessage.Get(callId, Key.of("large"), 1, 1));
+    }
+    for (long callId = 1; callId <= 200; callId++) {
+      assertThat(peer.events.take()).isEqualTo(callId);
+    }
+  }
+
+  @Test
+  void refusesAnUnknownCredential() throws Exception {
+    startServer(settings);
+    var peer = new Peer(settings.withCredential("wrong"));
+    assertThat(peer.events.take()).isEqualTo(CLOSED);
+    assertThat(peer.runtime.getLastHandshakeError().code()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+  }
+
+  @Test
+  void refusesACommitFromAReaderAndStaysOpen() throws Exception {
+    startServer(settings);
+    var peer = new Peer(settings);
+    var transaction =
+        new Transaction(
+            new RequestId(1, 1), List.of(new Write(Key.of("key"), null, Write.ANY_VERSION)));
+    var failure = (Failure) peer.exchange(new OriginMessage.CommitRequest(7, transaction));
+    assertThat(failure.callId()).isEqualTo(7);
+    assertThat(failure.error().code()).isEqualTo(ErrorCode.PERMISSION_DENIED);
+    assertThat(peer.exchange(new Ping(8))).isEqualTo(new Pong(8));
+  }
+
+  @Test
+  void refusesAnonymousAccessBeyondLoopback() {
+    AccessPolicy policy = AccessPolicy.NONE.withGrant(AccessPolicy.ANONYMOUS, Permission.READ);
+    assertThatThrownBy(() -> policy.checkListenAddress(new InetSocketAddress(0)))
+        .hasMessageContaining("authentication is required");
+  }
+
+  @Test
+  void closesOnlyTheConnectionThatSendsAnotherProtocol() throws Exception {
+    startServer(settings);
+    var peer = new Peer(settings);
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket.getOutputStream().write("POST / HTTP/1.1\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+      assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+          .contains("frame_bytes=");
+    }
+    assertThat(peer.exchange(new Ping(1))).isEqualTo(new Pong(1));
+  }
+
+  @Test
+  void closesConnectionsBeyondTheLimit() throws Exception {
+    startServer(settings.withLimits(1, settings.maxBufferedBytes()));
+    assertThat(new Peer(settings).exchange(new Ping(1))).isEqualTo(new Pong(1));
+    assertThat(new Peer(settings).exchange(new Ping(1))).isEqualTo(CLOSED);
+  }
+
+  @Test
+  void holdsMessagesUntilAPartitionEnds() throws Exception {
+    startServer(settings);
+    var peer = new Peer(settings);
+    assertThat(peer.exchange(new Ping(1))).isEqualTo(new Pong(1));
+    server.setFaults(
+        new InjectedFaults(Set.of(peer.runtime.getNodeId()), 0, 0, 0, InjectedFaults.UNTHROTTLED));
+    peer.send(new Ping(2));
+    assertThat(peer.events.poll(200, TimeUnit.MILLISECONDS)).isNull();
+    server.setFaults(InjectedFaults.NONE);
+    assertThat(peer.events.take()).isEqualTo(new Pong(2));
+  }
+
+  @Test
+  void closesAPartitionedConnectionWhoseBufferOverflows() throws Exception {
+    startServer(settings);
+    var peer = new Peer(settings.withLimits(1, MessageCodec.MAX_MESSAGE_BYTES));
+    peer.runtime.setFaults(
+        new InjectedFaults(Set.of("cache-1"), 0, 0, 0, InjectedFaults.UNTHROTTLED));
+    for (int index = 0; index < 30; index++) {
+      peer.send(new CacheMessage.Hit(1, new Answer(1, new byte[Limits.MAX_VALUE_BYTES], 1, 1, 1)));
+    }
+    assertThat(peer.events.take()).isEqualTo(CLOSED);
+    assertThat(
+            peer.runtime
+                .getMetrics()
+                .getCounter("dropped_connections_total", "reason", "buffer_limit")
+                .getCount())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void appliesTheInjectedSendDelay() throws Exception {
+    startServer(settings);
+    server.setFaults(new InjectedFaults(Set.of(), 300, 0, 0, InjectedFaults.UNTHROTTLED));
+    var peer = new Peer(settings);
+    long startNanos = System.nanoTime();
+    assertThat(peer.exchange(new Ping(1))).isEqualTo(new Pong(1));
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(300));
+  }
+
+  @Test
+  void connectsOverTlsOnlyWithTheTrustedAuthority() throws Exception {
+    TlsContexts trusted = createTls("trusted", "localhost");
+    startServer(settings.withTls(trusted));
+    var peer = new Peer(settings.withTls(trusted));
+    assertThat(peer.exchange(new CacheMessage.Get(1, Key.of("large"), 1, 1))).isEqualTo(1L);
+    assertThat(peer.exchange(new Ping(2))).isEqualTo(new Pong(2));
+    assertThat(new Peer(settings.withTls(createTls("other", "localhost"))).exchange(new Ping(1)))
+        .isEqualTo(CLOSED);
+    assertThat(new Peer(settings).exchange(new Ping(1))).isEqualTo(CLOSED);
+  }
+
+  @Test
+  void refusesACertificateForAnotherHost() throws Exception {
+    TlsContexts tls = createTls("trusted", "other.example");
+    startServer(settings.withTls(tls));
+    var peer = new Peer(settings.withTls(tls));
+    assertThat(peer.exchange(new Ping(1))).isEqualTo(CLOSED);
+    assertThat(peer.runtime.getLastHandshakeError().detail()).contains("TLS failed");
+  }
+}
