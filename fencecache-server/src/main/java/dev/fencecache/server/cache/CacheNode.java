@@ -1,0 +1,141 @@
+package dev.fencecache.server.cache;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.link.FailoverProber;
+import dev.fencecache.core.link.HistoryTracker;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.signing.Signer;
+import dev.fencecache.server.control.ControlService;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cache node. It answers with entries whose freshness it can prove by position, and otherwise
+ * grants leases; no answer depends on its clock. Confined to the event loop.
+ */
+public final class CacheNode implements ConnectionHandler {
+  private static final RequestError STARTING_ERROR =
+      new RequestError(
+          ErrorCode.UNAVAILABLE,
+          "the node has not learned the database's history",
+          100,
+          null,
+          null);
+
+  private final NodeContext context;
+  private final Signer signer;
+  private final CacheSettings settings;
+  private final MemorySegment memory;
+  private final FailoverProber prober;
+  private final ControlService control;
+  private final HistoryTracker historyTracker;
+  private @Nullable CacheService service;
+
+  public CacheNode(NodeContext context, ClusterView view, Signer signer, CacheSettings settings) {
+    this.context = context;
+    this.signer = signer;
+    this.settings = settings;
+    memory = settings.allocator().allocateMemory(settings.memoryBytes());
+    prober =
+        new FailoverProber(context, view, List.of(Role.RELAY, Role.PRIMARY_GROUP, Role.REPLICA));
+    control = new ControlService(context, view, prober);
+    historyTracker = new HistoryTracker(context, prober, this::adoptHistory);
+    context.getMetrics().registerGauge("memory_limit_bytes", () -> (double) memory.byteSize());
+  }
+
+  public void start() {
+    historyTracker.verifyHistory();
+    new FreshnessMonitor(
+            context, prober, position -> service != null && service.hasReached(position))
+        .start();
+  }
+
+  /** Returns whether every slot that this node tracks has a stream. */
+  public boolean isReady() {
+    return service != null && service.isReady();
+  }
+
+  public ClusterView getView() {
+    return control.getView();
+  }
+
+  /** Returns up to ten of the most read keys with their estimated reads per second. */
+  public List<KeyStatistic> findHottestKeys() {
+    return service == null ? List.of() : service.getSampler().findHottestKeys();
+  }
+
+  /** Returns up to ten of the largest entries with their sizes in bytes. */
+  public List<KeyStatistic> findLargestKeys() {
+    return service == null ? List.of() : service.getSampler().findLargestKeys();
+  }
+
+  @Override
+  public void onMessage(Connection connection, Message message) {
+    if (message instanceof CacheMessage.Get get) {
+      handleGet(connection, get);
+    } else if (message instanceof CacheMessage notification && message.callId() == 0) {
+      if (service != null) {
+        service.handleNotification(notification);
+      }
+    } else {
+      control.handleMessage(connection, message);
+    }
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    control.removeConnection(connection);
+    if (service != null) {
+      service.removeConnection(connection);
+    }
+  }
+
+  private void handleGet(Connection connection, CacheMessage.Get get) {
+    if (service == null) {
+      context.getMetrics().getCounter("reads_total", "result", "unavailable").increment();
+      connection.send(new ControlMessage.Failure(get.callId(), STARTING_ERROR));
+    } else if (get.historyId() != service.getHistoryId()) {
+      context.getMetrics().getCounter("reads_total", "result", "other_history").increment();
+      connection.send(
+          new ControlMessage.Failure(get.callId(), createMismatchError(service.getHistoryId())));
+      historyTracker.verifyHistory();
+    } else {
+      service.handleGet(connection, get);
+    }
+  }
+
+  private void adoptHistory(LogPosition probe) {
+    if (service != null) {
+      service.close(createMismatchError(probe.historyId()));
+    }
+    var state =
+        new CacheState(probe.historyId(), memory, settings.fenceCapacity(), context.getMetrics());
+    var follower =
+        new StreamFollower(context, state, historyTracker::verifyHistory, this::updateView);
+    service = new CacheService(context, signer, settings, state, follower);
+    service.applyView(control.getView());
+  }
+
+  private void updateView(ClusterView view) {
+    if (control.updateView(view)) {
+      prober.updateView(view);
+      if (service != null) {
+        service.applyView(view);
+      }
+    }
+  }
+
+  private static RequestError createMismatchError(long historyId) {
+    return RequestError.of(ErrorCode.HISTORY_MISMATCH, "the node is in historyId=" + historyId);
+  }
+}

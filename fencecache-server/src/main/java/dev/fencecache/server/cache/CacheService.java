@@ -1,0 +1,126 @@
+package dev.fencecache.server.cache;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.SlotAssignment;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.signing.Signer;
+
+/** Serves clients' requests within one history. A new history replaces the whole service. */
+final class CacheService {
+  private final NodeContext context;
+  private final Signer signer;
+  private final CacheState state;
+  private final StreamFollower follower;
+  private final LeaseTable leases;
+  private final KeySampler sampler;
+  private final Counter hitCounter;
+  private final Counter deleteCounter;
+
+  CacheService(
+      NodeContext context,
+      Signer signer,
+      CacheSettings settings,
+      CacheState state,
+      StreamFollower follower) {
+    this.context = context;
+    this.signer = signer;
+    this.state = state;
+    this.follower = follower;
+    leases = new LeaseTable(context, state, settings);
+    sampler = new KeySampler(context, state);
+    hitCounter = context.getMetrics().getCounter("reads_total", "result", "hit");
+    deleteCounter = context.getMetrics().getCounter("deletes_total", "outcome", "applied");
+  }
+
+  long getHistoryId() {
+    return state.getHistoryId();
+  }
+
+  KeySampler getSampler() {
+    return sampler;
+  }
+
+  boolean isReady() {
+    return follower.getLowestAppliedPosition() != CacheState.NO_STREAM;
+  }
+
+  boolean hasReached(LogPosition position) {
+    return position.historyId() == getHistoryId()
+        && follower.getLowestAppliedPosition() >= position.position();
+  }
+
+  void applyView(ClusterView view) {
+    follower.trackSlots(
+        view, new SlotAssignment(view).findSlots(context.getNodeId(), view.copyCount()));
+  }
+
+  /** Serves a request whose {@code historyId} the caller has checked. */
+  void handleGet(Connection connection, CacheMessage.Get get) {
+    sampler.recordRead(get.key());
+    Answer answer = state.readEntry(get.key(), get.floor());
+    if (answer == null) {
+      leases.handleMiss(connection, get);
+    } else {
+      hitCounter.increment();
+      connection.send(new CacheMessage.Hit(get.callId(), answer));
+    }
+  }
+
+  /** Applies a one-way message. One that is forged or from another history changes nothing. */
+  void handleNotification(CacheMessage message) {
+    switch (message) {
+      case CacheMessage.Fill fill -> handleFill(fill.key(), fill.leaseId(), fill.answer());
+      case CacheMessage.Delete delete -> handleDelete(delete);
+      case CacheMessage.ReleaseLease release -> leases.handleRelease(release);
+      default -> context.getMetrics().getCounter("unexpected_messages_total").increment();
+    }
+  }
+
+  void removeConnection(Connection connection) {
+    leases.removeConnection(connection);
+  }
+
+  /** Stops using the state and fails the deferred requests with {@code error}. */
+  void close(RequestError error) {
+    follower.close();
+    leases.close(error);
+  }
+
+  private void handleFill(Key key, long leaseId, SignedAnswer signedAnswer) {
+    Answer answer = signedAnswer.answer();
+    if (answer.historyId() != getHistoryId()) {
+      countOutcome("fills_total", "other_history");
+    } else if (!signer.verifyAnswer(key, signedAnswer)) {
+      countOutcome("fills_total", "invalid_signature");
+    } else {
+      byte[] value = answer.value();
+      if (state.fillEntry(key, answer) && value != null) {
+        sampler.recordFill(key, value.length);
+      }
+      leases.handleFill(key, leaseId, answer);
+    }
+  }
+
+  private void handleDelete(CacheMessage.Delete delete) {
+    if (delete.historyId() != getHistoryId()) {
+      countOutcome("deletes_total", "other_history");
+    } else if (!signer.verifyInvalidation(getHistoryId(), delete.record(), delete.signature())) {
+      countOutcome("deletes_total", "invalid_signature");
+    } else {
+      deleteCounter.increment();
+      state.invalidateKey(delete.record().key().getHash(), delete.record().position());
+    }
+  }
+
+  private void countOutcome(String counterName, String outcome) {
+    context.getMetrics().getCounter(counterName, "outcome", outcome).increment();
+  }
+}

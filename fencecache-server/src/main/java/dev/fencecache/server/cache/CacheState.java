@@ -1,0 +1,135 @@
+package dev.fencecache.server.cache;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.server.cache.entries.EntryStore;
+import java.lang.foreign.MemorySegment;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries, fences and streams of one history, and the rules that prove an entry fresh.
+ *
+ * <p>Invariant: no write to a key has a position in {@code (fence(key), appliedPosition]}. A slot
+ * without a stream still stores entries, which prove only their own {@code validThrough}.
+ */
+final class CacheState {
+  /** The applied position of a slot without a stream. */
+  static final long NO_STREAM = -1;
+
+  private final long historyId;
+  private final FenceTable fences;
+  private final EntryStore entries;
+  private final @Nullable SlotStream[] streams = new SlotStream[Key.SLOT_COUNT];
+  private final Counter storedFillCounter;
+  private final Counter rejectedFillCounter;
+  private final Counter redundantFillCounter;
+  private final Counter streamRestartCounter;
+
+  /** Creates an empty state in {@code memory}, which an earlier state must no longer use. */
+  CacheState(long historyId, MemorySegment memory, int fenceCapacity, Metrics metrics) {
+    this.historyId = historyId;
+    long fenceBytes = FenceTable.computeMemoryBytes(fenceCapacity);
+    fences = new FenceTable(memory.asSlice(0, fenceBytes), fenceCapacity, metrics);
+    entries = new EntryStore(memory.asSlice(fenceBytes), metrics);
+    storedFillCounter = metrics.getCounter("fills_total", "outcome", "stored");
+    rejectedFillCounter = metrics.getCounter("fills_total", "outcome", "rejected");
+    redundantFillCounter = metrics.getCounter("fills_total", "outcome", "redundant");
+    streamRestartCounter = metrics.getCounter("slot_stream_restarts_total");
+    metrics.registerGauge("fences", fences::getFenceCount);
+    metrics.registerGauge("entries", () -> (double) entries.getEntryCount());
+    metrics.registerGauge(
+        "memory_used_bytes", () -> (double) (fenceBytes + entries.getUsedBytes()));
+  }
+
+  long getHistoryId() {
+    return historyId;
+  }
+
+  long getFence(Key key) {
+    return fences.getFence(key.getHash());
+  }
+
+  long getAppliedPosition(int slot) {
+    SlotStream stream = streams[slot];
+    return stream == null ? NO_STREAM : stream.getAppliedPosition();
+  }
+
+  /** Returns the size of the entry for {@code key}, or 0 if there is none. */
+  int getEntryBytes(Key key) {
+    long address = entries.findEntry(key);
+    return address == EntryStore.NO_ENTRY ? 0 : entries.getEntryBytes(address);
+  }
+
+  /** Returns the entry for {@code key} if it is proven through {@code floor}. */
+  @Nullable Answer readEntry(Key key, long floor) {
+    long address = entries.findEntry(key);
+    if (address == EntryStore.NO_ENTRY) {
+      return null;
+    }
+    long validThrough = computeValidThrough(key.getSlot(), address);
+    if (validThrough < floor) {
+      return null;
+    }
+    entries.recordAccess(address);
+    return entries.readAnswer(address, historyId, validThrough);
+  }
+
+  /** Offers an authentic answer of this history for storage, and returns whether it was stored. */
+  boolean fillEntry(Key key, Answer answer) {
+    if (answer.validThrough() < getFence(key)) {
+      rejectedFillCounter.increment();
+      return false;
+    }
+    Answer proven = answer.extendThrough(getAppliedPosition(key.getSlot()));
+    long address = entries.findEntry(key);
+    if (address != EntryStore.NO_ENTRY
+        && computeValidThrough(key.getSlot(), address) >= proven.validThrough()) {
+      redundantFillCounter.increment();
+      return false;
+    }
+    boolean stored = entries.putEntry(key, proven);
+    if (stored) {
+      storedFillCounter.increment();
+    }
+    return stored;
+  }
+
+  /** Applies a write at or before {@code position} to the key with {@code keyHash}. */
+  void invalidateKey(long keyHash, long position) {
+    fences.raiseFence(keyHash, position);
+    entries.invalidateEntry(keyHash, position);
+  }
+
+  /** Starts a new stream after {@code position}, unless the slot's stream has reached it. */
+  void ensureStreamReaches(int slot, long position) {
+    if (position > getAppliedPosition(slot)) {
+      if (streams[slot] != null) {
+        streamRestartCounter.increment();
+      }
+      streams[slot] = new SlotStream(position);
+      fences.raiseFenceFloor(slot, position);
+    }
+  }
+
+  /** Advances the slot's stream, if any. The caller has applied every write in between. */
+  void advanceStream(int slot, long completeThrough) {
+    SlotStream stream = streams[slot];
+    if (stream != null) {
+      stream.advanceThrough(completeThrough);
+    }
+  }
+
+  /** Drops the slot's entries and ends its stream. Its fences stay. */
+  void dropSlot(int slot) {
+    streams[slot] = null;
+    entries.clearSlot(slot);
+  }
+
+  private long computeValidThrough(int slot, long address) {
+    SlotStream stream = streams[slot];
+    long validThrough = entries.getValidThrough(address);
+    return stream == null ? validThrough : stream.extendValidThrough(validThrough);
+  }
+}

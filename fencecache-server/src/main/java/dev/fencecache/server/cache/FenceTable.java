@@ -1,0 +1,125 @@
+package dev.fencecache.server.cache;
+
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
+
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.metrics.Metrics;
+import java.lang.foreign.MemorySegment;
+
+/**
+ * The fences of the latest invalidations, in fixed memory, and each slot's {@code fenceFloor}.
+ *
+ * <p>Invariant: {@link #getFence} never falls. A fence is forgotten, oldest first, only by raising
+ * its slot's floor to it. Keys with equal hashes share a fence, which can only make it higher.
+ */
+final class FenceTable {
+  private static final int FENCE_BYTES = 2 * Long.BYTES;
+  private static final int CELLS_PER_FENCE = 2;
+  private static final int EMPTY_CELL = -1;
+  private static final long NO_FENCE = 0;
+
+  // A circular queue of (key hash, position); a superseded element has position NO_FENCE.
+  private final MemorySegment queue;
+  // A linear-probing table of queue indexes.
+  private final MemorySegment cells;
+  private final int capacity;
+  private final int cellCount;
+  private final long[] fenceFloors = new long[Key.SLOT_COUNT];
+  private final Counter forgottenCounter;
+  private int nextQueueIndex;
+  private int fenceCount;
+
+  FenceTable(MemorySegment memory, int capacity, Metrics metrics) {
+    this.capacity = capacity;
+    cellCount = capacity * CELLS_PER_FENCE;
+    queue = memory.asSlice(0, (long) capacity * FENCE_BYTES).fill((byte) NO_FENCE);
+    cells = memory.asSlice(queue.byteSize()).fill((byte) EMPTY_CELL);
+    forgottenCounter = metrics.getCounter("forgotten_fences_total");
+  }
+
+  static long computeMemoryBytes(int capacity) {
+    return (long) capacity * (FENCE_BYTES + CELLS_PER_FENCE * Integer.BYTES);
+  }
+
+  int getFenceCount() {
+    return fenceCount;
+  }
+
+  long getFence(long keyHash) {
+    int queueIndex = getCell(findCell(keyHash));
+    long fenceFloor = fenceFloors[Key.computeSlot(keyHash)];
+    return queueIndex == EMPTY_CELL ? fenceFloor : Math.max(fenceFloor, getPosition(queueIndex));
+  }
+
+  void raiseFence(long keyHash, long position) {
+    if (position <= getFence(keyHash)) {
+      return;
+    }
+    int queueIndex = nextQueueIndex;
+    nextQueueIndex = (queueIndex + 1) % capacity;
+    if (getPosition(queueIndex) != NO_FENCE) {
+      forgetFence(queueIndex);
+    }
+    int cellIndex = findCell(keyHash);
+    if (getCell(cellIndex) == EMPTY_CELL) {
+      fenceCount++;
+    } else {
+      setFence(getCell(cellIndex), keyHash, NO_FENCE);
+    }
+    setFence(queueIndex, keyHash, position);
+    setCell(cellIndex, queueIndex);
+  }
+
+  void raiseFenceFloor(int slot, long position) {
+    fenceFloors[slot] = Math.max(fenceFloors[slot], position);
+  }
+
+  private void forgetFence(int queueIndex) {
+    long keyHash = getKeyHash(queueIndex);
+    raiseFenceFloor(Key.computeSlot(keyHash), getPosition(queueIndex));
+    fenceCount--;
+    forgottenCounter.increment();
+    int cellIndex = findCell(keyHash);
+    setCell(cellIndex, EMPTY_CELL);
+    // Reinserts the rest of the probe run, which the empty cell would otherwise hide.
+    for (int index = (cellIndex + 1) % cellCount;
+        getCell(index) != EMPTY_CELL;
+        index = (index + 1) % cellCount) {
+      int movedQueueIndex = getCell(index);
+      setCell(index, EMPTY_CELL);
+      setCell(findCell(getKeyHash(movedQueueIndex)), movedQueueIndex);
+    }
+  }
+
+  /** Returns the cell of {@code keyHash}, or the empty cell at which it would be inserted. */
+  private int findCell(long keyHash) {
+    int cellIndex = (int) ((Integer.toUnsignedLong((int) keyHash) * cellCount) >>> Integer.SIZE);
+    while (getCell(cellIndex) != EMPTY_CELL && getKeyHash(getCell(cellIndex)) != keyHash) {
+      cellIndex = (cellIndex + 1) % cellCount;
+    }
+    return cellIndex;
+  }
+
+  private int getCell(int cellIndex) {
+    return cells.getAtIndex(JAVA_INT_UNALIGNED, cellIndex);
+  }
+
+  private void setCell(int cellIndex, int queueIndex) {
+    cells.setAtIndex(JAVA_INT_UNALIGNED, cellIndex, queueIndex);
+  }
+
+  private long getKeyHash(int queueIndex) {
+    return queue.getAtIndex(JAVA_LONG_UNALIGNED, 2L * queueIndex);
+  }
+
+  private long getPosition(int queueIndex) {
+    return queue.getAtIndex(JAVA_LONG_UNALIGNED, 2L * queueIndex + 1);
+  }
+
+  private void setFence(int queueIndex, long keyHash, long position) {
+    queue.setAtIndex(JAVA_LONG_UNALIGNED, 2L * queueIndex, keyHash);
+    queue.setAtIndex(JAVA_LONG_UNALIGNED, 2L * queueIndex + 1, position);
+  }
+}

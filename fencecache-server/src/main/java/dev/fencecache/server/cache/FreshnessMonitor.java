@@ -1,0 +1,68 @@
+package dev.fencecache.server.cache;
+
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.link.ProbeSource;
+import dev.fencecache.core.runtime.Clock;
+import dev.fencecache.core.runtime.NodeContext;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Predicate;
+
+/**
+ * Exports {@code freshness_age_seconds}: the time since the latest probe whose position every
+ * tracked slot has reached. It serves monitoring only; clients prove freshness themselves.
+ */
+final class FreshnessMonitor {
+  private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long CHECK_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int MAX_SAMPLE_COUNT = 1024;
+
+  private final NodeContext context;
+  private final Clock clock;
+  private final ProbeSource probeSource;
+  private final Predicate<LogPosition> hasReached;
+  private final Deque<Sample> samples = new ArrayDeque<>();
+  private volatile long provenAtNanos;
+
+  private record Sample(long sentAtNanos, LogPosition position) {}
+
+  FreshnessMonitor(
+      NodeContext context, ProbeSource probeSource, Predicate<LogPosition> hasReached) {
+    this.context = context;
+    this.clock = context.getClock();
+    this.probeSource = probeSource;
+    this.hasReached = hasReached;
+  }
+
+  void start() {
+    provenAtNanos = clock.readNanos();
+    context
+        .getMetrics()
+        .registerGauge(
+            "freshness_age_seconds", () -> (double) (clock.readNanos() - provenAtNanos) / 1e9);
+    context.scheduleRepeating(PROBE_INTERVAL_NANOS, this::sendProbe);
+  }
+
+  private void sendProbe() {
+    long sentAtNanos = clock.readNanos();
+    probeSource.probe(
+        Callback.of(position -> addSample(new Sample(sentAtNanos, position)), _ -> {}));
+  }
+
+  private void addSample(Sample sample) {
+    samples.removeIf(older -> older.position().historyId() != sample.position().historyId());
+    if (samples.size() == MAX_SAMPLE_COUNT) {
+      samples.removeFirst();
+    }
+    samples.add(sample);
+    context.schedule(CHECK_DELAY_NANOS, this::removeReachedSamples);
+  }
+
+  private void removeReachedSamples() {
+    while (!samples.isEmpty() && hasReached.test(samples.getFirst().position())) {
+      provenAtNanos = samples.removeFirst().sentAtNanos();
+    }
+  }
+}

@@ -1,0 +1,288 @@
+package dev.fencecache.server.cache;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.NodeContext;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Coalesces the misses of one history, so that few readers of a key go to the database.
+ *
+ * <p>A reader waits if a running lease covers it: the lease promises the reader's floor, and no
+ * invalidation had voided it when the reader arrived. Otherwise the reader gets a lease, or queues
+ * for one if the key has too many. A lease that has timed out covers no one, but until it expires
+ * its fill still answers waiters, so slow fills starve no reader.
+ */
+final class LeaseTable {
+  private static final int MAX_LEASES_PER_KEY = 4;
+  private static final int EXPIRY_TIMEOUT_COUNT = 10;
+  private static final long MAX_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  // After the database refuses a holder, older waiters share the refusal and a newer one retries.
+  private static final long MAX_RETRY_WAIT_NANOS = Duration.ofMillis(20).toNanos();
+
+  private static final RequestError FULL_ERROR =
+      new RequestError(ErrorCode.OVERLOADED, "max_lease_count is reached", 50, null, null);
+  private static final RequestError WAIT_TIMEOUT_ERROR =
+      RequestError.of(ErrorCode.UNAVAILABLE, "no lease holder filled the key");
+
+  private final NodeContext context;
+  private final CacheState state;
+  private final int maxLeaseCount;
+  private final long timeoutNanos;
+  private final Map<Key, KeyLeases> leasesByKey = new LinkedHashMap<>();
+  private final Counter grantCounter;
+  private final Counter bypassGrantCounter;
+  private final Counter coalescedCounter;
+  private final Counter refusedCounter;
+  private long nextLeaseId;
+  private int leaseCount;
+  private int waiterCount;
+  private boolean sweepScheduled;
+
+  /**
+   * States that no write to the key is in {@code (floor, promisedThrough]}, which stays true
+   * whatever happens later.
+   */
+  private record Lease(
+      long id, Connection holder, long floor, long promisedThrough, long grantedAtNanos) {}
+
+  /** A deferred {@link CacheMessage.Get}, with the key's {@code fence} when it arrived. */
+  private record Waiter(
+      Connection connection, long callId, long floor, long fence, long arrivedAtNanos) {}
+
+  LeaseTable(NodeContext context, CacheState state, CacheSettings settings) {
+    this.context = context;
+    this.state = state;
+    maxLeaseCount = settings.maxLeaseCount();
+    timeoutNanos = settings.leaseTimeout().toNanos();
+    // A late fill for a lease of an earlier process must not end an unrelated lease.
+    nextLeaseId = context.getRandom().nextLong(1, 1L << 40);
+    var metrics = context.getMetrics();
+    grantCounter = metrics.getCounter("reads_total", "result", "miss");
+    bypassGrantCounter = metrics.getCounter("reads_total", "result", "behind");
+    coalescedCounter = metrics.getCounter("reads_total", "result", "coalesced");
+    refusedCounter = metrics.getCounter("reads_total", "result", "refused");
+    metrics.registerGauge("leases", () -> leaseCount);
+    metrics.registerGauge("lease_waiters", () -> waiterCount);
+  }
+
+  void handleMiss(Connection connection, CacheMessage.Get get) {
+    var waiter =
+        new Waiter(connection, get.callId(), get.floor(), state.getFence(get.key()), readNanos());
+    if (leaseCount >= maxLeaseCount || waiterCount >= maxLeaseCount) {
+      refuseWaiter(waiter, FULL_ERROR);
+      return;
+    }
+    KeyLeases keyLeases = leasesByKey.computeIfAbsent(get.key(), KeyLeases::new);
+    if (!keyLeases.grantIfUncovered(waiter)) {
+      keyLeases.waiters.add(waiter);
+      waiterCount++;
+    }
+    scheduleSweep();
+  }
+
+  /** Ends the lease, if any, and answers the waiters for which {@code answer} is fresh enough. */
+  void handleFill(Key key, long leaseId, Answer answer) {
+    updateKey(
+        key,
+        keyLeases -> {
+          Lease lease = keyLeases.removeLease(leaseId);
+          // The current applied position is no proof here: a write can have voided the lease.
+          keyLeases.answerWaiters(
+              lease != null && answer.validThrough() >= lease.floor()
+                  ? answer.extendThrough(lease.promisedThrough())
+                  : answer);
+        });
+  }
+
+  void handleRelease(CacheMessage.ReleaseLease release) {
+    updateKey(
+        release.key(),
+        keyLeases -> {
+          if (keyLeases.removeLease(release.leaseId()) == null) {
+            return;
+          }
+          countEndedLeases("released", 1);
+          if (release.error().code() == ErrorCode.OVERLOADED) {
+            keyLeases.refuseWaiters(MAX_RETRY_WAIT_NANOS, release.error());
+          }
+        });
+  }
+
+  /** Drops a closed connection's waiters and passes on its leases. */
+  void removeConnection(Connection connection) {
+    updateAllKeys(
+        keyLeases -> {
+          keyLeases.removeWaiters(waiter -> waiter.connection().equals(connection));
+          countEndedLeases(
+              "disconnected", keyLeases.removeLeases(lease -> lease.holder().equals(connection)));
+        });
+  }
+
+  /** Fails every waiter with {@code error} and ends every lease. */
+  void close(RequestError error) {
+    updateAllKeys(
+        keyLeases -> {
+          keyLeases.refuseWaiters(0, error);
+          keyLeases.removeLeases(lease -> true);
+        });
+  }
+
+  private void scheduleSweep() {
+    if (!sweepScheduled && !leasesByKey.isEmpty()) {
+      sweepScheduled = true;
+      context.schedule(timeoutNanos / 2, this::sweepLeases);
+    }
+  }
+
+  private void sweepLeases() {
+    long expiryNanos = readNanos() - EXPIRY_TIMEOUT_COUNT * timeoutNanos;
+    updateAllKeys(
+        keyLeases -> {
+          keyLeases.refuseWaiters(MAX_WAIT_NANOS, WAIT_TIMEOUT_ERROR);
+          countEndedLeases(
+              "expired", keyLeases.removeLeases(lease -> lease.grantedAtNanos() - expiryNanos < 0));
+        });
+    sweepScheduled = false;
+    scheduleSweep();
+  }
+
+  private void updateAllKeys(Consumer<KeyLeases> update) {
+    for (Key key : List.copyOf(leasesByKey.keySet())) {
+      updateKey(key, update);
+    }
+  }
+
+  /** Applies {@code update}, then grants leases to the waiters that it left uncovered. */
+  private void updateKey(Key key, Consumer<KeyLeases> update) {
+    KeyLeases keyLeases = leasesByKey.get(key);
+    if (keyLeases != null) {
+      update.accept(keyLeases);
+      keyLeases.removeWaiters(keyLeases::grantIfUncovered);
+      if (keyLeases.leases.isEmpty()) {
+        leasesByKey.remove(key);
+      }
+    }
+  }
+
+  private void refuseWaiter(Waiter waiter, RequestError error) {
+    refusedCounter.increment();
+    waiter.connection().send(new ControlMessage.Failure(waiter.callId(), error));
+  }
+
+  private void countEndedLeases(String reason, int count) {
+    if (count > 0) {
+      context.getMetrics().getCounter("unfilled_leases_total", "reason", reason).add(count);
+    }
+  }
+
+  private long readNanos() {
+    return context.getClock().readNanos();
+  }
+
+  /** One key's leases and waiters, oldest first. A key with waiters has a lease. */
+  private final class KeyLeases {
+    private final Key key;
+    private final List<Lease> leases = new ArrayList<>(1);
+    private final List<Waiter> waiters = new ArrayList<>();
+
+    KeyLeases(Key key) {
+      this.key = key;
+    }
+
+    boolean grantIfUncovered(Waiter waiter) {
+      long nowNanos = readNanos();
+      if (leases.size() >= MAX_LEASES_PER_KEY || isCovered(waiter, nowNanos)) {
+        return false;
+      }
+      long appliedPosition = state.getAppliedPosition(key.getSlot());
+      boolean behind = appliedPosition < waiter.floor();
+      long floor = behind ? Math.max(waiter.floor(), state.getFence(key)) : state.getFence(key);
+      long promisedThrough = Math.max(floor, appliedPosition);
+      var lease = new Lease(nextLeaseId++, waiter.connection(), floor, promisedThrough, nowNanos);
+      leases.add(lease);
+      leaseCount++;
+      (behind ? bypassGrantCounter : grantCounter).increment();
+      waiter
+          .connection()
+          .send(new CacheMessage.LeaseGrant(waiter.callId(), lease.id(), floor, promisedThrough));
+      return true;
+    }
+
+    private boolean isCovered(Waiter waiter, long nowNanos) {
+      for (Lease lease : leases) {
+        if (waiter.fence() <= lease.floor()
+            && waiter.floor() <= lease.promisedThrough()
+            && nowNanos - lease.grantedAtNanos() < timeoutNanos) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    void answerWaiters(Answer answer) {
+      removeWaiters(
+          waiter -> {
+            Answer reply =
+                answer.validThrough() >= Math.max(waiter.floor(), waiter.fence())
+                    ? answer
+                    : state.readEntry(key, waiter.floor());
+            if (reply != null) {
+              coalescedCounter.increment();
+              waiter.connection().send(new CacheMessage.Hit(waiter.callId(), reply));
+            }
+            return reply != null;
+          });
+    }
+
+    void refuseWaiters(long minWaitNanos, RequestError error) {
+      long nowNanos = readNanos();
+      removeWaiters(
+          waiter -> {
+            boolean refused = nowNanos - waiter.arrivedAtNanos() >= minWaitNanos;
+            if (refused) {
+              refuseWaiter(waiter, error);
+            }
+            return refused;
+          });
+    }
+
+    void removeWaiters(Predicate<Waiter> condition) {
+      waiterCount -= waiters.size();
+      waiters.removeIf(condition);
+      waiterCount += waiters.size();
+    }
+
+    @Nullable Lease removeLease(long leaseId) {
+      for (int index = 0; index < leases.size(); index++) {
+        if (leases.get(index).id() == leaseId) {
+          leaseCount--;
+          return leases.remove(index);
+        }
+      }
+      return null;
+    }
+
+    int removeLeases(Predicate<Lease> condition) {
+      int oldCount = leases.size();
+      leases.removeIf(condition);
+      int removedCount = oldCount - leases.size();
+      leaseCount -= removedCount;
+      return removedCount;
+    }
+  }
+}

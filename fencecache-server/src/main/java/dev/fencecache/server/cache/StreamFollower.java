@@ -1,0 +1,117 @@
+package dev.fencecache.server.cache;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.OutboxBatch;
+import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.SlotSet;
+import dev.fencecache.core.link.StreamListener;
+import dev.fencecache.core.link.StreamSubscriber;
+import dev.fencecache.core.runtime.NodeContext;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Applies the relays' invalidation stream to the slots that this node tracks. */
+final class StreamFollower implements StreamListener {
+  private final NodeContext context;
+  private final CacheState state;
+  private final Runnable historyMismatchListener;
+  private final Consumer<ClusterView> viewListener;
+  private @Nullable StreamSubscriber subscriber;
+  private SlotSet slotSet = SlotSet.of();
+  private int[] slots = {};
+  private volatile long streamPosition = CacheState.NO_STREAM;
+  private volatile long lowestAppliedPosition = CacheState.NO_STREAM;
+
+  StreamFollower(
+      NodeContext context,
+      CacheState state,
+      Runnable historyMismatchListener,
+      Consumer<ClusterView> viewListener) {
+    this.context = context;
+    this.state = state;
+    this.historyMismatchListener = historyMismatchListener;
+    this.viewListener = viewListener;
+    context.getMetrics().registerGauge("stream_position", () -> (double) streamPosition);
+    context.getMetrics().registerGauge("applied_position", () -> (double) lowestAppliedPosition);
+  }
+
+  long getLowestAppliedPosition() {
+    return lowestAppliedPosition;
+  }
+
+  /** Tracks {@code newSlots} through the relays of {@code view}. */
+  void trackSlots(ClusterView view, SlotSet newSlots) {
+    if (subscriber != null && newSlots.equals(slotSet)) {
+      subscriber.setSources(view.getMembers(Role.RELAY));
+      return;
+    }
+    for (int slot : slots) {
+      if (!newSlots.contains(slot)) {
+        state.dropSlot(slot);
+      }
+    }
+    slotSet = newSlots;
+    slots = newSlots.toArray();
+    // The new subscription replays recent records for the new slots; the others skip them.
+    close();
+    subscriber =
+        new StreamSubscriber(
+            context, view.getMembers(Role.RELAY), state.getHistoryId(), newSlots, this);
+  }
+
+  void close() {
+    if (subscriber != null) {
+      subscriber.close();
+    }
+  }
+
+  @Override
+  public void onStreamStart(long position) {
+    for (int slot : slots) {
+      state.ensureStreamReaches(slot, position);
+    }
+  }
+
+  @Override
+  public void onBatch(OutboxBatch batch) {
+    long completeThrough = batch.completeThrough();
+    if (batch.everyKey()) {
+      context.getMetrics().getCounter("every_key_batches_total").increment();
+      for (int slot : slots) {
+        if (completeThrough > state.getAppliedPosition(slot)) {
+          state.dropSlot(slot);
+          state.ensureStreamReaches(slot, completeThrough);
+        }
+      }
+    }
+    for (OutboxRecord record : batch.records()) {
+      if (record.position() > state.getAppliedPosition(record.key().getSlot())) {
+        state.invalidateKey(record.key().getHash(), record.position());
+      }
+    }
+    for (int slot : slots) {
+      state.advanceStream(slot, completeThrough);
+    }
+    streamPosition = completeThrough;
+    updateLowestAppliedPosition();
+  }
+
+  @Override
+  public void onHistoryMismatch() {
+    historyMismatchListener.run();
+  }
+
+  @Override
+  public void onView(ClusterView view) {
+    viewListener.accept(view);
+  }
+
+  private void updateLowestAppliedPosition() {
+    long lowest = slots.length == 0 ? streamPosition : Long.MAX_VALUE;
+    for (int slot : slots) {
+      lowest = Math.min(lowest, state.getAppliedPosition(slot));
+    }
+    lowestAppliedPosition = lowest;
+  }
+}

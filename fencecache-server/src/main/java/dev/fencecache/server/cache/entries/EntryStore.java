@@ -1,0 +1,298 @@
+package dev.fencecache.server.cache.entries;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.metrics.Metrics;
+import java.lang.foreign.MemorySegment;
+import java.util.function.LongPredicate;
+
+/**
+ * Holds entries, their index and the eviction state in one fixed block of memory.
+ *
+ * <p>Eviction is S3-FIFO, and its two queues are the memory itself. Once the main ring is full, a
+ * new key enters the probation ring and is evicted at its tail unless it was read, so a scan cannot
+ * displace the main ring. The main ring's tail is compacted to its head; an entry there is evicted
+ * only if the ring is full and the entry was not read recently.
+ *
+ * <p>An address is valid until the next call that adds or removes an entry. Not thread-safe.
+ */
+public final class EntryStore {
+  /** The address of an entry that does not exist. */
+  public static final long NO_ENTRY = 0;
+
+  /** The cursor that {@link #scanSlot} returns after a slot's last entry. */
+  public static final int END_CURSOR = -1;
+
+  public static final long MIN_MEMORY_BYTES = 1024;
+  public static final long MAX_MEMORY_BYTES = 1L << EntryIndex.ADDRESS_BITS;
+
+  private static final int GHOST_MEMORY_DIVISOR = 512;
+  private static final int PROBATION_MEMORY_DIVISOR = 16;
+  private static final int MAX_FREQUENCY = 3;
+
+  // Compaction copies live / (1 - live) bytes per byte written, so above this share it evicts.
+  private static final int MAX_LIVE_PERCENT = 90;
+
+  // Bounds the pause of one insertion to a few milliseconds.
+  private static final long MAX_COMPACTION_BYTES = 8L << 20;
+
+  private final Records records;
+  private final GhostFilter ghostFilter;
+  private final RecordRing probationRing;
+  private final RecordRing mainRing;
+  private final EntryIndex index;
+  private final long ghostBytes;
+  private final long maxMainLiveBytes;
+  private final Counter evictionCounter;
+  private final Counter oversizeCounter;
+  private long entryCount;
+
+  /** Creates an empty store in {@code memory}, whose contents can be arbitrary. */
+  public EntryStore(MemorySegment memory, Metrics metrics) {
+    ghostBytes = memory.byteSize() / GHOST_MEMORY_DIVISOR;
+    long mainAddress = ghostBytes + memory.byteSize() / PROBATION_MEMORY_DIVISOR;
+    records = new Records(memory);
+    ghostFilter = new GhostFilter(memory.asSlice(0, ghostBytes));
+    probationRing = new RecordRing(records, ghostBytes, mainAddress);
+    mainRing = new RecordRing(records, mainAddress, memory.byteSize());
+    index = new EntryIndex(records, mainRing);
+    maxMainLiveBytes = mainRing.getCapacityBytes() * MAX_LIVE_PERCENT / 100;
+    evictionCounter = metrics.getCounter("evicted_keys_total");
+    oversizeCounter = metrics.getCounter("oversize_entries_total");
+  }
+
+  /** Returns the address of the entry for {@code key}, or {@link #NO_ENTRY}. */
+  public long findEntry(Key key) {
+    int slot = key.getSlot();
+    int tag = EntryIndex.computeTag(key.getHash());
+    int cellIndex = EntryIndex.NO_CELL;
+    while ((cellIndex = index.findCell(slot, tag, cellIndex)) != EntryIndex.NO_CELL) {
+      long address = index.getAddress(slot, cellIndex);
+      if (records.hasKey(address, key.getBytes())) {
+        return address;
+      }
+    }
+    return NO_ENTRY;
+  }
+
+  public long getValidThrough(long address) {
+    return records.getValidThrough(address);
+  }
+
+  /** Returns the entry's size, with its key and header. */
+  public int getEntryBytes(long address) {
+    return records.getSize(address);
+  }
+
+  public Key readKey(long address) {
+    return records.readKey(address);
+  }
+
+  /** Copies the entry into an answer with the given {@code historyId} and {@code validThrough}. */
+  public Answer readAnswer(long address, long historyId, long validThrough) {
+    return records.readAnswer(address, historyId, validThrough);
+  }
+
+  /** Counts a read of the entry, which protects it from eviction. */
+  public void recordAccess(long address) {
+    int frequency = records.getFrequency(address);
+    if (frequency < MAX_FREQUENCY) {
+      records.setFrequency(address, frequency + 1);
+    }
+  }
+
+  /** Replaces the entry for {@code key}. Returns false, leaving none, if it does not fit. */
+  public boolean putEntry(Key key, Answer answer) {
+    long oldAddress = findEntry(key);
+    if (oldAddress != NO_ENTRY) {
+      removeEntry(oldAddress);
+    }
+    int slot = key.getSlot();
+    int size = Records.computeEntryBytes(key, answer);
+    if (size <= mainRing.getCapacityBytes() / 2 && reserveCell(slot)) {
+      boolean admitted =
+          oldAddress != NO_ENTRY
+              || fitsInMainRing(size)
+              || size > probationRing.getCapacityBytes() / 2
+              || ghostFilter.mightContainKey(slot, EntryIndex.computeTag(key.getHash()));
+      long address = admitted ? allocateInMainRing(size) : allocateInProbationRing(size);
+      if (address != NO_ENTRY) {
+        records.writeEntry(address, key, answer);
+        index.insertEntry(address);
+        entryCount++;
+        return true;
+      }
+      index.releaseCell(slot);
+    }
+    oversizeCounter.increment();
+    return false;
+  }
+
+  /**
+   * Removes the entry of the key with {@code keyHash} if its {@code validThrough} is below {@code
+   * position}. On a hash collision, another key's entry can be removed too.
+   */
+  public void invalidateEntry(long keyHash, long position) {
+    int slot = Key.computeSlot(keyHash);
+    int tag = EntryIndex.computeTag(keyHash);
+    int cellIndex = EntryIndex.NO_CELL;
+    while ((cellIndex = index.findCell(slot, tag, cellIndex)) != EntryIndex.NO_CELL) {
+      long address = index.getAddress(slot, cellIndex);
+      if (records.getValidThrough(address) < position) {
+        if (records.getFrequency(address) > 0) {
+          ghostFilter.addKey(slot, tag);
+        }
+        removeEntry(address);
+        // The removal shifts cells, so the search starts again.
+        cellIndex = EntryIndex.NO_CELL;
+      }
+    }
+  }
+
+  public void clearSlot(int slot) {
+    for (int cellIndex = 0; index.getEntryCount(slot) > 0; ) {
+      long address = index.getAddress(slot, cellIndex);
+      if (address == NO_ENTRY) {
+        cellIndex++;
+      } else {
+        removeEntry(address);
+      }
+    }
+  }
+
+  /**
+   * Passes the addresses of a slot's entries to {@code visitor} until it returns false. A scan that
+   * spans changes to the store can skip or repeat entries.
+   *
+   * @param cursor 0, or the result of the previous call
+   * @return the cursor at which to continue, or {@link #END_CURSOR}
+   */
+  public int scanSlot(int slot, int cursor, LongPredicate visitor) {
+    for (int cellIndex = cursor; cellIndex < index.getCellCount(slot); cellIndex++) {
+      long address = index.getAddress(slot, cellIndex);
+      if (address != NO_ENTRY && !visitor.test(address)) {
+        return cellIndex + 1;
+      }
+    }
+    return END_CURSOR;
+  }
+
+  public long getEntryCount() {
+    return entryCount;
+  }
+
+  public int getEntryCount(int slot) {
+    return index.getEntryCount(slot);
+  }
+
+  /** Returns the size of the entries, their index and the eviction state. */
+  public long getUsedBytes() {
+    return ghostBytes + probationRing.getLiveBytes() + mainRing.getLiveBytes();
+  }
+
+  private boolean reserveCell(int slot) {
+    int cellCount = index.computeRequiredCellCount(slot);
+    if (cellCount != index.getCellCount(slot)) {
+      long tableAddress = allocateInMainRing(Records.computeTableBytes(cellCount));
+      if (tableAddress == NO_ENTRY) {
+        return false;
+      }
+      index.resizeTable(slot, tableAddress, cellCount);
+    }
+    index.reserveCell(slot);
+    return true;
+  }
+
+  private boolean fitsInMainRing(int size) {
+    return mainRing.getLiveBytes() + size <= maxMainLiveBytes;
+  }
+
+  private long allocateInProbationRing(int size) {
+    while (probationRing.getAppendableBytes() < size) {
+      long address = probationRing.getTailAddress();
+      if (records.getKind(address) == Records.ENTRY) {
+        int tailSize = records.getSize(address);
+        boolean promoted = records.getFrequency(address) > 0 || fitsInMainRing(tailSize);
+        long newAddress = promoted ? allocateInMainRing(tailSize) : NO_ENTRY;
+        if (newAddress == NO_ENTRY) {
+          ghostFilter.addKey(records.getSlot(address), records.getTag(address));
+          evictEntry(address);
+        } else {
+          moveRecord(address, newAddress);
+        }
+      }
+      probationRing.removeTail();
+    }
+    return probationRing.appendRecord(size);
+  }
+
+  /** Returns the address for a new record, or {@link #NO_ENTRY} if tables leave too little room. */
+  private long allocateInMainRing(int size) {
+    compactIncrementally(size);
+    long maxScannedBytes = MAX_COMPACTION_BYTES + 2 * mainRing.getCapacityBytes();
+    for (long scannedBytes = 0; mainRing.getAppendableBytes() < size; ) {
+      if (size > mainRing.getCapacityBytes() || scannedBytes > maxScannedBytes) {
+        return NO_ENTRY;
+      }
+      long address = mainRing.getTailAddress();
+      boolean forced = scannedBytes > MAX_COMPACTION_BYTES;
+      if (records.getKind(address) == Records.ENTRY && (forced || !fitsInMainRing(size))) {
+        int frequency = records.getFrequency(address);
+        if (forced || frequency == 0) {
+          evictEntry(address);
+        } else {
+          records.setFrequency(address, frequency - 1);
+        }
+      }
+      scannedBytes += advanceMainTail();
+    }
+    return mainRing.appendRecord(size);
+  }
+
+  /**
+   * Keeps part of the unused memory appendable, with work in proportion to {@code size}, so that no
+   * single insertion has to move a long run of live records.
+   */
+  private void compactIncrementally(int size) {
+    if (!fitsInMainRing(size)) {
+      return;
+    }
+    long targetBytes = (mainRing.getCapacityBytes() - mainRing.getLiveBytes()) / 3;
+    if (mainRing.getAppendableBytes() >= targetBytes) {
+      return;
+    }
+    long budgetBytes =
+        Math.min(MAX_COMPACTION_BYTES, size * (mainRing.getCapacityBytes() / targetBytes));
+    while (budgetBytes > 0 && mainRing.getAppendableBytes() < targetBytes) {
+      budgetBytes -= advanceMainTail();
+    }
+  }
+
+  /** Drops the main ring's oldest record if it is dead, or else moves it, and returns its size. */
+  private int advanceMainTail() {
+    long address = mainRing.getTailAddress();
+    int size = records.getSize(address);
+    mainRing.removeTail();
+    if (records.getKind(address) != Records.DEAD) {
+      moveRecord(address, mainRing.appendRecord(size));
+    }
+    return size;
+  }
+
+  private void moveRecord(long oldAddress, long newAddress) {
+    records.copyRecord(oldAddress, newAddress);
+    index.relocateRecord(oldAddress, newAddress);
+  }
+
+  private void evictEntry(long address) {
+    evictionCounter.increment();
+    removeEntry(address);
+  }
+
+  private void removeEntry(long address) {
+    index.removeEntry(address);
+    (mainRing.containsAddress(address) ? mainRing : probationRing).freeRecord(address);
+    entryCount--;
+  }
+}
