@@ -29,7 +29,8 @@ final class ReceiveBuffer {
   /** Takes ownership of {@code received}. */
   void addBytes(ByteBuf received) {
     bytes =
-        ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(ByteBufAllocator.DEFAULT, bytes, received);
+        ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(
+            ByteBufAllocator.DEFAULT, bytes.discardSomeReadBytes(), received);
   }
 
   /** Returns the next message, or null if its frame is incomplete. */
