@@ -16,8 +16,24 @@
       <artifactId>fencecache-core</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-server</artifactId>
+      <version>3.3.1</version>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.ratis</groupId>
+      <artifactId>ratis-metrics-default</artifactId>
+      <version>3.3.0</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-api</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.fencecache</groupId>
       <artifactId>fencecache-transport</artifactId>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.fencecache</groupId>

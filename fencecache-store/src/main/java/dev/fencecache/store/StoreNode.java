@@ -1,0 +1,96 @@
+package dev.fencecache.store;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.database.Database;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.store.group.GroupMember;
+import dev.fencecache.store.group.InMemoryCommitLog;
+import dev.fencecache.store.instance.StoreInstance;
+import dev.fencecache.store.instance.StoreSettings;
+import dev.fencecache.store.raft.RaftNode;
+import dev.fencecache.store.raft.RaftSettings;
+import dev.fencecache.store.replication.Replica;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/**
+ * One instance of the built-in store. Its database is unavailable until the instance is ready.
+ *
+ * <p>Every method except {@link #close} must be called on the event loop. The transport of group
+ * members and replicas needs the messages of {@link StoreCodec}.
+ */
+public final class StoreNode implements AutoCloseable {
+  private final Database database;
+  private final UnaryOperator<ConnectionHandler> handlerWrapper;
+  private final Consumer<ClusterView> viewListener;
+  private final Runnable closeAction;
+
+  private StoreNode(
+      NodeContext context,
+      StoreInstance instance,
+      UnaryOperator<ConnectionHandler> handlerWrapper,
+      Consumer<ClusterView> viewListener,
+      Runnable closeAction) {
+    instance.registerGauges(context.getMetrics());
+    this.database = instance;
+    this.handlerWrapper = handlerWrapper;
+    this.viewListener = viewListener;
+    this.closeAction = closeAction;
+  }
+
+  /**
+   * Starts one of the three members of the primary group of {@code view}.
+   *
+   * @param fatalErrorHandler is called once, on any thread, if the member cannot continue, for
+   *     example on a full disk; it should end the process
+   */
+  public static StoreNode startGroupMember(
+      NodeContext context,
+      ClusterView view,
+      StoreSettings settings,
+      RaftSettings raftSettings,
+      Consumer<Throwable> fatalErrorHandler) {
+    var node = new RaftNode(context, view, settings, raftSettings, fatalErrorHandler);
+    return new StoreNode(
+        context, node.getMember(), node::wrapHandler, node::updateView, node::close);
+  }
+
+  /** Starts an asynchronous replica of the primary group of {@code view}. */
+  public static StoreNode startReplica(
+      NodeContext context, ClusterView view, StoreSettings settings) {
+    var replica = new Replica(context, settings);
+    replica.updateView(view);
+    return new StoreNode(
+        context, replica, next -> next, replica::updateView, () -> context.execute(replica::close));
+  }
+
+  /** Starts a one-member group with no disk and a new history, for applications' tests. */
+  public static StoreNode startInMemory(NodeContext context, StoreSettings settings) {
+    GroupMember member = InMemoryCommitLog.startMember(context, settings);
+    return new StoreNode(context, member, member::wrapHandler, view -> {}, () -> {});
+  }
+
+  public Database getDatabase() {
+    return database;
+  }
+
+  /** Returns a handler that serves the store's own messages and passes the rest to the origin. */
+  public ConnectionHandler wrapHandler(ConnectionHandler origin) {
+    return handlerWrapper.apply(origin);
+  }
+
+  /** Adopts the addresses of the primary group in {@code view}. */
+  public void updateView(ClusterView view) {
+    viewListener.accept(view);
+  }
+
+  /**
+   * Stops the instance; a leader first transfers its leadership. Must be called off the event loop
+   * while that still runs.
+   */
+  @Override
+  public void close() {
+    closeAction.run();
+  }
+}

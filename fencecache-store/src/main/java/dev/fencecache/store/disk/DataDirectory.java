@@ -1,0 +1,164 @@
+package dev.fencecache.store.disk;
+
+import dev.fencecache.store.state.StoreState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.apache.ratis.util.FileUtils;
+
+/**
+ * The files of a primary group member, locked against other processes.
+ *
+ * <pre>
+ * lock
+ * snapshot.partial            a snapshot being written
+ * raft/GROUP_ID/current/      log segments, term and vote
+ * raft/GROUP_ID/sm/           the latest snapshot
+ * raft/GROUP_ID/tmp/          a snapshot being received
+ * damaged/                    the data that last failed verification
+ * </pre>
+ */
+public final class DataDirectory implements Closeable {
+  /** The id of the Raft group, after which Ratis names its directory. */
+  public static final UUID GROUP_ID = new UUID(0, 1);
+
+  private final Path root;
+  private final Path groupDirectory;
+  private final FileChannel lockFile;
+
+  /** Creates the directory if needed, and locks it. */
+  public DataDirectory(Path path) throws IOException {
+    root = path.toAbsolutePath().normalize();
+    groupDirectory = Files.createDirectories(getRaftDirectory()).resolve(GROUP_ID.toString());
+    lockFile =
+        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (lockFile.tryLock() == null) {
+      lockFile.close();
+      throw new IOException("directory=" + root + " is in use by another process");
+    }
+  }
+
+  public Path getRaftDirectory() {
+    return root.resolve("raft");
+  }
+
+  public Path getPartialSnapshotPath() {
+    return root.resolve("snapshot.partial");
+  }
+
+  public SnapshotFile resolveSnapshot(long term, long index) {
+    return SnapshotFile.resolve(getSnapshotDirectory(), term, index);
+  }
+
+  public Optional<SnapshotFile> findLatestSnapshot() throws IOException {
+    return listFiles(getSnapshotDirectory()).stream()
+        .flatMap(path -> SnapshotFile.parsePath(path).stream())
+        .max(Comparator.comparingLong(SnapshotFile::index));
+  }
+
+  /** Removes what a crash left behind, verifies all files and returns the snapshot's state. */
+  public StoreState recoverState() throws IOException {
+    Optional<SnapshotFile> snapshot = findLatestSnapshot();
+    LogVerifier.verifyLog(getLogDirectory(), snapshot.map(SnapshotFile::index).orElse(-1L));
+    StoreState state = snapshot.isPresent() ? snapshot.get().readState() : new StoreState();
+    Files.deleteIfExists(getPartialSnapshotPath());
+    deleteReceivedFiles();
+    for (Path path : listFiles(groupDirectory)) {
+      // Ratis moves the previous snapshot to this name while it installs a received one.
+      if (path.getFileName().toString().startsWith("sm.tmp")) {
+        FileUtils.deleteFully(path);
+      }
+    }
+    return state;
+  }
+
+  /** Moves the log and the snapshot aside, so that the member starts empty. Returns their path. */
+  public Path moveDamagedData() throws IOException {
+    Path target = root.resolve("damaged");
+    FileUtils.deleteFully(target);
+    return Files.move(groupDirectory, target);
+  }
+
+  /** Durably makes the partial snapshot the file {@code snapshot}. */
+  public void publishSnapshot(SnapshotFile snapshot) throws IOException {
+    Files.move(getPartialSnapshotPath(), snapshot.path(), StandardCopyOption.ATOMIC_MOVE);
+    syncPath(getSnapshotDirectory());
+  }
+
+  /** Deletes every snapshot except {@code latest}. */
+  public void deleteOtherSnapshots(SnapshotFile latest) throws IOException {
+    for (Path path : listFiles(getSnapshotDirectory())) {
+      if (!path.equals(latest.path())) {
+        Files.delete(path);
+      }
+    }
+  }
+
+  /** Deletes the files of unfinished snapshot transfers. */
+  public void deleteReceivedFiles() throws IOException {
+    FileUtils.deleteFully(getTransferDirectory());
+  }
+
+  /** Syncs the files of the current snapshot transfer, which Ratis never does. */
+  public void syncReceivedFiles() throws IOException {
+    for (Path transfer : listFiles(getTransferDirectory())) {
+      for (Path file : listFiles(transfer)) {
+        syncPath(file);
+      }
+      syncPath(transfer);
+    }
+  }
+
+  /** Makes the rename of the term and vote file durable, which Ratis does not. */
+  public void syncLogDirectory() throws IOException {
+    syncPath(getLogDirectory());
+  }
+
+  /** Makes the creation and the renaming of the member's directories durable. */
+  public void syncParentDirectories() throws IOException {
+    for (Path directory : List.of(groupDirectory, getRaftDirectory(), root, root.resolve(".."))) {
+      syncPath(directory);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lockFile.close();
+  }
+
+  static List<Path> listFiles(Path directory) throws IOException {
+    if (Files.notExists(directory)) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.toList();
+    }
+  }
+
+  static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  private Path getLogDirectory() {
+    return groupDirectory.resolve("current");
+  }
+
+  private Path getSnapshotDirectory() {
+    return groupDirectory.resolve("sm");
+  }
+
+  private Path getTransferDirectory() {
+    return groupDirectory.resolve("tmp");
+  }
+}

@@ -1,0 +1,134 @@
+package dev.fencecache.store.disk;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Checks the files of the Ratis log before Ratis opens them. Ratis fails on an entry that a crash
+ * left half-written in preallocated space, and its errors do not tell damage from other causes.
+ *
+ * <pre>segment = "RaftLog1" (length:varint entry crc32c:int32)* zeroes</pre>
+ */
+final class LogVerifier {
+  private static final Logger LOG = LoggerFactory.getLogger(LogVerifier.class);
+  private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
+  private static final Pattern SEGMENT_NAME =
+      Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-(\\d{1,18}))?");
+  private static final Pattern TERM_PROPERTY = Pattern.compile("(?m)^term=\\d{1,18}$");
+  private static final long OPEN = -1;
+
+  /** A log file. {@code endIndex} is {@link #OPEN} for the one that is being appended to. */
+  private record Segment(Path path, long startIndex, long endIndex) {}
+
+  private record IntactPrefix(int byteCount, int entryCount) {}
+
+  private LogVerifier() {}
+
+  /** Checks that the log continues from {@code snapshotIndex}, and truncates a torn last entry. */
+  static void verifyLog(Path logDirectory, long snapshotIndex) throws IOException {
+    List<Segment> segments =
+        DataDirectory.listFiles(logDirectory).stream()
+            .flatMap(LogVerifier::parseSegment)
+            .sorted(Comparator.comparingLong(Segment::startIndex))
+            .toList();
+    Path termFile = logDirectory.resolve("raft-meta");
+    if (snapshotIndex >= 0 || !segments.isEmpty() || Files.exists(termFile)) {
+      verifyTermFile(termFile);
+    }
+    if (segments.isEmpty()) {
+      return;
+    }
+    long nextIndex = Math.min(snapshotIndex + 1, segments.getFirst().startIndex);
+    for (Segment segment : segments) {
+      if (segment.startIndex != nextIndex) {
+        throw new DamagedDataException(segment.path, "expected start_index=" + nextIndex);
+      }
+      nextIndex += verifySegment(segment);
+    }
+  }
+
+  private static Stream<Segment> parseSegment(Path path) {
+    Matcher matcher = SEGMENT_NAME.matcher(path.getFileName().toString());
+    if (!matcher.matches()) {
+      return Stream.empty();
+    }
+    long endIndex = matcher.group(2) == null ? OPEN : Long.parseLong(matcher.group(2));
+    return Stream.of(new Segment(path, Long.parseLong(matcher.group(1)), endIndex));
+  }
+
+  private static void verifyTermFile(Path file) throws IOException {
+    if (!Files.exists(file)
+        || !TERM_PROPERTY.matcher(Files.readString(file, StandardCharsets.ISO_8859_1)).find()) {
+      throw new DamagedDataException(file, "it is missing or has no term");
+    }
+  }
+
+  /** Returns the number of entries. */
+  private static int verifySegment(Segment segment) throws IOException {
+    byte[] bytes = Files.readAllBytes(segment.path);
+    IntactPrefix prefix = findIntactPrefix(bytes);
+    boolean hasInvalidTail =
+        IntStream.range(prefix.byteCount, bytes.length).anyMatch(offset -> bytes[offset] != 0);
+    if (segment.endIndex != OPEN
+        && (hasInvalidTail || segment.startIndex + prefix.entryCount != segment.endIndex + 1)) {
+      throw new DamagedDataException(segment.path, "no valid entry at offset=" + prefix.byteCount);
+    }
+    if (hasInvalidTail) {
+      // If the cause was not a crash, the result is an old disk, which the start-up gate covers.
+      LOG.warn("Truncating {} at the invalid entry at offset={}", segment.path, prefix.byteCount);
+      try (FileChannel channel = FileChannel.open(segment.path, StandardOpenOption.WRITE)) {
+        channel.truncate(prefix.byteCount).force(true);
+      }
+    } else if (segment.endIndex == OPEN) {
+      // Ratis takes every entry that it finds for durable, but a killed process may not have
+      // synced.
+      DataDirectory.syncPath(segment.path);
+    }
+    return prefix.entryCount;
+  }
+
+  private static IntactPrefix findIntactPrefix(byte[] bytes) throws IOException {
+    if (!Arrays.equals(Arrays.copyOf(bytes, HEADER.length), HEADER)) {
+      return new IntactPrefix(0, 0);
+    }
+    int offset = HEADER.length;
+    for (int entryCount = 0; ; entryCount++) {
+      int size = measureEntry(bytes, offset);
+      if (size == 0) {
+        return new IntactPrefix(offset, entryCount);
+      }
+      offset += size;
+    }
+  }
+
+  /** Returns the size of the valid entry at {@code offset}, or 0 if there is none. */
+  private static int measureEntry(byte[] bytes, int offset) throws IOException {
+    CodedInputStream input = CodedInputStream.newInstance(bytes, offset, bytes.length - offset);
+    try {
+      input.skipRawBytes(input.readRawVarint32());
+      var checksum = new CRC32C();
+      checksum.update(bytes, offset, input.getTotalBytesRead());
+      int storedChecksum = ByteBuffer.wrap(input.readRawBytes(Integer.BYTES)).getInt();
+      return storedChecksum == (int) checksum.getValue() ? input.getTotalBytesRead() : 0;
+    } catch (InvalidProtocolBufferException e) {
+      return 0;
+    }
+  }
+}

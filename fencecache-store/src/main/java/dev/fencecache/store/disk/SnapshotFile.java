@@ -1,0 +1,117 @@
+package dev.fencecache.store.disk;
+
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.store.state.Snapshot;
+import dev.fencecache.store.state.SnapshotLoader;
+import dev.fencecache.store.state.StoreState;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+
+/**
+ * A snapshot on disk, as of the log entry {@code (term, index)}.
+ *
+ * <p>The file is a sequence of frames {@code length:int32 block crc32c:int32}. Each checksum covers
+ * all blocks so far, so a missing or reordered frame is detected too. The first block is the file's
+ * name, and the others are those of a {@link Snapshot}.
+ */
+public record SnapshotFile(Path path, long term, long index) {
+  private static final Pattern NAME_PATTERN = Pattern.compile("snapshot-(\\d{1,18})-(\\d{1,18})");
+  private static final int BLOCK_BYTES = 512 * 1024;
+
+  /** Paces or aborts the writing of a snapshot. */
+  public interface Throttle {
+    /** Blocks until more than {@code writtenBytes} may be written. */
+    void waitForCapacity(long writtenBytes) throws InterruptedException;
+  }
+
+  static SnapshotFile resolve(Path directory, long term, long index) {
+    return new SnapshotFile(directory.resolve("snapshot-" + term + "-" + index), term, index);
+  }
+
+  static Optional<SnapshotFile> parsePath(Path path) {
+    Matcher matcher = NAME_PATTERN.matcher(path.getFileName().toString());
+    return matcher.matches()
+        ? Optional.of(
+            new SnapshotFile(
+                path, Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2))))
+        : Optional.empty();
+  }
+
+  /**
+   * Writes this file's content to {@code temporaryPath}. Each block is synced, because one large
+   * sync at the end would delay the log's syncs.
+   */
+  public void writeTo(Path temporaryPath, Snapshot snapshot, Throttle throttle)
+      throws IOException, InterruptedException {
+    try (FileChannel channel =
+        FileChannel.open(
+            temporaryPath,
+            StandardOpenOption.CREATE,
+            StandardOpenOption.TRUNCATE_EXISTING,
+            StandardOpenOption.WRITE)) {
+      var checksum = new CRC32C();
+      for (byte[] block = encodeName(); block != null; block = snapshot.readBlock(BLOCK_BYTES)) {
+        checksum.update(block);
+        ByteBuffer trailer = encodeInt((int) checksum.getValue());
+        ByteBuffer[] frame = {encodeInt(block.length), ByteBuffer.wrap(block), trailer};
+        while (trailer.hasRemaining()) {
+          channel.write(frame);
+        }
+        channel.force(false);
+        throttle.waitForCapacity(channel.position());
+      }
+    }
+  }
+
+  /** Loads the state, verifying every checksum. */
+  public StoreState readState() throws IOException {
+    try (var input = new DataInputStream(Files.newInputStream(path))) {
+      var checksum = new CRC32C();
+      if (!Arrays.equals(readBlock(input, checksum), encodeName())) {
+        throw new DamagedDataException(path, "it was written under another name");
+      }
+      var loader = new SnapshotLoader(readBlock(input, checksum));
+      StoreState state = null;
+      while (state == null) {
+        state = loader.addBlock(readBlock(input, checksum));
+      }
+      return state;
+    } catch (EOFException e) {
+      throw new DamagedDataException(path, "it ends before the last block");
+    }
+  }
+
+  private byte[] readBlock(DataInputStream input, CRC32C checksum) throws IOException {
+    int length = input.readInt();
+    if (length <= 0 || length > Limits.MAX_TRANSACTION_BYTES) {
+      throw new DamagedDataException(path, "block_bytes=" + length + " is out of range");
+    }
+    byte[] block = new byte[length];
+    input.readFully(block);
+    checksum.update(block);
+    if (input.readInt() != (int) checksum.getValue()) {
+      throw new DamagedDataException(path, "a block fails its checksum");
+    }
+    return block;
+  }
+
+  private byte[] encodeName() {
+    return path.getFileName().toString().getBytes(StandardCharsets.US_ASCII);
+  }
+
+  private static ByteBuffer encodeInt(int value) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(0, value);
+  }
+}

@@ -1,0 +1,22 @@
+package dev.fencecache.store.group;
+
+import dev.fencecache.store.state.LogEntry;
+
+/**
+ * The replicated log beneath a {@link GroupMember}. An implementation calls, on the event loop:
+ *
+ * <ul>
+ *   <li>{@link GroupMember#applyEntry} with each committed entry, in the same order on all members;
+ *   <li>{@link GroupMember#setRole} when the member's role changes;
+ *   <li>{@link GroupMember#restoreState} in place of the entries that a snapshot covers.
+ * </ul>
+ */
+public interface CommitLog {
+  /**
+   * Proposes {@code entry} without blocking. If it commits, it does so once, is durable, and
+   * follows every entry that was committed before this call.
+   *
+   * @param failureHandler runs in a later event loop task if the outcome is unknown
+   */
+  void appendEntry(LogEntry entry, Runnable failureHandler);
+}

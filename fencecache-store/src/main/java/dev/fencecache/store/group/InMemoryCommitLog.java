@@ -1,0 +1,29 @@
+package dev.fencecache.store.group;
+
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.store.instance.StoreSettings;
+import dev.fencecache.store.state.LogEntry;
+
+/** The log of a one-member group with no disk. Each instance starts a new history. */
+public final class InMemoryCommitLog implements CommitLog {
+  private final NodeContext context;
+  private final GroupMember member;
+
+  private InMemoryCommitLog(NodeContext context, StoreSettings settings) {
+    this.context = context;
+    this.member = new GroupMember(context, settings, this);
+  }
+
+  /** Returns a member that becomes the primary in a later event loop task. */
+  public static GroupMember startMember(NodeContext context, StoreSettings settings) {
+    GroupMember member = new InMemoryCommitLog(context, settings).member;
+    member.setRole(Mode.PRIMARY, context.getNodeId());
+    return member;
+  }
+
+  @Override
+  public void appendEntry(LogEntry entry, Runnable failureHandler) {
+    context.execute(() -> member.applyEntry(entry));
+  }
+}

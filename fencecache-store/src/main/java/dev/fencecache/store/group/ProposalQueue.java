@@ -1,0 +1,156 @@
+package dev.fencecache.store.group;
+
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.store.instance.StoreSettings;
+import dev.fencecache.store.state.LogEntry;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Groups commits and probes into proposals, and decides when each is submitted.
+ *
+ * <p>Invariant: a call joins only a proposal that has not been submitted. A probe's entry therefore
+ * follows every write committed before the probe, and a deposed leader cannot commit that entry.
+ */
+final class ProposalQueue {
+  private static final int MAX_SUBMITTED_COUNT = 2;
+  private static final int MAX_PROBES_PER_PROPOSAL = 100_000;
+
+  /** The number of transactions in an entry at which the whole group commit window applies. */
+  private static final int FULL_WINDOW_TRANSACTION_COUNT = 10;
+
+  private final NodeContext context;
+  private final StoreSettings settings;
+  private final Consumer<Proposal> submitter;
+  private final ArrayDeque<Proposal> queued = new ArrayDeque<>();
+  private final List<Proposal> submitted = new ArrayList<>();
+  private long queuedBytes;
+  private long nextId;
+  private long nextSubmitAtNanos;
+  private boolean submitScheduled;
+
+  ProposalQueue(NodeContext context, StoreSettings settings, Consumer<Proposal> submitter) {
+    this.context = context;
+    this.settings = settings;
+    this.submitter = submitter;
+    // A random start keeps these ids apart from those of other members and earlier processes.
+    this.nextId = context.getRandom().nextLong();
+    this.nextSubmitAtNanos = context.getClock().readNanos();
+  }
+
+  /** Queues a commit, unless the queue is full. */
+  boolean offerCommit(Transaction transaction, Callback<Receipt> callback) {
+    if (queuedBytes >= settings.maxQueuedBytes()) {
+      return false;
+    }
+    int size = LogEntry.computeSize(transaction);
+    Proposal proposal = queued.peekLast();
+    if (proposal == null
+        || (proposal.byteCount > 0 && proposal.byteCount + size > settings.batchBytes())) {
+      proposal = addProposal();
+    }
+    proposal.transactions.add(transaction);
+    proposal.commitCallbacks.add(callback);
+    proposal.byteCount += size;
+    queuedBytes += size;
+    scheduleSubmit();
+    return true;
+  }
+
+  /** Adds a probe to the next proposal, ahead of any backlog of commits, unless that is full. */
+  boolean offerProbe(Callback<LogPosition> callback) {
+    Proposal proposal = queued.isEmpty() ? addProposal() : queued.getFirst();
+    if (proposal.probeCallbacks.size() >= MAX_PROBES_PER_PROPOSAL) {
+      return false;
+    }
+    proposal.probeCallbacks.add(callback);
+    scheduleSubmit();
+    return true;
+  }
+
+  boolean isEmpty() {
+    return queued.isEmpty() && submitted.isEmpty();
+  }
+
+  /** Removes and returns the submitted proposal with {@code id}, if there is one. */
+  @Nullable Proposal removeSubmitted(long id) {
+    for (int i = 0; i < submitted.size(); i++) {
+      if (submitted.get(i).id == id) {
+        Proposal proposal = submitted.remove(i);
+        scheduleSubmit();
+        return proposal;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Fails submitted commits with {@code unknownOutcome} and all other calls with {@code refusal}.
+   */
+  void failAll(RequestError unknownOutcome, RequestError refusal) {
+    var submittedProposals = List.copyOf(submitted);
+    var queuedProposals = List.copyOf(queued);
+    submitted.clear();
+    queued.clear();
+    queuedBytes = 0;
+    submittedProposals.forEach(proposal -> proposal.failCalls(unknownOutcome, refusal));
+    queuedProposals.forEach(proposal -> proposal.failCalls(refusal, refusal));
+  }
+
+  private Proposal addProposal() {
+    queued.addLast(new Proposal(nextId++));
+    return queued.getLast();
+  }
+
+  private boolean isFirstProposalFull() {
+    return queued.size() > 1 || queued.getFirst().byteCount >= settings.batchBytes();
+  }
+
+  private boolean canSubmit() {
+    return !queued.isEmpty()
+        && submitted.size() < (isFirstProposalFull() ? MAX_SUBMITTED_COUNT : 1);
+  }
+
+  private void scheduleSubmit() {
+    if (submitScheduled || !canSubmit()) {
+      return;
+    }
+    submitScheduled = true;
+    long delayNanos = nextSubmitAtNanos - context.getClock().readNanos();
+    if (delayNanos <= 0 || isFirstProposalFull()) {
+      context.execute(this::submitFirstProposal);
+    } else {
+      context.schedule(delayNanos, this::submitFirstProposal);
+    }
+  }
+
+  private void submitFirstProposal() {
+    submitScheduled = false;
+    if (!canSubmit()) {
+      return;
+    }
+    Proposal proposal = queued.removeFirst();
+    queuedBytes -= proposal.byteCount;
+    submitted.add(proposal);
+    nextSubmitAtNanos = context.getClock().readNanos() + computeWindowNanos(proposal);
+    submitter.accept(proposal);
+    scheduleSubmit();
+  }
+
+  /**
+   * Most of the cost is per entry, so concurrent writers wait for each other. A lone one does not.
+   */
+  private long computeWindowNanos(Proposal proposal) {
+    long concurrency =
+        Math.clamp(proposal.transactions.size() - 1L, 0, FULL_WINDOW_TRANSACTION_COUNT);
+    return settings.groupCommitWindow().toNanos() * concurrency / FULL_WINDOW_TRANSACTION_COUNT;
+  }
+}

@@ -1,0 +1,105 @@
+package dev.fencecache.store.raft;
+
+import dev.fencecache.core.runtime.NodeContext;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Semaphore;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Changes the leader without waiting for an election timeout. It only starts ordinary Raft
+ * elections, so a wrong decision costs time and nothing else.
+ *
+ * <p>When both followers have lost the leader, the one with the longer log, or else the lower id,
+ * campaigns at once. There is then no split vote.
+ */
+final class FailoverAgent {
+  private static final Logger LOG = LoggerFactory.getLogger(FailoverAgent.class);
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(1);
+  private static final int MAX_BACKOFF_FACTOR = 20;
+
+  private final NodeContext context;
+  private final GroupPeers peers;
+  private final Duration statusTimeout;
+  private final Semaphore leaderLostSignals = new Semaphore(0);
+
+  FailoverAgent(NodeContext context, GroupPeers peers, RaftSettings settings) {
+    this.context = context;
+    this.peers = peers;
+    this.statusTimeout = settings.failureTimeout();
+  }
+
+  /** Thread-safe. */
+  void signalLeaderLost() {
+    leaderLostSignals.release();
+  }
+
+  /** Replaces each leader that becomes unreachable, until the current thread is interrupted. */
+  void replaceLostLeaders(RatisMember ratis) throws InterruptedException {
+    while (true) {
+      leaderLostSignals.acquire();
+      String leaderId = ratis.getLeaderId();
+      for (int backoffFactor = 1;
+          leaderId != null && ratis.getInfo().isFollower() && !peers.isReachable(leaderId);
+          backoffFactor = Math.min(MAX_BACKOFF_FACTOR, backoffFactor + 1)) {
+        tryToCampaign(ratis, leaderId);
+        Thread.sleep(MIN_RETRY_DELAY.multipliedBy(backoffFactor));
+        leaderId = ratis.getLeaderId();
+      }
+      leaderLostSignals.drainPermits();
+    }
+  }
+
+  /** If this member leads, hands leadership to the follower with the longest log. Blocks. */
+  void transferLeadership(RatisMember ratis) {
+    if (!ratis.getInfo().isLeader()) {
+      return;
+    }
+    Map<String, TermIndex> lastEntries = new HashMap<>();
+    for (PeerChannel channel : peers.channels()) {
+      try {
+        lastEntries.put(channel.getPeerId(), channel.fetchStatus(statusTimeout).lastEntry());
+      } catch (IOException e) {
+        LOG.info("{} cannot take over: {}", channel.getPeerId(), e.toString());
+      }
+    }
+    var successorId = lastEntries.keySet().stream().max(Comparator.comparing(lastEntries::get));
+    try {
+      if (successorId.isPresent()
+          && ratis.transferLeadership(successorId.get(), statusTimeout.multipliedBy(5))) {
+        LOG.info("Transferred leadership to {}", successorId.get());
+      }
+    } catch (IOException e) {
+      LOG.warn("Leadership transfer failed; the followers will hold an election", e);
+    }
+  }
+
+  private void tryToCampaign(RatisMember ratis, String leaderId) {
+    PeerChannel otherFollower =
+        peers.channels().stream()
+            .filter(channel -> !channel.getPeerId().equals(leaderId))
+            .findFirst()
+            .orElseThrow();
+    try {
+      MemberStatus status = otherFollower.fetchStatus(statusTimeout);
+      int logOrder = ratis.getLastEntry().compareTo(status.lastEntry());
+      boolean preferred =
+          logOrder > 0
+              || (logOrder == 0 && context.getNodeId().compareTo(otherFollower.getPeerId()) < 0);
+      if (preferred
+          && !status.hasLeader()
+          && status.term() <= ratis.getInfo().getCurrentTerm()
+          && ratis.startElection(leaderId)) {
+        LOG.info("Starting an election because {} is unreachable", leaderId);
+        context.getMetrics().getCounter("raft_fast_elections_total").increment();
+      }
+    } catch (IOException e) {
+      LOG.debug("Cannot confirm that {} has failed", leaderId, e);
+    }
+  }
+}

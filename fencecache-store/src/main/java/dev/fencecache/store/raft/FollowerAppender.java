@@ -1,0 +1,203 @@
+package dev.fencecache.store.raft;
+
+import dev.fencecache.core.metrics.Metrics;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppenderBase;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The leader's thread that replicates to one follower, one call at a time.
+ *
+ * <p>Unlike the appenders of Ratis, it resumes below the match index when the follower returns with
+ * a shorter log, and it announces each new commit index at once.
+ */
+final class FollowerAppender extends LogAppenderBase {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
+  private static final int REQUEST_BYTES = 4 * 1024 * 1024;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+
+  private final BooleanSupplier isFollowerReachable;
+  private final Metrics metrics;
+  private final Semaphore signals = new Semaphore(0);
+  private long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
+
+  /** Whether the last call succeeded. Until one does, calls carry no entries. */
+  private boolean synchronizedWithFollower = true;
+
+  FollowerAppender(
+      RaftServer.Division server,
+      LeaderState leaderState,
+      FollowerInfo follower,
+      BooleanSupplier isFollowerReachable,
+      Metrics metrics) {
+    super(server, leaderState, follower);
+    this.isFollowerReachable = isFollowerReachable;
+    this.metrics = metrics;
+  }
+
+  @Override
+  public long getCallId() {
+    return CallId.get();
+  }
+
+  @Override
+  public Comparator<Long> getCallIdComparator() {
+    return CallId.getComparator();
+  }
+
+  @Override
+  public void run() throws InterruptedException, InterruptedIOException {
+    while (isRunning()) {
+      try {
+        if (!isFollowerReachable.getAsBoolean()) {
+          Thread.sleep(RETRY_DELAY);
+        } else if (shouldSendAppendEntries()
+            || announcedCommitIndex < getRaftLog().getLastCommittedIndex()) {
+          sendNextRequest();
+        } else {
+          waitForSignal();
+        }
+      } catch (InterruptedIOException e) {
+        throw e;
+      } catch (IOException e) {
+        LOGGER.debug("Replication to {} failed", getFollowerId(), e);
+        metrics.getCounter("raft_failed_appends_total").increment();
+        synchronizedWithFollower = false;
+        Thread.sleep(RETRY_DELAY);
+      }
+    }
+  }
+
+  /** Uses a semaphore because the signal of Ratis is lost if it precedes the wait. */
+  @Override
+  public void notifyLogAppender() {
+    if (signals.availablePermits() == 0) {
+      signals.release();
+    }
+  }
+
+  private void waitForSignal() throws InterruptedException {
+    if (signals.tryAcquire(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS)) {
+      signals.drainPermits();
+    }
+  }
+
+  private void sendNextRequest() throws IOException {
+    long nextIndex = getFollower().getNextIndex();
+    TermIndex previous = getPrevious(nextIndex);
+    boolean purged =
+        nextIndex < getRaftLog().getStartIndex()
+            || (previous == null && nextIndex > RaftLog.LEAST_VALID_LOG_INDEX);
+    if (purged) {
+      sendSnapshot(getServer().getStateMachine().getLatestSnapshot());
+    } else {
+      // Without a previous entry, an empty request would commit entry 0 of the follower unchecked.
+      boolean includeEntries = synchronizedWithFollower || previous == null;
+      sendEntries(previous, includeEntries ? readEntries(nextIndex) : List.of());
+    }
+  }
+
+  private List<LogEntryProto> readEntries(long startIndex) throws IOException {
+    var entries = new ArrayList<LogEntryProto>();
+    long byteCount = 0;
+    long endIndex = getRaftLog().getNextIndex();
+    for (long index = startIndex; index < endIndex; index++) {
+      LogEntryProto entry = getRaftLog().get(index);
+      if (entry == null) {
+        throw new IOException("log index=" + index + " was purged");
+      }
+      byteCount += entry.getSerializedSize();
+      if (byteCount > REQUEST_BYTES && !entries.isEmpty()) {
+        break;
+      }
+      entries.add(entry);
+    }
+    return entries;
+  }
+
+  private void sendEntries(@Nullable TermIndex previous, List<LogEntryProto> entries)
+      throws IOException {
+    FollowerInfo follower = getFollower();
+    AppendEntriesRequestProto request =
+        getLeaderState()
+            .newAppendEntriesRequestProto(follower, entries, previous, CallId.getAndIncrement());
+    if (!isRunning()) {
+      // A successor may already have replaced the entries that were read.
+      return;
+    }
+    follower.updateLastRpcSendTime(entries.isEmpty());
+    AppendEntriesReplyProto reply = getServerRpc().appendEntries(request);
+    follower.updateLastRpcResponseTime();
+    switch (reply.getResult()) {
+      case SUCCESS -> {
+        synchronizedWithFollower = true;
+        announcedCommitIndex = request.getLeaderCommit();
+        if (!entries.isEmpty()) {
+          recordMatch(entries.getLast().getIndex());
+        }
+      }
+      case INCONSISTENCY -> {
+        if (reply.getNextIndex() <= follower.getMatchIndex()) {
+          LOGGER.warn("{} lost acknowledged entries; refilling it", getFollowerId());
+          metrics.getCounter("raft_follower_refills_total").increment();
+        }
+        follower.setNextIndex(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
+      }
+      default -> throw handleRejection(reply.getTerm(), reply.getResult());
+    }
+  }
+
+  private void sendSnapshot(SnapshotInfo snapshot) throws IOException {
+    for (InstallSnapshotRequestProto request :
+        newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+      if (!isRunning()) {
+        // The request carries the server's current term, which may be a successor's.
+        return;
+      }
+      InstallSnapshotReplyProto reply = getServerRpc().installSnapshot(request);
+      getFollower().updateLastRpcResponseTime();
+      if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
+        break;
+      } else if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
+        throw handleRejection(reply.getTerm(), reply.getResult());
+      }
+    }
+    recordMatch(snapshot.getIndex());
+  }
+
+  private void recordMatch(long index) {
+    getFollower().updateMatchIndex(index);
+    getFollower().updateNextIndex(index + 1);
+    getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+  }
+
+  /** Steps down if {@code followerTerm} is newer, and returns the exception to throw. */
+  private IOException handleRejection(long followerTerm, Enum<?> result) {
+    onFollowerTerm(followerTerm);
+    return new IOException(getFollowerId() + " replied " + result + " in term=" + followerTerm);
+  }
+}

@@ -1,0 +1,87 @@
+package dev.fencecache.store.raft;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.runtime.NodeContext;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The channels to the other two members of the primary group. */
+record GroupPeers(List<PeerChannel> channels) {
+  private static final Logger LOG = LoggerFactory.getLogger(GroupPeers.class);
+  private static final int GROUP_SIZE = 3;
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+  private static final int ATTEMPTS_PER_WARNING = 500;
+
+  /** Starts to connect. Must be called on the event loop. */
+  static GroupPeers connect(NodeContext context, ClusterView view, Runnable disconnectListener) {
+    List<Member> members = view.getMembers(Role.PRIMARY_GROUP);
+    List<Member> peers =
+        members.stream().filter(member -> !member.id().equals(context.getNodeId())).toList();
+    if (members.size() != GROUP_SIZE || peers.size() != GROUP_SIZE - 1) {
+      throw new IllegalArgumentException(
+          "the primary group must have %d members including node_id=%s, but has %s"
+              .formatted(
+                  GROUP_SIZE, context.getNodeId(), members.stream().map(Member::id).toList()));
+    }
+    return new GroupPeers(
+        peers.stream().map(peer -> new PeerChannel(context, peer, disconnectListener)).toList());
+  }
+
+  Optional<PeerChannel> findChannel(@Nullable String peerId) {
+    for (PeerChannel channel : channels) {
+      if (channel.getPeerId().equals(peerId)) {
+        return Optional.of(channel);
+      }
+    }
+    return Optional.empty();
+  }
+
+  boolean isReachable(@Nullable String peerId) {
+    return findChannel(peerId).filter(PeerChannel::isReachable).isPresent();
+  }
+
+  boolean isAnyReachable() {
+    return channels.stream().anyMatch(PeerChannel::isReachable);
+  }
+
+  /** Blocks until each peer has reported a status that meets {@code condition}. */
+  List<MemberStatus> waitForStatuses(Predicate<MemberStatus> condition)
+      throws InterruptedException {
+    var statuses = new ArrayList<MemberStatus>();
+    for (PeerChannel channel : channels) {
+      statuses.add(waitForStatus(channel, condition));
+    }
+    return statuses;
+  }
+
+  private static MemberStatus waitForStatus(PeerChannel channel, Predicate<MemberStatus> condition)
+      throws InterruptedException {
+    for (long attempt = 1; ; attempt++) {
+      String outcome;
+      try {
+        MemberStatus status = channel.fetchStatus(STATUS_TIMEOUT);
+        if (condition.test(status)) {
+          return status;
+        }
+        outcome = status.toString();
+      } catch (IOException e) {
+        outcome = e.toString();
+      }
+      if (attempt % ATTEMPTS_PER_WARNING == 0) {
+        LOG.warn(
+            "Waiting for {} before joining the primary group: {}", channel.getPeerId(), outcome);
+      }
+      Thread.sleep(RETRY_DELAY);
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package dev.fencecache.store.raft;
+
+import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.raft.RaftMessage.Request;
+import java.io.IOException;
+import java.time.Duration;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.LifeCycle;
+
+/**
+ * Passes the calls of other members to Ratis, with the checks that Ratis lacks.
+ *
+ * <p>One thread must make all calls to {@link #handleRequest}. Ratis checks a leader's term and
+ * appends its entries in separate steps; a vote or another append in between would let the old
+ * leader commit an entry that the new leader does not have.
+ */
+final class GuardedProtocol {
+  private static final Duration SYNC_POLL_INTERVAL = Duration.ofMillis(1);
+  private static final int MAX_SYNC_POLL_COUNT = 1000;
+
+  private final RatisMember ratis;
+  private final StartupGate gate;
+  private final GroupPeers peers;
+  private final DataDirectory directory;
+  private final Metrics metrics;
+  private volatile long leaderCommitIndex = Long.MAX_VALUE;
+
+  GuardedProtocol(
+      RatisMember ratis,
+      StartupGate gate,
+      GroupPeers peers,
+      DataDirectory directory,
+      Metrics metrics) {
+    this.ratis = ratis;
+    this.gate = gate;
+    this.peers = peers;
+    this.directory = directory;
+    this.metrics = metrics;
+  }
+
+  /** Returns the commit index that a leader last reported, or the maximum if none. Thread-safe. */
+  long getLeaderCommitIndex() {
+    return leaderCommitIndex;
+  }
+
+  /** Returns the payload of the reply, or throws if the call is refused. */
+  byte[] handleRequest(Request request) throws IOException, InterruptedException {
+    byte[] payload = request.payload();
+    return switch (request.procedure()) {
+      case GET_STATUS -> getStatus().encode();
+      case REQUEST_VOTE -> requestVote(RequestVoteRequestProto.parseFrom(payload)).toByteArray();
+      case APPEND_ENTRIES ->
+          appendEntries(AppendEntriesRequestProto.parseFrom(payload)).toByteArray();
+      case INSTALL_SNAPSHOT ->
+          installSnapshot(InstallSnapshotRequestProto.parseFrom(payload)).toByteArray();
+      case START_ELECTION ->
+          startElection(StartLeaderElectionRequestProto.parseFrom(payload)).toByteArray();
+    };
+  }
+
+  private MemberStatus getStatus() throws IOException, InterruptedException {
+    // A leader replicates an entry before its own sync, so unsynced entries count. The wait keeps a
+    // power loss from leaving the caller with a floor that no log reaches.
+    TermIndex lastEntry = ratis.getLastEntry();
+    if (!lastEntry.equals(MemberStatus.NO_ENTRY)) {
+      waitUntilSynced(lastEntry.getIndex());
+    }
+    boolean hasLeader = ratis.getInfo().isLeader() || peers.isReachable(ratis.getLeaderId());
+    return new MemberStatus(ratis.getInfo().getCurrentTerm(), lastEntry, hasLeader);
+  }
+
+  private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    gate.checkCandidate(request);
+    RequestVoteReplyProto reply = ratis.getProtocol().requestVote(request);
+    if (!request.getPreVote()) {
+      directory.syncLogDirectory();
+    }
+    return reply;
+  }
+
+  private AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException, InterruptedException {
+    gate.checkLeader(request.getLeaderTerm());
+    leaderCommitIndex =
+        request.getCommitInfosList().stream()
+            .mapToLong(CommitInfoProto::getCommitIndex)
+            .max()
+            .orElse(request.getLeaderCommit());
+    AppendEntriesReplyProto reply = ratis.getProtocol().appendEntries(request);
+    if (reply.getResult() != AppendResult.SUCCESS) {
+      return reply;
+    }
+    // Ratis acknowledges entries that it already had without waiting for their sync.
+    waitUntilSynced(reply.getMatchIndex());
+    long term = ratis.getInfo().getCurrentTerm();
+    if (term != request.getLeaderTerm()) {
+      metrics.getCounter("raft_withdrawn_acknowledgements_total").increment();
+      return reply.toBuilder().setResult(AppendResult.NOT_LEADER).setTerm(term).build();
+    }
+    return reply;
+  }
+
+  private InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    gate.checkLeader(request.getLeaderTerm());
+    if (ratis.getStateMachine().getLifeCycleState() != LifeCycle.State.RUNNING) {
+      throw new CallRefusedException("the previous snapshot is still being loaded");
+    }
+    leaderCommitIndex = Long.MAX_VALUE;
+    if (request.getSnapshotChunk().getRequestIndex() == 0) {
+      directory.deleteReceivedFiles();
+    }
+    InstallSnapshotReplyProto reply = ratis.getProtocol().installSnapshot(request);
+    directory.syncReceivedFiles();
+    // The log may be empty now, so the next vote must already see the snapshot as the last entry.
+    ratis.getStateMachine().getStateMachineStorage().completeInstall();
+    return reply;
+  }
+
+  private StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    gate.checkLeader(request.getLeaderLastEntry().getTerm());
+    return ratis.getProtocol().startLeaderElection(request);
+  }
+
+  private void waitUntilSynced(long index) throws IOException, InterruptedException {
+    for (int pollCount = 0; ratis.getLog().getFlushIndex() < index; pollCount++) {
+      if (pollCount == MAX_SYNC_POLL_COUNT) {
+        throw new CallRefusedException("log index=" + index + " is not synced yet");
+      }
+      Thread.sleep(SYNC_POLL_INTERVAL);
+    }
+  }
+}

@@ -1,0 +1,171 @@
+package dev.fencecache.store.raft;
+
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.SnapshotFile;
+import dev.fencecache.store.group.GroupMember;
+import dev.fencecache.store.state.LogEntry;
+import dev.fencecache.store.state.StoreState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftGroupMemberId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.util.LifeCycle;
+
+/** Hands committed entries and installed snapshots from the threads of Ratis to the event loop. */
+final class MemberStateMachine extends BaseStateMachine {
+  /** Bounds the memory and the duration of one event loop iteration during a replay. */
+  private static final int MAX_QUEUED_TASK_COUNT = 8;
+
+  /** Receives events on the threads of Ratis, and must not block. */
+  interface Listener {
+    void onCommit();
+
+    void onLeaderChange();
+  }
+
+  private final NodeContext context;
+  private final GroupMember member;
+  private final DataDirectory directory;
+  private final SnapshotStorage storage;
+  private final LogCompactor compactor;
+  private final BackgroundTasks tasks;
+  private final Listener listener;
+  private final Semaphore taskPermits = new Semaphore(MAX_QUEUED_TASK_COUNT);
+
+  MemberStateMachine(
+      NodeContext context,
+      RaftSettings settings,
+      GroupMember member,
+      DataDirectory directory,
+      BackgroundTasks tasks,
+      Listener listener)
+      throws IOException {
+    this.context = context;
+    this.member = member;
+    this.directory = directory;
+    this.storage = new SnapshotStorage(directory);
+    this.compactor = new LogCompactor(context, settings, directory, storage, tasks);
+    this.tasks = tasks;
+    this.listener = listener;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId groupId, RaftStorage raftStorage)
+      throws IOException {
+    getLifeCycle()
+        .startAndTransition(
+            () -> super.initialize(server, groupId, raftStorage), IOException.class);
+    SnapshotInfo snapshot = storage.getLatestSnapshot();
+    if (snapshot != null) {
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+    }
+  }
+
+  @Override
+  public SnapshotStorage getStateMachineStorage() {
+    return storage;
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto proto = transaction.getLogEntry();
+    byte[] bytes = proto.getStateMachineLogEntry().getLogData().toByteArray();
+    RaftLog log = getLog();
+    runOnEventLoop(
+        () -> {
+          member.applyEntry(new LogEntry(bytes));
+          compactor.recordEntry(proto, member, log);
+        });
+    listener.onCommit();
+    updateLastAppliedTermIndex(proto.getTerm(), proto.getIndex());
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  /** Called once the last chunk of the leader's snapshot has been written. */
+  @Override
+  public void pause() {
+    try {
+      storage.beginInstall();
+    } catch (IOException e) {
+      tasks.reportFatalError(e);
+      throw new UncheckedIOException(e);
+    }
+    getLifeCycle().transition(LifeCycle.State.PAUSING);
+    getLifeCycle().transition(LifeCycle.State.PAUSED);
+  }
+
+  /** Loads the snapshot that the leader has installed. */
+  @Override
+  public void reinitialize() throws IOException {
+    storage.completeInstall();
+    // The old rows go first, so that the heap never holds two tables.
+    restoreState(new StoreState());
+    SnapshotFile file = directory.findLatestSnapshot().orElseThrow();
+    restoreState(file.readState());
+    context.getMetrics().getCounter("raft_installed_snapshots_total").increment();
+    getLifeCycle()
+        .startAndTransition(
+            () -> setLastAppliedTermIndex(TermIndex.valueOf(file.term(), file.index())));
+  }
+
+  void restoreState(StoreState state) {
+    runOnEventLoop(() -> member.restoreState(state));
+  }
+
+  @Override
+  public void notifyLeaderChanged(RaftGroupMemberId memberId, RaftPeerId leaderId) {
+    listener.onLeaderChange();
+  }
+
+  @Override
+  public void notifyLeaderReady() {
+    listener.onLeaderChange();
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto failedEntry) {
+    tasks.reportFatalError(cause);
+  }
+
+  private RaftLog getLog() {
+    try {
+      return getServer().join().getDivision(getGroupId()).getRaftLog();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void runOnEventLoop(Runnable task) {
+    if (tasks.isStopping()) {
+      return;
+    }
+    taskPermits.acquireUninterruptibly();
+    context.execute(
+        () -> {
+          try {
+            if (!tasks.isStopping()) {
+              task.run();
+            }
+          } catch (RuntimeException | Error e) {
+            // The entry may be half applied, so no further read may see the data.
+            member.restoreState(new StoreState());
+            tasks.reportFatalError(e);
+          } finally {
+            taskPermits.release();
+          }
+        });
+  }
+}

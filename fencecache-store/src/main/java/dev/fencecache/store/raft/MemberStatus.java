@@ -1,0 +1,30 @@
+package dev.fencecache.store.raft;
+
+import java.nio.ByteBuffer;
+import org.apache.ratis.server.protocol.TermIndex;
+
+/**
+ * What a member reports about itself, also while its {@link StartupGate} is closed.
+ *
+ * @param lastEntry the last entry of its log or snapshot, or {@link #NO_ENTRY}
+ * @param hasLeader whether it is the leader, or follows one that it can reach
+ */
+record MemberStatus(long term, TermIndex lastEntry, boolean hasLeader) {
+  /** Precedes every entry, and is what Ratis sends for the empty log of a candidate. */
+  static final TermIndex NO_ENTRY = TermIndex.valueOf(0, 0);
+
+  static MemberStatus decode(byte[] payload) {
+    ByteBuffer buffer = ByteBuffer.wrap(payload);
+    return new MemberStatus(
+        buffer.getLong(), TermIndex.valueOf(buffer.getLong(), buffer.getLong()), buffer.get() != 0);
+  }
+
+  byte[] encode() {
+    return ByteBuffer.allocate(3 * Long.BYTES + 1)
+        .putLong(term)
+        .putLong(lastEntry.getTerm())
+        .putLong(lastEntry.getIndex())
+        .put((byte) (hasLeader ? 1 : 0))
+        .array();
+  }
+}

@@ -1,0 +1,152 @@
+package dev.fencecache.store.raft;
+
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.link.PeerLink;
+import dev.fencecache.core.message.ControlMessage.Failure;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.store.raft.RaftMessage.Heartbeat;
+import dev.fencecache.store.raft.RaftMessage.Procedure;
+import dev.fencecache.store.raft.RaftMessage.Reply;
+import dev.fencecache.store.raft.RaftMessage.Request;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Carries blocking calls to another group member over the cluster transport, and detects that
+ * member's failure. Confined to the event loop, except where stated.
+ *
+ * <p>Silence is counted in heartbeats and not in time, so a pause of this process does not make the
+ * peer look failed.
+ */
+final class PeerChannel {
+  static final int HEARTBEATS_PER_FAILURE_TIMEOUT = 8;
+
+  private static final int HEARTBEATS_PER_RECONNECT = 8 * HEARTBEATS_PER_FAILURE_TIMEOUT;
+
+  private final NodeContext context;
+  private final String peerId;
+  private final Runnable disconnectListener;
+  private final Map<Long, CompletableFuture<byte[]>> pendingCalls = new ConcurrentHashMap<>();
+  private final AtomicLong lastCallId = new AtomicLong();
+  private PeerLink link;
+  private long silentHeartbeatCount;
+  private volatile boolean reachable;
+
+  PeerChannel(NodeContext context, Member peer, Runnable disconnectListener) {
+    this.context = context;
+    this.peerId = peer.id();
+    this.disconnectListener = disconnectListener;
+    this.link = new PeerLink(context, peer, new LinkHandler());
+  }
+
+  /** Thread-safe. */
+  String getPeerId() {
+    return peerId;
+  }
+
+  /** Returns whether the peer is connected and has sent something recently. Thread-safe. */
+  boolean isReachable() {
+    return reachable;
+  }
+
+  /** Calls the peer and waits for the result. Must not be called on the event loop. */
+  byte[] callProcedure(Procedure procedure, byte[] payload, Duration timeout) throws IOException {
+    long callId = lastCallId.incrementAndGet();
+    var result = new CompletableFuture<byte[]>();
+    pendingCalls.put(callId, result);
+    try {
+      if (!reachable) {
+        throw createUnreachableException();
+      }
+      context.execute(() -> link.send(new Request(callId, procedure, payload)));
+      return result.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException(procedure + " to " + peerId + " was interrupted");
+    } catch (ExecutionException | TimeoutException e) {
+      throw new IOException(procedure + " to " + peerId + " failed: " + e, e);
+    } finally {
+      pendingCalls.remove(callId);
+    }
+  }
+
+  /** Returns the status of the peer as of some time after this call began. Blocks. */
+  MemberStatus fetchStatus(Duration timeout) throws IOException {
+    return MemberStatus.decode(callProcedure(Procedure.GET_STATUS, new byte[0], timeout));
+  }
+
+  /** Reconnects if the address of {@code peer} has changed. */
+  void updateAddress(Member peer) {
+    if (!peer.equals(link.getMember())) {
+      close();
+      link = new PeerLink(context, peer, new LinkHandler());
+    }
+  }
+
+  /** Records that a message from the peer has arrived, on any connection. */
+  void recordActivity() {
+    silentHeartbeatCount = 0;
+    reachable = link.isOpen();
+  }
+
+  void sendHeartbeat() {
+    if (link.isWritable()) {
+      link.send(new Heartbeat());
+    }
+    if (++silentHeartbeatCount > HEARTBEATS_PER_FAILURE_TIMEOUT) {
+      markUnreachable();
+    }
+    if (silentHeartbeatCount % HEARTBEATS_PER_RECONNECT == 0 && link.isOpen()) {
+      link.reconnect();
+    }
+  }
+
+  void close() {
+    link.close();
+    markUnreachable();
+  }
+
+  private void markUnreachable() {
+    reachable = false;
+    pendingCalls.values().forEach(call -> call.completeExceptionally(createUnreachableException()));
+  }
+
+  private IOException createUnreachableException() {
+    return new IOException(peerId + " is unreachable");
+  }
+
+  private final class LinkHandler implements ConnectionHandler {
+    @Override
+    public void onOpen(Connection connection) {
+      recordActivity();
+    }
+
+    @Override
+    public void onMessage(Connection connection, Message message) {
+      recordActivity();
+      CompletableFuture<byte[]> call = pendingCalls.get(message.callId());
+      if (call != null && message instanceof Reply reply) {
+        call.complete(reply.payload());
+      } else if (call != null && message instanceof Failure failure) {
+        call.completeExceptionally(new IOException(failure.error().detail()));
+      }
+    }
+
+    @Override
+    public void onClose(Connection connection) {
+      markUnreachable();
+      disconnectListener.run();
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package dev.fencecache.store.raft;
+
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.store.group.CommitLog;
+import dev.fencecache.store.state.LogEntry;
+import java.io.IOException;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+
+/** Takes entries from the event loop to a thread that may block in Ratis. */
+final class RaftCommitLog implements CommitLog {
+  private static final int MAX_QUEUED_ENTRY_COUNT = 8;
+
+  private record Submission(LogEntry entry, Runnable failureHandler) {}
+
+  private final NodeContext context;
+  private final BlockingQueue<Submission> submissions =
+      new ArrayBlockingQueue<>(MAX_QUEUED_ENTRY_COUNT);
+
+  RaftCommitLog(NodeContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public void appendEntry(LogEntry entry, Runnable failureHandler) {
+    if (!submissions.offer(new Submission(entry, failureHandler))) {
+      context.execute(failureHandler);
+    }
+  }
+
+  /** Submits entries on the current thread until it is interrupted. */
+  void submitEntries(RatisMember ratis) throws IOException, InterruptedException {
+    while (true) {
+      Submission submission = submissions.take();
+      Runnable failureHandler = submission.failureHandler;
+      var _ =
+          ratis
+              .submitEntry(submission.entry)
+              .whenComplete(
+                  (reply, error) -> {
+                    if (error != null || !reply.isSuccess()) {
+                      context.execute(failureHandler);
+                    }
+                  });
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package dev.fencecache.store.raft;
+
+import dev.fencecache.core.message.Message;
+
+/** What primary group members send to each other. */
+public sealed interface RaftMessage extends Message {
+  /** The remote procedures. The order is part of the wire format. */
+  enum Procedure {
+    GET_STATUS,
+    REQUEST_VOTE,
+    APPEND_ENTRIES,
+    INSTALL_SNAPSHOT,
+    START_ELECTION
+  }
+
+  /** Shows that the sender's event loop runs. */
+  record Heartbeat() implements RaftMessage {}
+
+  /** A call whose payload is a Ratis protobuf message, or empty for {@code GET_STATUS}. */
+  record Request(long callId, Procedure procedure, byte[] payload) implements RaftMessage {}
+
+  /** The result of a {@link Request}: a Ratis protobuf message or a {@link MemberStatus}. */
+  record Reply(long callId, byte[] payload) implements RaftMessage {}
+}

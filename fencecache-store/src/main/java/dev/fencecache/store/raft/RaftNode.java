@@ -1,0 +1,208 @@
+package dev.fencecache.store.raft;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
+import dev.fencecache.store.disk.DamagedDataException;
+import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.group.GroupMember;
+import dev.fencecache.store.instance.MessageRouter;
+import dev.fencecache.store.instance.StoreSettings;
+import dev.fencecache.store.state.StoreState;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.ratis.server.DivisionInfo;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link GroupMember} on Apache Ratis: starts and stops the parts, and keeps the member's
+ * role current. Confined to the event loop, except where stated.
+ */
+public final class RaftNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
+
+  /** A follower that is further behind is catching up, and replicas use another member. */
+  private static final int MAX_FOLLOWER_LAG_ENTRY_COUNT = 50;
+
+  private record Running(RatisMember ratis, GuardedProtocol protocol) {}
+
+  private final NodeContext context;
+  private final RaftSettings settings;
+  private final List<String> memberIds;
+  private final DataDirectory directory;
+  private final BackgroundTasks tasks;
+  private final GroupPeers peers;
+  private final StartupGate gate = new StartupGate();
+  private final RaftCommitLog commitLog;
+  private final GroupMember member;
+  private final RaftRequestHandler requestHandler;
+  private final FailoverAgent failoverAgent;
+  private final TransportRpc rpc;
+  private final Timer heartbeatTimer;
+  private volatile @Nullable Running running;
+
+  /**
+   * Locks the data directory and starts the member in the background.
+   *
+   * @param fatalErrorHandler is called once, on any thread, if the member cannot continue
+   */
+  public RaftNode(
+      NodeContext context,
+      ClusterView view,
+      StoreSettings storeSettings,
+      RaftSettings settings,
+      Consumer<Throwable> fatalErrorHandler) {
+    this.context = context;
+    this.settings = settings;
+    try {
+      directory = new DataDirectory(settings.directory());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    memberIds = view.getMembers(Role.PRIMARY_GROUP).stream().map(Member::id).toList();
+    tasks = new BackgroundTasks(fatalErrorHandler);
+    peers = GroupPeers.connect(context, view, this::updateRole);
+    commitLog = new RaftCommitLog(context);
+    member = new GroupMember(context, storeSettings, commitLog);
+    requestHandler = new RaftRequestHandler(context, peers);
+    failoverAgent = new FailoverAgent(context, peers, settings);
+    rpc = new TransportRpc(peers, gate, directory, settings, context.getMetrics());
+    context.getMetrics().registerGauge("raft_startup_gate_open", () -> gate.isOpen() ? 1 : 0);
+    heartbeatTimer =
+        context.scheduleRepeating(
+            settings.failureTimeout().toNanos() / PeerChannel.HEARTBEATS_PER_FAILURE_TIMEOUT,
+            this::sendHeartbeats);
+    tasks.startTask(this::startRatis);
+  }
+
+  public GroupMember getMember() {
+    return member;
+  }
+
+  /** Returns a handler that serves members and replicas, and passes the rest to {@code next}. */
+  public ConnectionHandler wrapHandler(ConnectionHandler next) {
+    return new MessageRouter(RaftMessage.class, requestHandler, member.wrapHandler(next));
+  }
+
+  /** Adopts the addresses of the other members. Their ids are fixed. */
+  public void updateView(ClusterView view) {
+    for (Member peer : view.getMembers(Role.PRIMARY_GROUP)) {
+      peers.findChannel(peer.id()).ifPresent(channel -> channel.updateAddress(peer));
+    }
+  }
+
+  /** Transfers leadership and stops. Blocks, and needs the event loop to run on another thread. */
+  @Override
+  public void close() {
+    Running beforeStop = running;
+    if (beforeStop != null && !tasks.isStopping()) {
+      failoverAgent.transferLeadership(beforeStop.ratis);
+    }
+    context.execute(
+        () -> {
+          heartbeatTimer.cancel();
+          peers.channels().forEach(PeerChannel::close);
+          updateRole();
+        });
+    tasks.close();
+    Running current = running;
+    try (directory) {
+      if (current != null) {
+        current.ratis.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void startRatis() throws IOException, InterruptedException {
+    StoreState state = recoverState();
+    var stateMachine =
+        new MemberStateMachine(context, settings, member, directory, tasks, new RatisListener());
+    stateMachine.restoreState(state);
+    var ratis =
+        new RatisMember(
+            context.getNodeId(),
+            memberIds,
+            RatisProperties.create(settings, directory),
+            rpc,
+            stateMachine);
+    var protocol = new GuardedProtocol(ratis, gate, peers, directory, context.getMetrics());
+    running = new Running(ratis, protocol);
+    directory.syncParentDirectories();
+    context
+        .getMetrics()
+        .registerGauge("raft_term", () -> (double) ratis.getInfo().getCurrentTerm());
+    tasks.startTask(() -> requestHandler.serveCalls(protocol));
+    tasks.startTask(() -> commitLog.submitEntries(ratis));
+    tasks.startTask(
+        () -> {
+          gate.open(peers.waitForStatuses(status -> true));
+          failoverAgent.replaceLostLeaders(ratis);
+        });
+  }
+
+  private StoreState recoverState() throws IOException, InterruptedException {
+    try {
+      return directory.recoverState();
+    } catch (DamagedDataException e) {
+      // A damaged member reports no status, so two of them wait here and neither discards its data.
+      LOG.error("{}. Waiting until both other members report data of their own", e.getMessage());
+      peers.waitForStatuses(status -> !status.lastEntry().equals(MemberStatus.NO_ENTRY));
+      LOG.warn("Moved the data to {}; refilling from the leader", directory.moveDamagedData());
+      return directory.recoverState();
+    }
+  }
+
+  private void sendHeartbeats() {
+    if (!tasks.isStopping()) {
+      peers.channels().forEach(PeerChannel::sendHeartbeat);
+    }
+    updateRole();
+  }
+
+  private void updateRole() {
+    Running current = running;
+    if (current == null || tasks.isStopping()) {
+      member.setRole(Mode.UNAVAILABLE, null);
+      return;
+    }
+    DivisionInfo info = current.ratis.getInfo();
+    String leaderId = current.ratis.getLeaderId();
+    if (!info.isAlive() || !current.ratis.getLog().isOpened()) {
+      tasks.reportFatalError(new IOException("the Raft server has stopped after an error"));
+    } else if (info.isLeaderReady() && peers.isAnyReachable()) {
+      member.setRole(Mode.PRIMARY, context.getNodeId());
+    } else if (peers.isReachable(leaderId)) {
+      boolean caughtUp =
+          info.getLastAppliedIndex()
+              >= current.protocol.getLeaderCommitIndex() - MAX_FOLLOWER_LAG_ENTRY_COUNT;
+      member.setRole(caughtUp ? Mode.FOLLOWER : Mode.UNAVAILABLE, leaderId);
+    } else {
+      member.setRole(Mode.UNAVAILABLE, null);
+      if (gate.isOpen()) {
+        failoverAgent.signalLeaderLost();
+      }
+    }
+  }
+
+  private final class RatisListener implements MemberStateMachine.Listener {
+    @Override
+    public void onCommit() {
+      rpc.announceCommit();
+    }
+
+    @Override
+    public void onLeaderChange() {
+      context.execute(RaftNode.this::updateRole);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.fencecache.store.raft;
+
+import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.SnapshotFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import org.apache.ratis.server.storage.FileInfo;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells Ratis which snapshot is the latest, and keeps a local snapshot from replacing one that the
+ * leader installs. Thread-safe.
+ */
+final class SnapshotStorage implements StateMachineStorage {
+  private final DataDirectory directory;
+  private volatile @Nullable SnapshotInfo latest;
+  private boolean installing;
+
+  SnapshotStorage(DataDirectory directory) throws IOException {
+    this.directory = directory;
+    readLatestSnapshot();
+  }
+
+  /** Publishes the partial snapshot as {@code file}, unless an installed one supersedes it. */
+  synchronized boolean publishSnapshot(SnapshotFile file) throws IOException {
+    SnapshotInfo current = latest;
+    if (installing || (current != null && current.getIndex() >= file.index())) {
+      Files.delete(directory.getPartialSnapshotPath());
+      return false;
+    }
+    directory.publishSnapshot(file);
+    readLatestSnapshot();
+    directory.deleteOtherSnapshots(file);
+    return true;
+  }
+
+  /** Called before Ratis replaces the snapshot directory with the received files. */
+  synchronized void beginInstall() throws IOException {
+    installing = true;
+    directory.syncReceivedFiles();
+  }
+
+  /** Called after Ratis has replaced the snapshot directory. Idempotent. */
+  synchronized void completeInstall() throws IOException {
+    if (installing) {
+      directory.syncParentDirectories();
+      readLatestSnapshot();
+      installing = false;
+    }
+  }
+
+  @Override
+  public @Nullable SnapshotInfo getLatestSnapshot() {
+    return latest;
+  }
+
+  // DataDirectory manages the files.
+
+  @Override
+  public void init(RaftStorage raftStorage) {}
+
+  @Override
+  public void format() {}
+
+  @Override
+  public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) {}
+
+  private void readLatestSnapshot() throws IOException {
+    latest =
+        directory
+            .findLatestSnapshot()
+            .map(
+                file ->
+                    new SingleFileSnapshotInfo(
+                        new FileInfo(file.path(), null), file.term(), file.index()))
+            .orElse(null);
+  }
+}

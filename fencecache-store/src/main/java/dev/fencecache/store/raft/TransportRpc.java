@@ -1,0 +1,146 @@
+package dev.fencecache.store.raft;
+
+import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.raft.RaftMessage.Procedure;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
+import org.apache.ratis.server.leader.LogAppender;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends the calls of Ratis over the cluster transport, which supplies addresses, TLS,
+ * authentication and injected faults. {@link RaftRequestHandler} is the receiving side.
+ */
+final class TransportRpc implements RaftServerRpc, ServerFactory {
+  private static final int FAILURE_TIMEOUTS_PER_CALL = 8;
+
+  private final GroupPeers peers;
+  private final StartupGate gate;
+  private final DataDirectory directory;
+  private final Metrics metrics;
+  private final Duration callTimeout;
+  private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
+
+  TransportRpc(
+      GroupPeers peers,
+      StartupGate gate,
+      DataDirectory directory,
+      RaftSettings settings,
+      Metrics metrics) {
+    this.peers = peers;
+    this.gate = gate;
+    this.directory = directory;
+    this.metrics = metrics;
+    this.callTimeout = settings.failureTimeout().multipliedBy(FAILURE_TIMEOUTS_PER_CALL);
+  }
+
+  /**
+   * Makes a leader send its commit index now, because the replicas wait for it at the followers.
+   */
+  void announceCommit() {
+    appenders.values().forEach(LogAppender::notifyLogAppender);
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    // A candidate votes for itself, so its own gate applies and that vote must be durable.
+    gate.checkCandidate(request);
+    if (!request.getPreVote()) {
+      directory.syncLogDirectory();
+    }
+    return RequestVoteReplyProto.parseFrom(
+        callPeer(Procedure.REQUEST_VOTE, request.getServerRequest(), request));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return AppendEntriesReplyProto.parseFrom(
+        callPeer(Procedure.APPEND_ENTRIES, request.getServerRequest(), request));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        callPeer(Procedure.INSTALL_SNAPSHOT, request.getServerRequest(), request));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    return StartLeaderElectionReplyProto.parseFrom(
+        callPeer(Procedure.START_ELECTION, request.getServerRequest(), request));
+  }
+
+  @Override
+  public LogAppender newLogAppender(
+      RaftServer.Division server, LeaderState state, FollowerInfo follower) {
+    String followerId = follower.getId().toString();
+    var appender =
+        new FollowerAppender(server, state, follower, () -> peers.isReachable(followerId), metrics);
+    appenders.put(follower.getId(), appender);
+    return appender;
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new TransportRpcType();
+  }
+
+  // The node's transport owns the listener and the connections.
+
+  @Override
+  public @Nullable InetSocketAddress getInetSocketAddress() {
+    return null;
+  }
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> addedPeers) {}
+
+  @Override
+  public void handleException(RaftPeerId serverId, Exception e, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+
+  private byte[] callPeer(Procedure procedure, RaftRpcRequestProto header, MessageLite request)
+      throws IOException {
+    String peerId = header.getReplyId().toStringUtf8();
+    return peers
+        .findChannel(peerId)
+        .orElseThrow(() -> new IOException("node_id=" + peerId + " is not in the primary group"))
+        .callProcedure(procedure, request.toByteArray(), callTimeout);
+  }
+}

@@ -1,0 +1,225 @@
+package dev.fencecache.store.replication;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.core.message.ControlMessage.Failure;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.store.instance.StoreInstance;
+import dev.fencecache.store.instance.StoreSettings;
+import dev.fencecache.store.replication.ReplicationMessage.BlockReply;
+import dev.fencecache.store.replication.ReplicationMessage.BlockRequest;
+import dev.fencecache.store.replication.ReplicationMessage.FetchReply;
+import dev.fencecache.store.replication.ReplicationMessage.FetchRequest;
+import dev.fencecache.store.state.AppliedEntry;
+import dev.fencecache.store.state.SnapshotLoader;
+import dev.fencecache.store.state.StoreState;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An asynchronous replica. It applies committed entries in order, and has no disk: at start, or
+ * when its position is no longer in the members' backlogs, it copies a snapshot.
+ *
+ * <p>During the copy it alternates between blocks and the entries that follow the snapshot, so the
+ * copy can take longer than the source's backlog lasts. Confined to the event loop.
+ */
+public final class Replica extends StoreInstance {
+  private static final long LAG_RECHECK_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** One member's backlog can be short because it has just installed a snapshot. */
+  private static final int REFUSALS_BEFORE_COPY = 2;
+
+  /** Work that is due once the injected lag has passed since {@code committedAtNanos}. */
+  private record Update(long committedAtNanos, int byteCount, Runnable action) {}
+
+  private final NodeContext context;
+  private final StoreSettings settings;
+  private final SourceSelector source;
+  private final Deque<Update> updates = new ArrayDeque<>();
+  private long bufferedBytes;
+  private boolean applyScheduled;
+  private int refusalCount;
+
+  /** The position through which data was received; null until a snapshot copy has begun. */
+  private @Nullable LogPosition fetchedThrough;
+
+  private @Nullable SnapshotCopy copy;
+
+  public Replica(NodeContext context, StoreSettings settings) {
+    super(context, settings);
+    this.context = context;
+    this.settings = settings;
+    this.source = new SourceSelector(context, new SourceListener());
+  }
+
+  /** Follows the primary group of {@code view}. The first call starts the replica. */
+  public void updateView(ClusterView view) {
+    source.updateView(view);
+    sendNextRequest();
+  }
+
+  /** Stops following. */
+  public void close() {
+    source.close();
+  }
+
+  @Override
+  public void commit(Transaction transaction, Callback<Receipt> callback) {
+    callback.onFailure(createNotPrimaryError());
+  }
+
+  @Override
+  public void probe(Callback<LogPosition> callback) {
+    callback.onFailure(createNotPrimaryError());
+  }
+
+  private void sendNextRequest() {
+    if (!source.isIdle()) {
+      return;
+    }
+    LogPosition after = fetchedThrough;
+    SnapshotCopy current = copy;
+    boolean allowPrimary = source.isPrimaryAllowed();
+    boolean canFetch = bufferedBytes < settings.replicaBufferBytes();
+    if (after == null) {
+      source.sendRequest(callId -> new BlockRequest(callId, 0, 0, allowPrimary), false);
+    } else if (current != null && !(canFetch && current.fetchDue)) {
+      source.sendRequest(
+          callId -> new BlockRequest(callId, current.transferId, current.blockCount, true), true);
+    } else if (canFetch) {
+      boolean copying = current != null;
+      source.sendRequest(
+          callId -> new FetchRequest(callId, after, allowPrimary || copying), copying);
+    }
+  }
+
+  private void handleBlock(BlockReply reply) {
+    if (copy == null) {
+      context.getMetrics().getCounter("replica_snapshot_copies_total").increment();
+      copy = new SnapshotCopy(reply, context.getClock().readNanos());
+      fetchedThrough = copy.loader.getPosition();
+      return;
+    }
+    copy.blockCount++;
+    copy.fetchDue = fetchedThrough != null && reply.sourcePosition() > fetchedThrough.position();
+    StoreState state = copy.loader.addBlock(reply.block());
+    if (state != null) {
+      updates.addFirst(new Update(copy.startedAtNanos, 0, () -> replaceStoreState(state)));
+      copy = null;
+      applyUpdates();
+    }
+  }
+
+  private void handleEntries(FetchReply reply) {
+    refusalCount = 0;
+    long committedAtNanos =
+        context.getClock().readNanos() - Duration.ofMillis(reply.ageMillis()).toNanos();
+    for (AppliedEntry entry : reply.entries()) {
+      updates.add(
+          new Update(
+              committedAtNanos, entry.getByteCount(), () -> getStoreState().replayEntry(entry)));
+      bufferedBytes += entry.getByteCount();
+      fetchedThrough = new LogPosition(reply.historyId(), entry.through());
+    }
+    if (copy != null) {
+      copy.fetchDue = false;
+    }
+    applyUpdates();
+  }
+
+  private void handleRefusal(ErrorCode code) {
+    if ((code == ErrorCode.TRUNCATED || code == ErrorCode.HISTORY_MISMATCH)
+        && ++refusalCount >= REFUSALS_BEFORE_COPY) {
+      discardData();
+    }
+  }
+
+  /** Drops all data before a snapshot copy, so that the heap never holds two tables. */
+  private void discardData() {
+    refusalCount = 0;
+    fetchedThrough = null;
+    copy = null;
+    updates.clear();
+    bufferedBytes = 0;
+    replaceStoreState(new StoreState());
+    publishState(Mode.UNAVAILABLE, null);
+  }
+
+  /** Applies the updates that are due, a batch per task so that reads are served in between. */
+  private void applyUpdates() {
+    if (copy != null || applyScheduled || updates.isEmpty()) {
+      return;
+    }
+    long cutoffNanos =
+        context.getClock().readNanos()
+            - Duration.ofMillis(context.getFaults().replicaLagMillis()).toNanos();
+    long appliedBytes = 0;
+    while (!updates.isEmpty()
+        && updates.element().committedAtNanos - cutoffNanos <= 0
+        && appliedBytes < settings.batchBytes()) {
+      Update update = updates.remove();
+      update.action.run();
+      appliedBytes += update.byteCount;
+    }
+    bufferedBytes -= appliedBytes;
+    if (!updates.isEmpty()) {
+      applyScheduled = true;
+      context.schedule(
+          Math.clamp(updates.element().committedAtNanos - cutoffNanos, 1, LAG_RECHECK_NANOS),
+          () -> {
+            applyScheduled = false;
+            applyUpdates();
+            sendNextRequest();
+          });
+    }
+    publishState(Mode.REPLICA, null);
+  }
+
+  private final class SourceListener implements SourceSelector.Listener {
+    @Override
+    public void onReply(Message message) {
+      switch (message) {
+        case FetchReply reply -> handleEntries(reply);
+        case BlockReply reply -> handleBlock(reply);
+        case Failure failure -> handleRefusal(failure.error().code());
+        default -> {}
+      }
+    }
+
+    @Override
+    public void onSourceChange() {
+      if (copy != null) {
+        context.getMetrics().getCounter("replica_aborted_copies_total").increment();
+        discardData();
+      }
+    }
+
+    @Override
+    public void onIdle() {
+      sendNextRequest();
+    }
+  }
+
+  /** A snapshot copy in progress. */
+  private static final class SnapshotCopy {
+    final long transferId;
+    final SnapshotLoader loader;
+    final long startedAtNanos;
+    int blockCount = 1;
+    boolean fetchDue;
+
+    SnapshotCopy(BlockReply firstReply, long startedAtNanos) {
+      this.transferId = firstReply.transferId();
+      this.loader = new SnapshotLoader(firstReply.block());
+      this.startedAtNanos = startedAtNanos;
+    }
+  }
+}

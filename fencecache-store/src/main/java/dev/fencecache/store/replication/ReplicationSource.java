@@ -1,0 +1,182 @@
+package dev.fencecache.store.replication;
+
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.database.DatabaseState;
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.core.message.ControlMessage.Failure;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
+import dev.fencecache.store.instance.StoreInstance;
+import dev.fencecache.store.instance.StoreSettings;
+import dev.fencecache.store.replication.ReplicationMessage.BlockReply;
+import dev.fencecache.store.replication.ReplicationMessage.BlockRequest;
+import dev.fencecache.store.replication.ReplicationMessage.FetchReply;
+import dev.fencecache.store.replication.ReplicationMessage.FetchRequest;
+import dev.fencecache.store.state.AppliedEntry;
+import dev.fencecache.store.state.Snapshot;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Serves recent entries and snapshots of a group member to replicas. Each replica has at most one
+ * waiting poll and one open snapshot, and both expire. Confined to the event loop.
+ */
+public final class ReplicationSource implements ConnectionHandler {
+  private static final long POLL_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long TRANSFER_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private record BacklogEntry(AppliedEntry entry, long appliedAtNanos) {}
+
+  private record Poll(Connection connection, FetchRequest request, Timer timeout) {}
+
+  private record Transfer(long id, Snapshot snapshot, int nextBlockIndex, Timer timeout) {}
+
+  private final NodeContext context;
+  private final StoreSettings settings;
+  private final StoreInstance instance;
+  private final NavigableMap<Long, BacklogEntry> backlogByAfter = new TreeMap<>();
+  private final Map<String, Poll> pollsByReplica = new LinkedHashMap<>();
+  private final Map<String, Transfer> transfersByReplica = new LinkedHashMap<>();
+  private long backlogBytes;
+
+  public ReplicationSource(NodeContext context, StoreSettings settings, StoreInstance instance) {
+    this.context = context;
+    this.settings = settings;
+    this.instance = instance;
+  }
+
+  /** Adds the entry that the instance has just applied, and answers the polls that wait for it. */
+  public void addEntry(AppliedEntry entry) {
+    if (entry.through() == entry.after()) {
+      return;
+    }
+    backlogByAfter.put(entry.after(), new BacklogEntry(entry, context.getClock().readNanos()));
+    backlogBytes += entry.getByteCount();
+    while (backlogBytes > settings.backlogBytes() && backlogByAfter.size() > 1) {
+      backlogBytes -= backlogByAfter.pollFirstEntry().getValue().entry.getByteCount();
+    }
+    for (Poll poll : List.copyOf(pollsByReplica.values())) {
+      if (poll.request.after().position() < entry.through()) {
+        completePoll(poll.connection.getPeerId());
+      }
+    }
+  }
+
+  /** Drops the backlog and the open snapshots, after the instance's data was replaced. */
+  public void clear() {
+    backlogByAfter.clear();
+    backlogBytes = 0;
+    List.copyOf(transfersByReplica.keySet()).forEach(this::closeTransfer);
+  }
+
+  @Override
+  public void onMessage(Connection connection, Message message) {
+    switch (message) {
+      case FetchRequest request -> handleFetch(connection, request);
+      case BlockRequest request -> connection.send(readBlock(connection.getPeerId(), request));
+      default -> connection.close();
+    }
+  }
+
+  private void handleFetch(Connection connection, FetchRequest request) {
+    String replicaId = connection.getPeerId();
+    completePoll(replicaId);
+    DatabaseState state = instance.getState();
+    if (canServe(request.allowPrimary())
+        && request.after().historyId() == state.historyId()
+        && request.after().position() >= state.position()) {
+      Timer timeout = context.schedule(POLL_TIMEOUT_NANOS, () -> completePoll(replicaId));
+      pollsByReplica.put(replicaId, new Poll(connection, request, timeout));
+    } else {
+      connection.send(readEntries(request));
+    }
+  }
+
+  private void completePoll(String replicaId) {
+    Poll poll = pollsByReplica.remove(replicaId);
+    if (poll != null) {
+      poll.timeout.cancel();
+      poll.connection.send(readEntries(poll.request));
+    }
+  }
+
+  private Message readEntries(FetchRequest request) {
+    DatabaseState state = instance.getState();
+    long after = request.after().position();
+    if (!canServe(request.allowPrimary())) {
+      return createFailure(request, ErrorCode.UNAVAILABLE);
+    } else if (request.after().historyId() != state.historyId()) {
+      return createFailure(request, ErrorCode.HISTORY_MISMATCH);
+    } else if (after > state.position()) {
+      return createFailure(request, ErrorCode.BEHIND);
+    } else if (after < state.position() && !backlogByAfter.containsKey(after)) {
+      return createFailure(request, ErrorCode.TRUNCATED);
+    }
+    var entries = new ArrayList<AppliedEntry>();
+    long byteCount = 0;
+    long ageNanos = 0;
+    for (BacklogEntry next : backlogByAfter.tailMap(after).values()) {
+      byteCount += next.entry.getByteCount();
+      if (!entries.isEmpty() && byteCount > settings.batchBytes()) {
+        break;
+      }
+      entries.add(next.entry);
+      ageNanos = context.getClock().readNanos() - next.appliedAtNanos;
+    }
+    return new FetchReply(
+        request.callId(), state.historyId(), Duration.ofNanos(ageNanos).toMillis(), entries);
+  }
+
+  private Message readBlock(String replicaId, BlockRequest request) {
+    Transfer transfer = transfersByReplica.get(replicaId);
+    Snapshot snapshot;
+    if (transfer != null
+        && transfer.id == request.transferId()
+        && transfer.nextBlockIndex == request.blockIndex()) {
+      transfer.timeout.cancel();
+      snapshot = transfer.snapshot;
+    } else if (request.blockIndex() == 0 && canServe(request.allowPrimary())) {
+      closeTransfer(replicaId);
+      snapshot = instance.openSnapshot(false);
+    } else {
+      return createFailure(request, ErrorCode.UNAVAILABLE);
+    }
+    // The source assigns the id, so that a duplicated first request cannot splice two snapshots.
+    long id = request.blockIndex() == 0 ? context.getRandom().nextLong() : request.transferId();
+    Timer timeout = context.schedule(TRANSFER_TIMEOUT_NANOS, () -> closeTransfer(replicaId));
+    transfersByReplica.put(
+        replicaId, new Transfer(id, snapshot, request.blockIndex() + 1, timeout));
+    byte[] block = snapshot.readBlock(settings.batchBytes());
+    return block == null
+        ? createFailure(request, ErrorCode.INVALID_REQUEST)
+        : new BlockReply(request.callId(), id, instance.getState().position(), block);
+  }
+
+  private void closeTransfer(String replicaId) {
+    Transfer transfer = transfersByReplica.remove(replicaId);
+    if (transfer != null) {
+      transfer.timeout.cancel();
+      transfer.snapshot.close();
+    }
+  }
+
+  private boolean canServe(boolean allowPrimary) {
+    Mode mode = instance.getState().mode();
+    return mode == Mode.FOLLOWER || (mode == Mode.PRIMARY && allowPrimary);
+  }
+
+  private Failure createFailure(Message request, ErrorCode code) {
+    return new Failure(
+        request.callId(),
+        RequestError.of(code, "cannot serve " + request + " in " + instance.getState()));
+  }
+}

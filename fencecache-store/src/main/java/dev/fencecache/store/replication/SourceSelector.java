@@ -1,0 +1,161 @@
+package dev.fencecache.store.replication;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.link.PeerLink;
+import dev.fencecache.core.message.ControlMessage.Failure;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a replica's requests, one at a time, to a primary group member. It moves to the next member
+ * after a refusal, a timeout or a disconnect. Confined to the event loop.
+ */
+final class SourceSelector implements ConnectionHandler {
+  private static final long BACKOFF_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long PRIMARY_FALLBACK_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long MIN_TIMEOUT_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
+
+  /** The replica's side of the exchange. */
+  interface Listener {
+    /** Called with the reply or {@link Failure} of the outstanding request. */
+    void onReply(Message reply);
+
+    /** Called when the outstanding request has failed, and the next goes to another member. */
+    void onSourceChange();
+
+    /** Called when the next request can be sent. */
+    void onIdle();
+  }
+
+  private final NodeContext context;
+  private final Listener listener;
+  private List<PeerLink> links = List.of();
+  private int sourceIndex;
+  private int failureCount;
+  private long callId;
+  private long sentAtNanos;
+  private long timeoutNanos = MIN_TIMEOUT_NANOS;
+  private long primaryAllowedUntilNanos;
+  private @Nullable Timer callTimeout;
+  private boolean backingOff;
+
+  SourceSelector(NodeContext context, Listener listener) {
+    this.context = context;
+    this.listener = listener;
+    this.primaryAllowedUntilNanos = context.getClock().readNanos();
+  }
+
+  void updateView(ClusterView view) {
+    List<Member> members = view.getMembers(Role.PRIMARY_GROUP);
+    if (members.isEmpty() || members.equals(links.stream().map(PeerLink::getMember).toList())) {
+      return;
+    }
+    links.forEach(PeerLink::close);
+    links = members.stream().map(member -> new PeerLink(context, member, this)).toList();
+    sourceIndex = Math.floorMod(context.getNodeId().hashCode(), links.size());
+    failCall();
+  }
+
+  void close() {
+    endCall();
+    links.forEach(PeerLink::close);
+    links = List.of();
+  }
+
+  boolean isIdle() {
+    return callTimeout == null && !backingOff && !links.isEmpty();
+  }
+
+  /** Returns whether every member has failed recently, so that the leader has to serve. */
+  boolean isPrimaryAllowed() {
+    return context.getClock().readNanos() - primaryAllowedUntilNanos < 0;
+  }
+
+  /**
+   * Sends the request that {@code requestFactory} creates from a call id. Requires {@link #isIdle}.
+   *
+   * @param useMaxTimeout for a request that only the current source can answer
+   */
+  void sendRequest(LongFunction<Message> requestFactory, boolean useMaxTimeout) {
+    PeerLink link = links.get(sourceIndex);
+    sentAtNanos = context.getClock().readNanos();
+    callTimeout =
+        context.schedule(useMaxTimeout ? MAX_TIMEOUT_NANOS : timeoutNanos, this::handleTimeout);
+    if (link.isOpen()) {
+      link.send(requestFactory.apply(++callId));
+    } else {
+      failCall();
+    }
+  }
+
+  @Override
+  public void onMessage(Connection connection, Message message) {
+    if (callTimeout == null || message.callId() != callId) {
+      return;
+    }
+    listener.onReply(message);
+    if (message instanceof Failure) {
+      failCall();
+      return;
+    }
+    endCall();
+    failureCount = 0;
+    long elapsedNanos = context.getClock().readNanos() - sentAtNanos;
+    timeoutNanos = Math.clamp(3 * elapsedNanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
+    listener.onIdle();
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    if (!links.get(sourceIndex).isOpen()) {
+      failCall();
+    }
+  }
+
+  private void handleTimeout() {
+    context.getMetrics().getCounter("replica_source_timeouts_total").increment();
+    timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
+    // After a partition, a new connection recovers sooner than TCP's retransmission backoff.
+    links.get(sourceIndex).reconnect();
+    failCall();
+  }
+
+  private void failCall() {
+    if (callTimeout == null) {
+      return;
+    }
+    endCall();
+    // Replicas rotate in opposite directions, which splits those of one member between the others.
+    int step = context.getNodeId().hashCode() % 2 == 0 ? 1 : -1;
+    sourceIndex = Math.floorMod(sourceIndex + step, links.size());
+    boolean allFailed = ++failureCount % links.size() == 0;
+    if (allFailed) {
+      primaryAllowedUntilNanos = context.getClock().readNanos() + PRIMARY_FALLBACK_NANOS;
+    }
+    backingOff = true;
+    listener.onSourceChange();
+    context.schedule(
+        allFailed ? BACKOFF_NANOS : 0,
+        () -> {
+          backingOff = false;
+          listener.onIdle();
+        });
+  }
+
+  private void endCall() {
+    if (callTimeout != null) {
+      callTimeout.cancel();
+      callTimeout = null;
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package dev.fencecache.store.state;
+
+import static dev.fencecache.store.state.LogEntry.DIGEST_BYTES;
+import static dev.fencecache.store.state.LogEntry.REQUEST_ID_BYTES;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
+
+/**
+ * The request id and digest of each transaction that is still in the outbox, for deduplication.
+ *
+ * <pre>position:int64 requestId:16 digest:32</pre>
+ *
+ * <p>The index is a set of linear-probing shards. An element holds 32 bits of the hash and the low
+ * 32 bits of a record index. Elements of truncated records are dropped when their shard is rebuilt.
+ */
+final class RequestTable {
+  /** Result of {@link #findPosition}: no retained transaction has the request id. */
+  static final long NOT_FOUND = 0;
+
+  /** Result of {@link #findPosition}: the request id was committed with other writes. */
+  static final long DIGEST_MISMATCH = -1;
+
+  private static final int ID_OFFSET = Long.BYTES;
+  private static final int RECORD_BYTES = ID_OFFSET + REQUEST_ID_BYTES + DIGEST_BYTES;
+  private static final int SHARD_COUNT = 1024;
+  private static final long EMPTY = 0;
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
+
+  private final RecordQueue records = new RecordQueue();
+  private final long[][] shards = new long[SHARD_COUNT][2];
+  private final int[] shardSizes = new int[SHARD_COUNT];
+  private final byte[] buffer = new byte[RECORD_BYTES];
+
+  /** Returns the commit position of the request whose id and digest start at {@code offset}. */
+  long findPosition(byte[] source, int offset) {
+    long hash = hashRequestId(source, offset);
+    long[] shard = shards[computeShardIndex(hash)];
+    int mask = shard.length - 1;
+    for (int i = getTag(hash) & mask; shard[i] != EMPTY; i = (i + 1) & mask) {
+      long index = computeRecordIndex(shard[i]);
+      if (getTag(shard[i]) == getTag(hash)
+          && index < records.getEndIndex()
+          && matchesRecord(index, source, offset, REQUEST_ID_BYTES)) {
+        return matchesRecord(index, source, offset, REQUEST_ID_BYTES + DIGEST_BYTES)
+            ? records.getPosition(index)
+            : DIGEST_MISMATCH;
+      }
+    }
+    return NOT_FOUND;
+  }
+
+  /** Records that the request whose id and digest start at {@code offset} has committed. */
+  void addRequest(long position, byte[] source, int offset) {
+    Bytes.putLong(buffer, 0, position);
+    System.arraycopy(source, offset, buffer, ID_OFFSET, REQUEST_ID_BYTES + DIGEST_BYTES);
+    addRecord(buffer, 0);
+  }
+
+  void addRecord(byte[] source, int offset) {
+    long hash = hashRequestId(source, offset + ID_OFFSET);
+    long element = ((long) getTag(hash) << Integer.SIZE) | (records.getEndIndex() & 0xFFFF_FFFFL);
+    records.addRecord(source, offset, RECORD_BYTES);
+    int shardIndex = computeShardIndex(hash);
+    insertElement(shards[shardIndex], element);
+    if (++shardSizes[shardIndex] * 4L > shards[shardIndex].length * 3L) {
+      rebuildShard(shardIndex);
+    }
+  }
+
+  void truncateThrough(long position) {
+    records.removeBefore(records.findIndexAfter(position));
+  }
+
+  long getByteCount() {
+    return records.getByteCount();
+  }
+
+  RecordQueue createView() {
+    return records.createView();
+  }
+
+  private void rebuildShard(int shardIndex) {
+    long[] elements = shards[shardIndex];
+    int size = 0;
+    for (long element : elements) {
+      if (element != EMPTY && computeRecordIndex(element) < records.getEndIndex()) {
+        elements[size++] = element;
+      }
+    }
+    long[] shard = new long[Integer.highestOneBit(size) * 4];
+    for (int i = 0; i < size; i++) {
+      insertElement(shard, elements[i]);
+    }
+    shards[shardIndex] = shard;
+    shardSizes[shardIndex] = size;
+  }
+
+  private boolean matchesRecord(long index, byte[] source, int offset, int length) {
+    int start = records.getOffset(index) + ID_OFFSET;
+    return Arrays.equals(
+        records.getArray(index), start, start + length, source, offset, offset + length);
+  }
+
+  /** Returns the element's record index, which is past the end if the record was truncated. */
+  private long computeRecordIndex(long element) {
+    return records.getStartIndex() + ((element - records.getStartIndex()) & 0xFFFF_FFFFL);
+  }
+
+  private static void insertElement(long[] shard, long element) {
+    int mask = shard.length - 1;
+    int i = getTag(element) & mask;
+    while (shard[i] != EMPTY) {
+      i = (i + 1) & mask;
+    }
+    shard[i] = element;
+  }
+
+  /** Returns a hash with its highest bit set, so that no element equals {@link #EMPTY}. */
+  private static long hashRequestId(byte[] source, int offset) {
+    return HASHER.hashBytesToLong(source, offset, REQUEST_ID_BYTES) | Long.MIN_VALUE;
+  }
+
+  private static int getTag(long hashOrElement) {
+    return (int) (hashOrElement >>> Integer.SIZE);
+  }
+
+  private static int computeShardIndex(long hash) {
+    return (int) (hash & (SHARD_COUNT - 1));
+  }
+}

@@ -1,0 +1,214 @@
+package dev.fencecache.store.state;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.store.state.LogEntry.EncodedTransaction;
+import dev.fencecache.store.state.LogEntry.EncodedWrite;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state machine: rows, outbox and request ids, as a deterministic function of the
+ * committed log entries. Each committed transaction takes the next position, which is also the
+ * version of its rows. Not thread-safe.
+ */
+public final class StoreState {
+  /** What became of one transaction of an entry. */
+  public sealed interface Outcome {}
+
+  /** The transaction was applied at a new position. */
+  public record Committed(Receipt receipt) implements Outcome {}
+
+  /** An earlier attempt with the same request id and writes had committed. */
+  public record Duplicate(Receipt receipt) implements Outcome {}
+
+  /** The transaction changed nothing. */
+  public record Rejected(RequestError error) implements Outcome {}
+
+  final RowTable rows = new RowTable();
+  final RequestTable requests = new RequestTable();
+  private final Outbox outbox;
+  private long historyId;
+  private long position;
+
+  // Invariant: a key with no row and no tombstone was last deleted at or before collectedThrough.
+  // A lower validFrom for such a key would let a session go back to the deleted value.
+  private long collectedThrough;
+
+  /** Creates the state that precedes the first log entry. */
+  public StoreState() {
+    this(new SnapshotHeader(LogPosition.NO_HISTORY, 0, 0, 0, new long[Key.SLOT_COUNT]));
+  }
+
+  StoreState(SnapshotHeader header) {
+    historyId = header.historyId();
+    position = header.position();
+    collectedThrough = header.collectedThrough();
+    outbox = new Outbox(header.truncatedThrough(), header.slotCounts());
+  }
+
+  public long getHistoryId() {
+    return historyId;
+  }
+
+  public long getPosition() {
+    return position;
+  }
+
+  public Outbox getOutbox() {
+    return outbox;
+  }
+
+  /** Returns the number of rows, tombstones included. */
+  public long getRowCount() {
+    return rows.getRowCount();
+  }
+
+  /** Returns the approximate size of a snapshot. */
+  public long getByteCount() {
+    return rows.getByteCount() + outbox.getByteCount() + requests.getByteCount();
+  }
+
+  public Answer readRow(Key key) {
+    byte[] row = rows.findRow(key);
+    long validFrom = row == null ? collectedThrough : Row.getPosition(row);
+    return row == null || Row.isTombstone(row)
+        ? new Answer(historyId, null, Answer.NO_VERSION, validFrom, position)
+        : new Answer(historyId, Row.copyValue(row), validFrom, validFrom, position);
+  }
+
+  /** Applies a committed entry on a group member, reporting each transaction's outcome in order. */
+  public AppliedEntry applyEntry(LogEntry entry, Consumer<Outcome> outcomeHandler) {
+    List<EncodedTransaction> transactions = entry.decodeTransactions();
+    if (historyId == LogPosition.NO_HISTORY) {
+      historyId = entry.getHistoryId();
+    } else if (!transactions.isEmpty() && entry.getHistoryId() != historyId) {
+      throw new IllegalStateException(
+          "the leader has history_id=%d, but the local data has history_id=%d"
+              .formatted(entry.getHistoryId(), historyId));
+    }
+    truncateThrough(entry.getTruncateThrough());
+    long after = position;
+    var skippedTransactions = new BitSet(0);
+    for (int i = 0; i < transactions.size(); i++) {
+      Outcome outcome = applyTransaction(entry, transactions.get(i));
+      if (!(outcome instanceof Committed)) {
+        skippedTransactions.set(i);
+      }
+      outcomeHandler.accept(outcome);
+    }
+    return new AppliedEntry(after, position, entry, skippedTransactions);
+  }
+
+  /** Repeats the group's decisions on a replica, which keeps no request ids. */
+  public void replayEntry(AppliedEntry applied) {
+    Limits.checkRange("after", applied.after(), position, position);
+    List<EncodedTransaction> transactions = applied.entry().decodeTransactions();
+    truncateThrough(applied.entry().getTruncateThrough());
+    for (int i = 0; i < transactions.size(); i++) {
+      if (!applied.skippedTransactions().get(i)) {
+        writeRows(applied.entry(), transactions.get(i).writes());
+      }
+    }
+    Limits.checkRange("through", applied.through(), position, position);
+  }
+
+  /** Captures the current state in time proportional to the slot count, not the row count. */
+  public Snapshot openSnapshot(boolean includeRequestIds) {
+    var header =
+        new SnapshotHeader(
+            historyId,
+            position,
+            collectedThrough,
+            outbox.getTruncatedThrough(),
+            outbox.copySlotCounts());
+    RecordQueue requestRecords = includeRequestIds ? requests.createView() : new RecordQueue();
+    return new Snapshot(header, rows, outbox.createView(), requestRecords);
+  }
+
+  private Outcome applyTransaction(LogEntry entry, EncodedTransaction transaction) {
+    long firstPosition = requests.findPosition(entry.bytes(), transaction.requestOffset());
+    if (firstPosition == RequestTable.DIGEST_MISMATCH) {
+      return new Rejected(
+          RequestError.of(
+              ErrorCode.INVALID_REQUEST, "request_id was already committed with different writes"));
+    }
+    if (firstPosition != RequestTable.NOT_FOUND) {
+      List<OutboxRecord> records = outbox.readRecords(firstPosition - 1, 1);
+      long[] slotSequences = records.stream().mapToLong(OutboxRecord::slotSequence).toArray();
+      return new Duplicate(createReceipt(firstPosition, slotSequences));
+    }
+    RequestError conflict = findConflict(transaction.writes());
+    if (conflict != null) {
+      return new Rejected(conflict);
+    }
+    long[] slotSequences = writeRows(entry, transaction.writes());
+    requests.addRequest(position, entry.bytes(), transaction.requestOffset());
+    return new Committed(createReceipt(position, slotSequences));
+  }
+
+  private @Nullable RequestError findConflict(EncodedWrite[] writes) {
+    for (int i = 0; i < writes.length; i++) {
+      long expectedVersion = writes[i].expectedVersion();
+      if (expectedVersion == Write.ANY_VERSION) {
+        continue;
+      }
+      byte[] row = rows.findRow(writes[i].key());
+      long version = row == null || Row.isTombstone(row) ? Answer.NO_VERSION : Row.getPosition(row);
+      if (version != expectedVersion) {
+        return RequestError.of(
+            ErrorCode.CONFLICT,
+            "writes["
+                + i
+                + "] has expected_version="
+                + expectedVersion
+                + ", but the row has version="
+                + version);
+      }
+    }
+    return null;
+  }
+
+  /** Applies {@code writes} at the next position and returns their slot sequences. */
+  private long[] writeRows(LogEntry entry, EncodedWrite[] writes) {
+    position++;
+    long[] slotSequences = new long[writes.length];
+    for (int i = 0; i < writes.length; i++) {
+      EncodedWrite write = writes[i];
+      rows.writeRow(write.key(), position, entry.bytes(), write.valueOffset(), write.valueLength());
+      slotSequences[i] =
+          outbox.addRecord(position, write.key(), write.valueLength() == Row.NO_VALUE);
+    }
+    return slotSequences;
+  }
+
+  private Receipt createReceipt(long commitPosition, long[] slotSequences) {
+    long[] versions = new long[slotSequences.length];
+    Arrays.fill(versions, commitPosition);
+    return new Receipt(historyId, commitPosition, true, versions, slotSequences);
+  }
+
+  private void truncateThrough(long truncatedPosition) {
+    if (truncatedPosition > outbox.getTruncatedThrough()) {
+      Limits.checkRange("truncate_through", truncatedPosition, 0, position);
+      outbox.truncateThrough(truncatedPosition, this::collectTombstone);
+      requests.truncateThrough(truncatedPosition);
+    }
+  }
+
+  private void collectTombstone(OutboxRecord delete) {
+    if (rows.removeRow(delete.key(), delete.position())) {
+      collectedThrough = delete.position();
+    }
+  }
+}
