@@ -39,8 +39,14 @@ public final class StoreCodec {
         FIRST_DATABASE_TYPE_ID + 1,
         RaftMessage.Request.class,
         (out, message) ->
-            out.writeVarLong(message.callId()).writeEnum(message.procedure()).writeBytes(message.payload()),
-        in -> new RaftMessage.Request(in.readVarLong(), in.readEnum(Procedure.values()), in.readBytes(MAX_MESSAGE_BYTES)));
+            out.writeVarLong(message.callId())
+                .writeEnum(message.procedure())
+                .writeBytes(message.payload()),
+        in ->
+            new RaftMessage.Request(
+                in.readVarLong(),
+                in.readEnum(Procedure.values()),
+                in.readBytes(MAX_MESSAGE_BYTES)));
     codec.registerType(
         FIRST_DATABASE_TYPE_ID + 2,
         RaftMessage.Reply.class,
@@ -53,26 +59,47 @@ public final class StoreCodec {
         FIRST_DATABASE_TYPE_ID + 3,
         FetchRequest.class,
         (out, message) ->
-            out.writeVarLong(message.callId()).writeObject(message.after(), DataCodec::writePosition).writeBoolean(message.allowPrimary()),
+            out.writeVarLong(message.callId())
+                .writeObject(message.after(), DataCodec::writePosition)
+                .writeBoolean(message.allowPrimary()),
         in -> new FetchRequest(in.readVarLong(), DataCodec.readPosition(in), in.readBoolean()));
     codec.registerType(
         FIRST_DATABASE_TYPE_ID + 4,
         FetchReply.class,
         (out, message) ->
-            out.writeVarLong(message.callId()).writeLong(message.historyId()).writeVarLong(message.ageMillis()).writeList(message.entries(), StoreCodec::writeEntry),
-        in -> new FetchReply(in.readVarLong(), in.readLong(), in.readVarLong(), in.readList(MAX_MESSAGE_BYTES, StoreCodec::readEntry)));
+            out.writeVarLong(message.callId())
+                .writeLong(message.historyId())
+                .writeVarLong(message.ageMillis())
+                .writeList(message.entries(), StoreCodec::writeEntry),
+        in ->
+            new FetchReply(
+                in.readVarLong(),
+                in.readLong(),
+                in.readVarLong(),
+                in.readList(MAX_MESSAGE_BYTES, StoreCodec::readEntry)));
     codec.registerType(
         FIRST_DATABASE_TYPE_ID + 5,
         BlockRequest.class,
         (out, message) ->
-            out.writeVarLong(message.callId()).writeLong(message.transferId()).writeInt(message.blockIndex()).writeBoolean(message.allowPrimary()),
+            out.writeVarLong(message.callId())
+                .writeLong(message.transferId())
+                .writeInt(message.blockIndex())
+                .writeBoolean(message.allowPrimary()),
         in -> new BlockRequest(in.readVarLong(), in.readLong(), in.readInt(), in.readBoolean()));
     codec.registerType(
         FIRST_DATABASE_TYPE_ID + 6,
         BlockReply.class,
         (out, message) ->
-            out.writeVarLong(message.callId()).writeLong(message.transferId()).writeVarLong(message.sourcePosition()).writeBytes(message.block()),
-        in -> new BlockReply(in.readVarLong(), in.readLong(), in.readVarLong(), in.readBytes(MAX_MESSAGE_BYTES)));
+            out.writeVarLong(message.callId())
+                .writeLong(message.transferId())
+                .writeVarLong(message.sourcePosition())
+                .writeBytes(message.block()),
+        in ->
+            new BlockReply(
+                in.readVarLong(),
+                in.readLong(),
+                in.readVarLong(),
+                in.readBytes(MAX_MESSAGE_BYTES)));
   }
 
   private static void writeEntry(WireWriter out, AppliedEntry applied) {

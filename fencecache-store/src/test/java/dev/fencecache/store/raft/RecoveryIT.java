@@ -1,0 +1,153 @@
+package dev.fencecache.store.raft;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.store.disk.TestFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RecoveryIT {
+  /** Longer than any election timeout. */
+  private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(2);
+
+  @TempDir Path directory;
+  private TestGroup group;
+
+  @BeforeEach
+  void startGroup() {
+    group = new TestGroup(directory);
+    group.startAll();
+  }
+
+  @AfterEach
+  void stopGroup() {
+    group.close();
+  }
+
+  @ParameterizedTest(name = "emptyDisk={0}")
+  @ValueSource(booleans = {false, true})
+  void majorityWithoutAcknowledgedWriteElectsNoLeader(boolean emptyDisk) throws IOException {
+    group.readAt("primary-3", group.commitValue("key", "old").position(), "key");
+    Path backup = backUpMember("primary-2");
+    group.stopMember("primary-3");
+    Receipt receipt = group.commitValue("key", "acknowledged");
+    group.stopAll();
+    FileUtils.deleteFully(group.getDirectory("primary-2"));
+    if (!emptyDisk) {
+      Files.move(backup, group.getDirectory("primary-2"));
+    }
+
+    group.startMember("primary-2");
+    group.startMember("primary-3");
+    assertThat(TestGroup.pollCondition(() -> !group.findPrimaries().isEmpty(), OBSERVATION_PERIOD))
+        .isFalse();
+    group.startMember("primary-1");
+
+    assertEveryMemberHas(receipt, "acknowledged");
+  }
+
+  @Test
+  void leaderRefillsFollowerThatReturnsWithOldDisk() throws IOException {
+    String followerId = TestGroup.listOthers(group.waitForLeader()).getFirst();
+    Path backup = backUpMember(followerId);
+    Receipt receipt = group.commitValue("key", "acknowledged");
+    assertEveryMemberHas(receipt, "acknowledged");
+
+    group.stopMember(followerId);
+    FileUtils.deleteFully(group.getDirectory(followerId));
+    Files.move(backup, group.getDirectory(followerId));
+    group.startMember(followerId);
+
+    assertEveryMemberHas(receipt, "acknowledged");
+  }
+
+  @Test
+  void memberWithCorruptSnapshotIsRefilledAndKeepsInstalledSnapshot() throws IOException {
+    Receipt receipt = commitAndCompact("acknowledged");
+    group.stopMember("primary-1");
+    TestFiles.flipMiddleByte(TestFiles.findFile(group.getDirectory("primary-1"), "snapshot-"));
+
+    group.startMember("primary-1");
+
+    assertEveryMemberHas(receipt, "acknowledged");
+    assertThat(group.getCount("primary-1", "raft_installed_snapshots_total")).isPositive();
+    assertThat(group.getDirectory("primary-1").resolve("damaged")).isNotEmptyDirectory();
+    group.stopAll();
+    group.startAll();
+    assertEveryMemberHas(group.commitValue("other", "value"), "acknowledged");
+  }
+
+  @Test
+  void twoCorruptMembersKeepTheirFilesAndWait() throws IOException {
+    commitAndCompact("acknowledged");
+    group.stopAll();
+    for (String id : TestGroup.listOthers("primary-1")) {
+      TestFiles.flipMiddleByte(TestFiles.findFile(group.getDirectory(id), "snapshot-"));
+    }
+
+    group.startAll();
+
+    assertThat(TestGroup.pollCondition(() -> !group.findPrimaries().isEmpty(), OBSERVATION_PERIOD))
+        .isFalse();
+    for (String id : TestGroup.IDS) {
+      assertThat(group.getDirectory(id).resolve("damaged")).doesNotExist();
+    }
+  }
+
+  @Test
+  void fullDiskDuringSnapshotIsFatalAndLosesNothing() throws IOException {
+    Receipt receipt = group.commitValue("key", "acknowledged");
+    group.waitForLeader();
+    Path partialSnapshot = group.getDirectory("primary-1").resolve("snapshot.partial");
+    Files.createSymbolicLink(partialSnapshot, Path.of("/dev/full"));
+
+    group.commitValue("padding", "x".repeat(2 * TestGroup.MIN_LOG_BYTES));
+    group.commitValue("padding", "x".repeat(2 * TestGroup.MIN_LOG_BYTES));
+
+    assertThat(group.takeFatalError()).isInstanceOf(IOException.class);
+    group.stopMember("primary-1");
+    group.startMember("primary-1");
+    assertEveryMemberHas(receipt, "acknowledged");
+  }
+
+  /** Commits the value of "key", and then enough for every member to purge that entry. */
+  private Receipt commitAndCompact(String value) {
+    Receipt receipt = group.commitValue("key", value);
+    group.waitUntil(
+        () -> {
+          group.commitValue("padding", "x".repeat(TestGroup.MIN_LOG_BYTES / 8));
+          return TestGroup.IDS.stream()
+              .allMatch(id -> group.getCount(id, "raft_snapshots_total") > 0);
+        });
+    return receipt;
+  }
+
+  private Path backUpMember(String id) throws IOException {
+    group.waitForLeader();
+    group.stopMember(id);
+    Path backup = directory.resolve("backup");
+    TestFiles.copyDirectory(group.getDirectory(id), backup);
+    group.startMember(id);
+    group.waitForLeader();
+    return backup;
+  }
+
+  private void assertEveryMemberHas(Receipt receipt, String expectedValue) {
+    for (String id : TestGroup.IDS) {
+      var answer = group.readAt(id, receipt.position(), "key");
+      assertThat(answer.historyId()).isEqualTo(receipt.historyId());
+      assertThat(answer.value()).as(id).asString(UTF_8).isEqualTo(expectedValue);
+    }
+  }
+}

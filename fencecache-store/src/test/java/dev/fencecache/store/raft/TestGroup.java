@@ -1,0 +1,249 @@
+package dev.fencecache.store.raft;
+
+import static dev.fencecache.store.RecordingCallback.recordCall;
+import static dev.fencecache.store.Transactions.createPut;
+import static dev.fencecache.store.Transactions.createTransaction;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.database.Database;
+import dev.fencecache.core.database.DatabaseState;
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.core.runtime.InjectedFaults;
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.store.RecordingCallback;
+import dev.fencecache.store.StoreCodec;
+import dev.fencecache.store.StoreNode;
+import dev.fencecache.store.instance.StoreSettings;
+import dev.fencecache.transport.AccessPolicy;
+import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.transport.TransportSettings;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+
+/** A primary group inside the test's JVM, with real sockets and disks. */
+final class TestGroup implements AutoCloseable {
+  static final List<String> IDS = List.of("primary-1", "primary-2", "primary-3");
+  static final int MIN_LOG_BYTES = 256 * 1024;
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final String CREDENTIAL = "test-node-credential";
+  private static final TransportSettings TRANSPORT =
+      new TransportSettings(
+          CREDENTIAL,
+          AccessPolicy.NONE.withGrant(CREDENTIAL, Permission.NODE),
+          null,
+          StoreCodec.createCodec(),
+          100,
+          256L << 20);
+
+  private final Path root;
+  private final Map<String, Member> members = new TreeMap<>();
+  private final Map<String, NettyRuntime> runtimes = new TreeMap<>();
+  private final Map<String, StoreNode> nodes = new TreeMap<>();
+  private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+
+  /** Owns the address of every stopped member, so that no member dials a port of another test. */
+  private final NettyRuntime refusingRuntime =
+      new NettyRuntime("refusing", TransportSettings.createDefault());
+
+  private final InetSocketAddress refusingAddress;
+
+  TestGroup(Path root) {
+    this.root = root;
+    refusingAddress = refusingRuntime.listen(createLoopbackAddress(), (connection, message) -> {});
+    IDS.forEach(id -> publishAddress(id, refusingAddress));
+  }
+
+  void startAll() {
+    IDS.forEach(this::startMember);
+  }
+
+  /** Starts the member on a new port and tells the others. */
+  void startMember(String id) {
+    var runtime = new NettyRuntime(id, TRANSPORT);
+    var settings =
+        new RaftSettings(getDirectory(id), Duration.ofMillis(300), MIN_LOG_BYTES, 1L << 30);
+    StoreNode node =
+        runtime.call(
+            () ->
+                StoreNode.startGroupMember(
+                    runtime,
+                    createView(),
+                    StoreSettings.withReadCapacity(1e9),
+                    settings,
+                    fatalErrors::add));
+    runtimes.put(id, runtime);
+    nodes.put(id, node);
+    publishAddress(
+        id, runtime.listen(createLoopbackAddress(), node.wrapHandler((connection, message) -> {})));
+  }
+
+  void stopMember(String id) {
+    nodes.remove(id).close();
+    publishAddress(id, refusingAddress);
+    runtimes.remove(id).close();
+  }
+
+  void stopAll() {
+    IDS.stream().filter(nodes::containsKey).forEach(this::stopMember);
+  }
+
+  Path getDirectory(String id) {
+    return root.resolve(id);
+  }
+
+  static List<String> listOthers(String id) {
+    return IDS.stream().filter(other -> !other.equals(id)).toList();
+  }
+
+  /** Drops all traffic between {@code id} and the other members. */
+  void isolateMember(String id) {
+    runtimes.forEach(
+        (sender, runtime) ->
+            runtime.setFaults(
+                new InjectedFaults(
+                    sender.equals(id) ? Set.copyOf(IDS) : Set.of(id),
+                    0,
+                    0,
+                    0,
+                    InjectedFaults.UNTHROTTLED)));
+  }
+
+  void healNetwork() {
+    runtimes.values().forEach(runtime -> runtime.setFaults(InjectedFaults.NONE));
+  }
+
+  DatabaseState getState(String id) {
+    return runtimes.get(id).call(nodes.get(id).getDatabase()::getState);
+  }
+
+  long getCount(String id, String counterName) {
+    return runtimes.get(id).getMetrics().getCounter(counterName).getCount();
+  }
+
+  <T> RecordingCallback<T> startCall(String id, BiConsumer<Database, Callback<T>> call) {
+    Database database = nodes.get(id).getDatabase();
+    return runtimes.get(id).call(() -> recordCall(callback -> call.accept(database, callback)));
+  }
+
+  List<String> findPrimaries() {
+    return nodes.keySet().stream().filter(id -> getState(id).mode() == Mode.PRIMARY).toList();
+  }
+
+  /** Returns the leader once every other running member follows it. */
+  String waitForLeader() {
+    var leaderId = new AtomicReference<String>();
+    waitUntil(
+        () -> {
+          leaderId.set(findPrimaries().stream().findFirst().orElse(""));
+          return nodes.keySet().stream()
+              .map(this::getState)
+              .allMatch(
+                  state ->
+                      state.mode() != Mode.UNAVAILABLE && leaderId.get().equals(state.primaryId()));
+        });
+    return leaderId.get();
+  }
+
+  Receipt commitValue(String key, String value) {
+    return commitTransaction(createTransaction(createPut(key, value)));
+  }
+
+  /** Retries on whichever member leads until the transaction is acknowledged. */
+  Receipt commitTransaction(Transaction transaction) {
+    var receipt = new AtomicReference<Receipt>();
+    waitUntil(
+        () -> {
+          for (String id : findPrimaries()) {
+            RecordingCallback<Receipt> call =
+                startCall(id, (database, callback) -> database.commit(transaction, callback));
+            waitUntil(call::isDone);
+            if (call.hasSucceeded()) {
+              receipt.set(call.getResult());
+              return true;
+            }
+          }
+          return false;
+        });
+    return receipt.get();
+  }
+
+  /** Reads {@code key} on a member once that has applied {@code position}. */
+  Answer readAt(String id, long position, String key) {
+    var answer = new AtomicReference<Answer>();
+    waitUntil(
+        () -> {
+          RecordingCallback<List<Answer>> call =
+              startCall(id, (database, callback) -> database.read(List.of(Key.of(key)), callback));
+          answer.set(call.hasSucceeded() ? call.getResult().getFirst() : null);
+          return answer.get() != null && answer.get().validThrough() >= position;
+        });
+    return answer.get();
+  }
+
+  /** Waits for a fatal error and removes it. */
+  Throwable takeFatalError() {
+    waitUntil(() -> !fatalErrors.isEmpty());
+    return fatalErrors.removeFirst();
+  }
+
+  void waitUntil(BooleanSupplier condition) {
+    assertThat(pollCondition(condition, TIMEOUT))
+        .as("condition, with fatalErrors=%s", fatalErrors)
+        .isTrue();
+  }
+
+  static boolean pollCondition(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(500_000);
+    }
+    return true;
+  }
+
+  @Override
+  public void close() {
+    stopAll();
+    refusingRuntime.close();
+    assertThat(fatalErrors).isEmpty();
+  }
+
+  private void publishAddress(String id, InetSocketAddress address) {
+    members.put(
+        id,
+        new Member(
+            id, Role.PRIMARY_GROUP, address.getAddress().getHostAddress(), address.getPort()));
+    ClusterView view = createView();
+    nodes.forEach((nodeId, node) -> runtimes.get(nodeId).execute(() -> node.updateView(view)));
+  }
+
+  private ClusterView createView() {
+    return new ClusterView(0, List.copyOf(members.values()), 1, List.of());
+  }
+
+  private static InetSocketAddress createLoopbackAddress() {
+    return new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  }
+}
