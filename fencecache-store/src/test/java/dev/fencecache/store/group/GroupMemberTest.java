@@ -1,0 +1,203 @@
+package dev.fencecache.store.group;
+
+import static dev.fencecache.store.RecordingCallback.recordCall;
+import static dev.fencecache.store.Transactions.createPut;
+import static dev.fencecache.store.Transactions.createTransaction;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.OutboxBatch;
+import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.simulatedruntime.SimulatedNetwork;
+import dev.fencecache.simulatedruntime.SimulatedProcess;
+import dev.fencecache.store.RecordingCallback;
+import dev.fencecache.store.instance.StoreSettings;
+import dev.fencecache.store.state.LogEntry;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class GroupMemberTest {
+  private static final Key KEY = Key.of("key");
+  private static final Duration WINDOW = Duration.ofMillis(5);
+  private static final StoreSettings SETTINGS =
+      new StoreSettings(100, Duration.ofSeconds(60), 10_000, WINDOW, 1000, 5000, 5000, 5000);
+
+  private final SimulatedNetwork network = new SimulatedNetwork(1);
+  private final SimulatedProcess process = network.startProcess("primary-1");
+  private final Queue<LogEntry> uncommittedEntries = new ArrayDeque<>();
+  private final GroupMember member =
+      new GroupMember(process, SETTINGS, (entry, failureHandler) -> uncommittedEntries.add(entry));
+
+  @BeforeEach
+  void becomePrimary() {
+    member.setRole(Mode.PRIMARY, "primary-1");
+    commitEntries();
+  }
+
+  @Test
+  void concurrentCallsShareOneEntryAndWaitForIt() {
+    var first = startCommit();
+    var second = startCommit();
+    RecordingCallback<LogPosition> probe = recordCall(member::probe);
+    network.runFor(WINDOW);
+
+    assertThat(uncommittedEntries).hasSize(1);
+    assertThat(first.isDone() || probe.isDone()).isFalse();
+    assertThat(readKeys(1).getResult().getFirst().value()).isNull();
+
+    commitEntries();
+
+    assertThat(first.getResult().position()).isEqualTo(1);
+    assertThat(second.getResult().position()).isEqualTo(2);
+    assertThat(probe.getResult().position()).isEqualTo(2);
+  }
+
+  @Test
+  void probeDoesNotJoinEntrySubmittedBeforeIt() {
+    startCommit();
+    network.runFor(WINDOW);
+    RecordingCallback<LogPosition> probe = recordCall(member::probe);
+
+    member.applyEntry(uncommittedEntries.remove());
+
+    assertThat(probe.isDone()).isFalse();
+  }
+
+  @Test
+  void entryOfAnotherLeaderAnswersNoCall() {
+    var commit = startCommit();
+    network.runFor(WINDOW);
+
+    member.applyEntry(LogEntry.encode(0, member.getState().historyId(), 0, List.of()));
+
+    assertThat(commit.isDone()).isFalse();
+  }
+
+  @Test
+  void onlySubmittedCommitsAreIndeterminateAfterLeadershipLoss() {
+    var submitted = startCommit();
+    network.runFor(WINDOW);
+    var queued = startCommit();
+    RecordingCallback<LogPosition> probe = recordCall(member::probe);
+
+    member.setRole(Mode.FOLLOWER, "primary-2");
+    network.runFor(WINDOW);
+
+    assertThat(submitted.getErrorCode()).isEqualTo(ErrorCode.INDETERMINATE);
+    assertThat(queued.getErrorCode()).isEqualTo(ErrorCode.NOT_PRIMARY);
+    assertThat(probe.getErrorCode()).isEqualTo(ErrorCode.NOT_PRIMARY);
+    assertThat(uncommittedEntries).hasSize(1);
+  }
+
+  @Test
+  void fullQueueRefusesCommitsButProbeGoesFirst() {
+    var commits = Stream.generate(this::startCommit).limit(100).toList();
+    RecordingCallback<LogPosition> probe = recordCall(member::probe);
+
+    commitEntries();
+
+    assertThat(commits.getLast().getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(commits.get(50).isDone()).isFalse();
+    assertThat(probe.hasSucceeded()).isTrue();
+  }
+
+  @Test
+  void rowsAndSlotRecordsShareReadCapacity() {
+    startCommit();
+    commitEntries();
+
+    assertThat(readKeys(9).getResult()).hasSize(9);
+    assertThat(readSlotRecords(0, 1).getResult()).containsExactly(new OutboxRecord(1, KEY, 1));
+    assertThat(readKeys(2).getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(readOutbox(0).getResult().records()).hasSize(1);
+    assertThat(process.getMetrics().getCounter("database_reads_total").getCount()).isEqualTo(10);
+    assertThat(process.getMetrics().getCounter("over_capacity_reads_total").getCount())
+        .isEqualTo(2);
+  }
+
+  @Test
+  void slotCountsAdvanceAtMostTenTimesPerSecond() {
+    long distinctCount =
+        Stream.generate(
+                () -> {
+                  startCommit();
+                  commitEntries();
+                  SlotCounts counts = recordCall(member::readSlotCounts).getResult();
+                  assertThat(counts.counts()[KEY.getSlot()]).isEqualTo(counts.position());
+                  return counts.position();
+                })
+            .limit(Duration.ofSeconds(1).dividedBy(WINDOW))
+            .distinct()
+            .count();
+
+    assertThat(distinctCount).isBetween(10L, 12L);
+  }
+
+  @Test
+  void outboxReportsRangesOutsideRetention() {
+    for (int second = 0; second < 100; second++) {
+      startCommit();
+      commitEntries();
+      network.runFor(Duration.ofSeconds(1));
+    }
+    RecordingCallback<LogPosition> replayPosition =
+        recordCall(callback -> member.findReplayPosition(Duration.ofSeconds(30), callback));
+
+    assertThat(replayPosition.getResult().position()).isEqualTo(71);
+    assertThat(readOutbox(39).getErrorCode()).isEqualTo(ErrorCode.TRUNCATED);
+    assertThat(readOutbox(40).getResult().completeThrough()).isEqualTo(100);
+    assertThat(readOutbox(101).getErrorCode()).isEqualTo(ErrorCode.BEHIND);
+    assertThat(readSlotRecords(39, 41).getErrorCode()).isEqualTo(ErrorCode.TRUNCATED);
+    assertThat(readSlotRecords(99, 101).getErrorCode()).isEqualTo(ErrorCode.BEHIND);
+  }
+
+  @Test
+  void byteLimitShortensRetention() {
+    for (int i = 0; i < 1000; i++) {
+      startCommit();
+      commitEntries();
+    }
+
+    assertThat(readOutbox(500).getErrorCode()).isEqualTo(ErrorCode.TRUNCATED);
+    assertThat(readOutbox(600).getResult().completeThrough()).isEqualTo(1000);
+  }
+
+  private void commitEntries() {
+    network.runFor(WINDOW);
+    while (!uncommittedEntries.isEmpty()) {
+      member.applyEntry(uncommittedEntries.remove());
+    }
+  }
+
+  private RecordingCallback<Receipt> startCommit() {
+    return recordCall(
+        callback -> member.commit(createTransaction(createPut("key", "value")), callback));
+  }
+
+  private RecordingCallback<List<Answer>> readKeys(int count) {
+    return recordCall(callback -> member.read(Collections.nCopies(count, KEY), callback));
+  }
+
+  private RecordingCallback<OutboxBatch> readOutbox(long after) {
+    var position = new LogPosition(member.getState().historyId(), after);
+    return recordCall(callback -> member.readOutbox(position, 1000, callback));
+  }
+
+  private RecordingCallback<List<OutboxRecord>> readSlotRecords(long after, long through) {
+    long historyId = member.getState().historyId();
+    return recordCall(
+        callback -> member.readSlotRecords(historyId, KEY.getSlot(), after, through, callback));
+  }
+}
