@@ -28,6 +28,15 @@ public record ClusterView(
     Limits.checkRange("copy_count", copyCount, 1, SlotAssignment.MAX_PREFERENCE_COUNT);
   }
 
+  /**
+   * Returns how many nodes at the head of a slot's preference list apply its invalidations. Those
+   * beyond {@code copyCount} keep only fences, so that lagging replicas can fill them once they
+   * take over.
+   */
+  public int getTrackingCount() {
+    return Math.min(copyCount + 2, SlotAssignment.MAX_PREFERENCE_COUNT);
+  }
+
   public List<Member> getMembers(Role role) {
     return members.stream().filter(member -> member.role() == role).toList();
   }

@@ -52,12 +52,25 @@ final class CacheMessageCodec {
     codec.registerType(
         101,
         CacheMessage.Delete.class,
+        CacheMessageCodec::writeDelete,
+        CacheMessageCodec::readDelete);
+    codec.registerType(
+        102,
+        CacheMessage.Replace.class,
         (out, message) ->
-            out.writeLong(message.historyId())
-                .writeObject(message.record(), DataCodec::writeRecord)
-                .writeObject(message.signature(), DataCodec::writeSignature),
-        in ->
-            new CacheMessage.Delete(
-                in.readLong(), DataCodec.readRecord(in), DataCodec.readSignature(in)));
+            out.writeObject(message.delete(), CacheMessageCodec::writeDelete)
+                .writeObject(message.answer(), DataCodec::writeSignedAnswer),
+        in -> new CacheMessage.Replace(readDelete(in), DataCodec.readSignedAnswer(in)));
+  }
+
+  private static void writeDelete(WireWriter out, CacheMessage.Delete delete) {
+    out.writeLong(delete.historyId())
+        .writeObject(delete.record(), DataCodec::writeRecord)
+        .writeObject(delete.signature(), DataCodec::writeSignature);
+  }
+
+  private static CacheMessage.Delete readDelete(WireReader in) {
+    return new CacheMessage.Delete(
+        in.readLong(), DataCodec.readRecord(in), DataCodec.readSignature(in));
   }
 }

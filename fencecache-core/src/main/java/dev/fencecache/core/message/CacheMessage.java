@@ -40,4 +40,10 @@ public sealed interface CacheMessage extends Message {
   /** A writer's invalidation, sent after its commit. One-way. */
   record Delete(long historyId, OutboxRecord record, Signature signature)
       implements CacheMessage, WriterMessage {}
+
+  /**
+   * A writer's {@link Delete} followed by a fill with the row that it committed, which needs an
+   * exact receipt. One-way.
+   */
+  record Replace(Delete delete, SignedAnswer answer) implements CacheMessage, WriterMessage {}
 }
