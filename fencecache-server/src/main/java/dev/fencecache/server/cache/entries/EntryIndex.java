@@ -99,7 +99,12 @@ final class EntryIndex {
   }
 
   void releaseCell(int slot) {
-    if (--entryCounts[slot] == 0) {
+    entryCounts[slot]--;
+  }
+
+  /** Frees a table with no entries. Doing so eagerly would let a scan churn the main ring. */
+  void freeTableIfEmpty(int slot) {
+    if (entryCounts[slot] == 0 && cellCounts[slot] > 0) {
       tableRing.freeRecord(tableAddresses[slot]);
       cellCounts[slot] = 0;
     }

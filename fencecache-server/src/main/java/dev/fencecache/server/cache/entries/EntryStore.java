@@ -159,6 +159,7 @@ public final class EntryStore {
         removeEntry(address);
       }
     }
+    index.freeTableIfEmpty(slot);
   }
 
   /**
@@ -273,6 +274,9 @@ public final class EntryStore {
   private int advanceMainTail() {
     long address = mainRing.getTailAddress();
     int size = records.getSize(address);
+    if (records.getKind(address) == Records.TABLE) {
+      index.freeTableIfEmpty(records.getSlot(address));
+    }
     mainRing.removeTail();
     if (records.getKind(address) != Records.DEAD) {
       moveRecord(address, mainRing.appendRecord(size));

@@ -1,0 +1,182 @@
+package dev.fencecache.server.cache.entries;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.metrics.Metrics;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class EntryStoreTest {
+  private static final List<Key> FOUR_SLOT_KEYS =
+      IntStream.iterate(0, index -> index + 1)
+          .mapToObj(EntryStoreTest::createKey)
+          .filter(key -> key.getSlot() < 4)
+          .limit(400)
+          .toList();
+
+  private final Metrics metrics = new Metrics();
+  private final SplittableRandom random = new SplittableRandom(1);
+  private long position;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1024, 5000, 30_000, 1 << 20})
+  void matchesMapExceptForEvictions(int memoryBytes) {
+    EntryStore store = createStore(memoryBytes);
+    var expectedAnswers = new HashMap<Key, Answer>();
+    for (int step = 0; step < 200_000; step++) {
+      Key key =
+          step % 7 == 0
+              ? createKey(random.nextInt(100))
+              : FOUR_SLOT_KEYS.get(random.nextInt(FOUR_SLOT_KEYS.size()));
+      int choice = random.nextInt(1000);
+      if (choice == 0) {
+        store.clearSlot(key.getSlot());
+        expectedAnswers.keySet().removeIf(other -> other.getSlot() == key.getSlot());
+      } else if (choice < 100) {
+        store.invalidateEntry(key.getHash(), ++position);
+        expectedAnswers.remove(key);
+      } else if (choice < 500) {
+        Answer answer = createAnswer(random.nextInt(1 << random.nextInt(11)));
+        expectedAnswers.put(key, answer);
+        assertThat(store.putEntry(key, answer)).isEqualTo(containsKey(store, key));
+      } else if (containsKey(store, key)) {
+        long address = store.findEntry(key);
+        store.recordAccess(address);
+        assertEntryEquals(store, address, expectedAnswers.get(key));
+      } else if (memoryBytes == 1 << 20) {
+        assertThat(expectedAnswers).doesNotContainKey(key);
+      }
+    }
+    assertThat(listKeys(store)).hasSize((int) store.getEntryCount()).doesNotHaveDuplicates();
+
+    IntStream.range(0, Key.SLOT_COUNT).forEach(store::clearSlot);
+    assertThat(store.getUsedBytes()).isEqualTo(createStore(memoryBytes).getUsedBytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 24_000})
+  void evictsNothingUnderOverwritesWhileLiveDataFits(int overwrittenKeyCount) {
+    EntryStore store = createStore(40 << 20);
+    IntStream.range(0, 24_000)
+        .forEach(index -> store.putEntry(createKey(index), createMixedSizeAnswer()));
+    for (int step = 0; step < 200_000; step++) {
+      store.putEntry(createKey(random.nextInt(overwrittenKeyCount)), createMixedSizeAnswer());
+    }
+
+    assertThat(store.getUsedBytes()).isGreaterThan(28 << 20);
+    assertThat(store.getEntryCount()).isEqualTo(24_000);
+    assertThat(metrics.getCounter("evicted_keys_total").getCount()).isZero();
+  }
+
+  @Test
+  void admitsReadKeysToFullStoreAndKeepsThemThroughScan() {
+    EntryStore store = createStore(4 << 20);
+    scanKeys(store, 100_000, 110_000);
+    for (int index = 0; index < 2000; index++) {
+      store.putEntry(createKey(index), createAnswer(1000));
+      store.recordAccess(store.findEntry(createKey(index)));
+    }
+
+    scanKeys(store, 200_000, 300_000);
+
+    assertThat(IntStream.range(0, 2000)).allMatch(index -> containsKey(store, createKey(index)));
+  }
+
+  @Test
+  void spendsUnder70BytesPerEntryAfterEvictionChurn() {
+    int memoryBytes = 64 << 20;
+    EntryStore store = createStore(memoryBytes);
+    for (int step = 0; step < 400_000; step++) {
+      Key key = createKey(random.nextInt(120_000));
+      if (containsKey(store, key)) {
+        store.recordAccess(store.findEntry(key));
+      } else {
+        store.putEntry(key, createMixedSizeAnswer());
+      }
+    }
+
+    long payloadBytes =
+        listKeys(store).stream()
+            .mapToLong(
+                key ->
+                    key.getBytes().length
+                        + store.readAnswer(store.findEntry(key), 1, 1).value().length)
+            .sum();
+    assertThat((memoryBytes - payloadBytes) / store.getEntryCount()).isLessThan(70);
+  }
+
+  @Test
+  void storesLargestValuesBesideSmallOnes() {
+    EntryStore store = createStore(15 << 20);
+    scanKeys(store, 100, 4100);
+    for (int step = 0; step < 100; step++) {
+      Key key = createKey(step % 5);
+      Answer answer = createAnswer(Limits.MAX_VALUE_BYTES);
+      store.putEntry(key, answer);
+      assertEntryEquals(store, store.findEntry(key), answer);
+    }
+
+    assertThat(store.getEntryCount()).isEqualTo(4005);
+  }
+
+  private EntryStore createStore(int memoryBytes) {
+    return new EntryStore(
+        MemoryAllocator.NATIVE.allocateMemory(memoryBytes).fill((byte) 1), metrics);
+  }
+
+  private static Key createKey(int index) {
+    return Key.of("product:" + index);
+  }
+
+  private Answer createAnswer(int valueBytes) {
+    var value = new byte[valueBytes];
+    random.nextBytes(value);
+    position++;
+    return new Answer(1, value, position + 1, position - 1, position);
+  }
+
+  private Answer createMixedSizeAnswer() {
+    return createAnswer(random.nextInt(200, random.nextInt(20) == 0 ? 16_000 : 1600));
+  }
+
+  private void scanKeys(EntryStore store, int firstIndex, int endIndex) {
+    IntStream.range(firstIndex, endIndex)
+        .forEach(index -> store.putEntry(createKey(index), createAnswer(1000)));
+  }
+
+  private static boolean containsKey(EntryStore store, Key key) {
+    return store.findEntry(key) != EntryStore.NO_ENTRY;
+  }
+
+  private static List<Key> listKeys(EntryStore store) {
+    var keys = new ArrayList<Key>();
+    for (int slot = 0; slot < Key.SLOT_COUNT; slot++) {
+      // Stopping at random exercises the cursor.
+      for (int cursor = 0; cursor != EntryStore.END_CURSOR; ) {
+        cursor =
+            store.scanSlot(
+                slot, cursor, address -> keys.add(store.readKey(address)) && address % 3 != 0);
+      }
+    }
+    return keys;
+  }
+
+  private static void assertEntryEquals(EntryStore store, long address, Answer expected) {
+    Answer actual = store.readAnswer(address, 1, store.getValidThrough(address));
+    assertThat(Arrays.mismatch(actual.value(), expected.value())).isNegative();
+    assertThat(
+            new Answer(
+                1, expected.value(), actual.version(), actual.validFrom(), actual.validThrough()))
+        .isEqualTo(expected);
+  }
+}
