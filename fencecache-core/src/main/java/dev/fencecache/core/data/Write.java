@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 public record Write(Key key, byte @Nullable [] value, long expectedVersion) {
   public static final long ANY_VERSION = -1;
 
-  public Write {
+  // Not compact: javac omits the nullness annotation from a compact constructor's parameter.
+  public Write(Key key, byte @Nullable [] value, long expectedVersion) {
+    this.key = key;
+    this.value = value;
+    this.expectedVersion = expectedVersion;
     Limits.checkRange("value_bytes", value == null ? 0 : value.length, 0, Limits.MAX_VALUE_BYTES);
     Limits.checkRange("expected_version", expectedVersion, ANY_VERSION, Long.MAX_VALUE);
   }

@@ -1,0 +1,60 @@
+package dev.fencecache.client;
+
+import dev.fencecache.client.exception.FenceCacheException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/** A future that, like its dependent stages, refuses to be awaited on the event loop. */
+class ClientFuture<T> extends CompletableFuture<T> {
+  private final EventLoopGuard guard;
+
+  ClientFuture(EventLoopGuard guard) {
+    this.guard = guard;
+  }
+
+  /** Returns the result, or throws the failure with the caller's stack trace. */
+  final T await() {
+    try {
+      return join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof FenceCacheException error) {
+        error.fillInStackTrace();
+        throw error;
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public final <U> CompletableFuture<U> newIncompleteFuture() {
+    return new ClientFuture<>(guard);
+  }
+
+  @Override
+  public final T join() {
+    checkWaitAllowed();
+    return super.join();
+  }
+
+  @Override
+  public final T get() throws InterruptedException, ExecutionException {
+    checkWaitAllowed();
+    return super.get();
+  }
+
+  @Override
+  public final T get(long timeout, TimeUnit unit)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    checkWaitAllowed();
+    return super.get(timeout, unit);
+  }
+
+  private void checkWaitAllowed() {
+    if (!isDone()) {
+      guard.checkBlockingAllowed();
+    }
+  }
+}

@@ -1,0 +1,278 @@
+package dev.fencecache.client;
+
+import dev.fencecache.client.engine.ClientCounters;
+import dev.fencecache.client.engine.ClientEngine;
+import dev.fencecache.client.engine.ClientSettings;
+import dev.fencecache.client.engine.ResultCallback;
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.HistoryChangedException;
+import dev.fencecache.client.exception.InvalidTokenException;
+import dev.fencecache.client.exception.RequestRejectedException;
+import dev.fencecache.client.exception.UnavailableException;
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.transport.TransportSettings;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection to a fencecache cluster, whose reads are at most five seconds stale. Use one client
+ * per process: it is thread-safe, and is itself the default {@link Session}.
+ *
+ * <pre>{@code
+ * try (var client = FenceCacheClient.builder().seeds("cache-1:7400", "cache-2:7400").build()) {
+ *   client.commitValue("product:42", bytes);
+ *   ReadResult page = client.get("product:42");
+ * }
+ * }</pre>
+ */
+public final class FenceCacheClient extends Session implements AutoCloseable {
+  private static final long CONNECT_POLL_MILLIS = 50;
+
+  private final NodeContext context;
+  private final @Nullable NettyRuntime ownedRuntime;
+
+  private FenceCacheClient(
+      ClientEngine engine, NodeContext context, @Nullable NettyRuntime ownedRuntime) {
+    super(engine, new EventLoopGuard(context), engine.openSession());
+    this.context = context;
+    this.ownedRuntime = ownedRuntime;
+  }
+
+  /** Returns a builder, which needs at least {@link Builder#seeds(String...)}. */
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /**
+   * Opens a session, without I/O. It sees every write committed before this client was built; for
+   * later writes of other sessions, this client's included, it has only the five-second bound.
+   */
+  public Session openSession() {
+    return new Session(engine, guard, engine.openSession());
+  }
+
+  /**
+   * Continues the session that exported {@code token}, without I/O. The token may come from an
+   * untrusted source. If it is forged, the session's calls throw {@link InvalidTokenException}; if
+   * it is from an earlier history of the database, the first throws {@link
+   * HistoryChangedException}.
+   *
+   * @param token from {@link Session#exportToken}, or null or empty to open a new session
+   * @throws InvalidTokenException if the token is malformed
+   */
+  public Session resumeSession(@Nullable String token) {
+    return token == null || token.isEmpty()
+        ? openSession()
+        : new Session(engine, guard, engine.resumeSession(token));
+  }
+
+  /** Returns the counts of all sessions of this client. */
+  public ClientStatistics getStatistics() {
+    ClientCounters counters = engine.getCounters();
+    return new ClientStatistics(
+        counters.cacheHits.getCount(),
+        counters.databaseReads.getCount(),
+        counters.failedReads.getCount(),
+        counters.bypassReads.getCount(),
+        counters.commits.getCount(),
+        counters.failedCommits.getCount());
+  }
+
+  /** Returns every counter and gauge, for monitoring. */
+  public Metrics getMetrics() {
+    return context.getMetrics();
+  }
+
+  /** Returns the engine, for tools. Unlike this class, it shares its arrays with its callers. */
+  public ClientEngine getEngine() {
+    return engine;
+  }
+
+  /** Fails the calls in progress and closes the connections. Idempotent. */
+  @Override
+  public void close() {
+    engine.close();
+    if (ownedRuntime != null) {
+      ownedRuntime.close();
+    }
+  }
+
+  private void awaitFirstProbe(Duration timeout, List<Member> seeds) throws InterruptedException {
+    guard.checkBlockingAllowed();
+    var probed = new CountDownLatch(1);
+    engine.probe(
+        new ResultCallback<>() {
+          @Override
+          public void onResult(LogPosition result) {
+            probed.countDown();
+          }
+
+          @Override
+          public void onFailure(FenceCacheException error) {
+            boolean closed = error instanceof UnavailableException;
+            if (!closed) {
+              engine.probe(this);
+            }
+          }
+        });
+    long startedAtNanos = System.nanoTime();
+    while (!probed.await(CONNECT_POLL_MILLIS, TimeUnit.MILLISECONDS)) {
+      RequestError refusal =
+          context instanceof NettyRuntime runtime ? runtime.getLastHandshakeError() : null;
+      if (refusal != null && refusal.code() == ErrorCode.PERMISSION_DENIED) {
+        throw new RequestRejectedException(refusal.code(), refusal.detail());
+      }
+      if (System.nanoTime() - startedAtNanos > timeout.toNanos()) {
+        throw new UnavailableException(
+            "no cluster answered within connect_timeout_ms=%d at seeds=%s%s"
+                .formatted(
+                    timeout.toMillis(),
+                    seeds.stream().map(seed -> seed.host() + ":" + seed.port()).toList(),
+                    refusal == null ? "" : ": " + refusal.detail()));
+      }
+    }
+  }
+
+  /** Configures a client. An invalid argument causes an {@link IllegalArgumentException}. */
+  public static final class Builder {
+    private static final Pattern ADDRESS =
+        Pattern.compile("(?:\\[(?<ipv6>[^]]+)]|(?<host>[^:\\s/]+)):(?<port>\\d{1,5})");
+
+    private List<Member> seeds = List.of();
+    private ClientSettings settings = ClientSettings.DEFAULTS;
+    private TransportSettings transport = TransportSettings.createDefault();
+    private Duration connectTimeout = Duration.ofSeconds(10);
+    private @Nullable String clientId;
+    private @Nullable NodeContext runtime;
+
+    private Builder() {}
+
+    /**
+     * Sets the {@code host:port} addresses of some cache nodes, relays or origins. The client
+     * learns the other members from the first that answers.
+     */
+    public Builder seeds(String... addresses) {
+      return seeds(Arrays.asList(addresses));
+    }
+
+    /** Like {@link #seeds(String...)}. */
+    public Builder seeds(Collection<String> addresses) {
+      seeds = addresses.stream().map(Builder::parseSeed).toList();
+      return this;
+    }
+
+    /** Uses the members of {@code view} as seeds. */
+    public Builder seeds(ClusterView view) {
+      seeds = view.members();
+      return this;
+    }
+
+    /** Sets how long a read or commit may take. The default is 3 s, which covers a failover. */
+    public Builder timeout(Duration timeout) {
+      settings = settings.withTimeout(timeout);
+      return this;
+    }
+
+    /**
+     * Sets how long {@link #build} waits for the cluster. The default is 10 s. With {@link
+     * Duration#ZERO} it returns at once, and each call waits within its own timeout.
+     */
+    public Builder connectTimeout(Duration connectTimeout) {
+      if (!connectTimeout.isZero()) {
+        ClientSettings.checkTimeout(connectTimeout);
+      }
+      this.connectTimeout = connectTimeout;
+      return this;
+    }
+
+    /** Sets the name by which nodes know this client. The default is a random one. */
+    public Builder clientId(String clientId) {
+      this.clientId = clientId;
+      return this;
+    }
+
+    /** Sets the cluster's credential for reading, or the one for reading and committing. */
+    public Builder credential(String credential) {
+      transport = transport.withCredential(credential);
+      return this;
+    }
+
+    /** Replaces the credential, TLS settings and buffer limits together. */
+    public Builder transport(TransportSettings transport) {
+      this.transport = transport;
+      return this;
+    }
+
+    /**
+     * Runs the client on an existing event loop, which supplies the client id, transport settings,
+     * clock and metrics. The caller closes it, after the client.
+     */
+    public Builder runtime(NodeContext runtime) {
+      this.runtime = runtime;
+      return this;
+    }
+
+    /**
+     * Connects and returns the client.
+     *
+     * @throws UnavailableException if the cluster does not answer within the connect timeout
+     * @throws RequestRejectedException if the cluster refuses the credential
+     */
+    public FenceCacheClient build() {
+      if (seeds.isEmpty()) {
+        throw new IllegalArgumentException("seeds must have at least one host:port address");
+      }
+      NettyRuntime ownedRuntime = null;
+      NodeContext context = runtime;
+      if (context == null) {
+        String id = clientId == null ? "client-" + UUID.randomUUID() : clientId;
+        ownedRuntime = new NettyRuntime(id, transport);
+        context = ownedRuntime;
+      }
+      var client =
+          new FenceCacheClient(new ClientEngine(context, seeds, settings), context, ownedRuntime);
+      client.engine.start();
+      try {
+        if (!connectTimeout.isZero()) {
+          client.awaitFirstProbe(connectTimeout, seeds);
+        }
+      } catch (InterruptedException e) {
+        // The client goes on connecting, as it does without a connect timeout.
+        Thread.currentThread().interrupt();
+      } catch (RuntimeException e) {
+        client.close();
+        e.fillInStackTrace();
+        throw e;
+      }
+      return client;
+    }
+
+    private static Member parseSeed(String address) {
+      Matcher matcher = ADDRESS.matcher(address.strip());
+      if (!matcher.matches()) {
+        throw new IllegalArgumentException("seed=" + address + " must have the form host:port");
+      }
+      int port = Integer.parseInt(matcher.group("port"));
+      Limits.checkRange("seed_port", port, 1, 65_535);
+      String host = matcher.group("host") == null ? matcher.group("ipv6") : matcher.group("host");
+      return new Member(matcher.group(), Role.CACHE, host, port);
+    }
+  }
+}

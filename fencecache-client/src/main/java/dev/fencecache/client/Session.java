@@ -1,0 +1,267 @@
+package dev.fencecache.client;
+
+import dev.fencecache.client.engine.ClientEngine;
+import dev.fencecache.client.engine.ReadCallback;
+import dev.fencecache.client.engine.ReadOutcome;
+import dev.fencecache.client.engine.ResultCallback;
+import dev.fencecache.client.engine.SessionState;
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Receipt;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Reads and commits with read-your-writes and monotonic reads: once a call has returned a version
+ * of a key, no later read of this session returns an older one. A session is thread-safe, holds no
+ * connection and needs no closing.
+ *
+ * <p>A call that fails throws a {@link FenceCacheException}, or completes its future with one. A
+ * key, value or batch beyond its limit causes an immediate {@link IllegalArgumentException}.
+ *
+ * <p>A future completes on the client's event loop unless it is already complete when returned. Its
+ * dependent actions must not block; give slow ones an executor. A blocking call on the event loop
+ * throws {@link IllegalStateException}. Blocking calls end at their timeout and are not
+ * interruptible; they preserve the thread's interrupt status.
+ */
+public sealed class Session permits FenceCacheClient {
+  final ClientEngine engine;
+  final EventLoopGuard guard;
+  private final SessionState state;
+
+  Session(ClientEngine engine, EventLoopGuard guard, SessionState state) {
+    this.engine = engine;
+    this.guard = guard;
+    this.state = state;
+  }
+
+  /** Reads one row, at most five seconds stale. */
+  public ReadResult get(String key) {
+    guard.checkBlockingAllowed();
+    return startRead(Keys.fromText(key), ReadOptions.defaults()).await();
+  }
+
+  /** Reads one row, as {@code options} require. */
+  public ReadResult get(String key, ReadOptions options) {
+    guard.checkBlockingAllowed();
+    return startRead(Keys.fromText(key), options).await();
+  }
+
+  /** Reads one row with a binary key, at most five seconds stale. */
+  public ReadResult get(byte[] key) {
+    guard.checkBlockingAllowed();
+    return startRead(Keys.fromBytes(key), ReadOptions.defaults()).await();
+  }
+
+  /** Reads one row with a binary key, as {@code options} require. */
+  public ReadResult get(byte[] key, ReadOptions options) {
+    guard.checkBlockingAllowed();
+    return startRead(Keys.fromBytes(key), options).await();
+  }
+
+  /** The asynchronous form of {@link #get(String)}. */
+  public CompletableFuture<ReadResult> getAsync(String key) {
+    return startRead(Keys.fromText(key), ReadOptions.defaults());
+  }
+
+  /** The asynchronous form of {@link #get(String, ReadOptions)}. */
+  public CompletableFuture<ReadResult> getAsync(String key, ReadOptions options) {
+    return startRead(Keys.fromText(key), options);
+  }
+
+  /** The asynchronous form of {@link #get(byte[])}. */
+  public CompletableFuture<ReadResult> getAsync(byte[] key) {
+    return startRead(Keys.fromBytes(key), ReadOptions.defaults());
+  }
+
+  /** The asynchronous form of {@link #get(byte[], ReadOptions)}. */
+  public CompletableFuture<ReadResult> getAsync(byte[] key, ReadOptions options) {
+    return startRead(Keys.fromBytes(key), options);
+  }
+
+  /**
+   * Reads up to 1,000 rows and returns a result or an error for each key, in the order of {@code
+   * keys}. Each row is fresh by itself; together they are not a snapshot.
+   */
+  public List<KeyResult> getAll(Collection<String> keys) {
+    guard.checkBlockingAllowed();
+    return startReadAll(keys, Keys::fromText, ReadOptions.defaults()).await();
+  }
+
+  /** Like {@link #getAll(Collection)}, as {@code options} require. */
+  public List<KeyResult> getAll(Collection<String> keys, ReadOptions options) {
+    guard.checkBlockingAllowed();
+    return startReadAll(keys, Keys::fromText, options).await();
+  }
+
+  /** The asynchronous form of {@link #getAll(Collection)}. */
+  public CompletableFuture<List<KeyResult>> getAllAsync(Collection<String> keys) {
+    return startReadAll(keys, Keys::fromText, ReadOptions.defaults());
+  }
+
+  /** The asynchronous form of {@link #getAll(Collection, ReadOptions)}. */
+  public CompletableFuture<List<KeyResult>> getAllAsync(
+      Collection<String> keys, ReadOptions options) {
+    return startReadAll(keys, Keys::fromText, options);
+  }
+
+  /** Like {@link #getAll(Collection, ReadOptions)}, with binary keys. */
+  public List<KeyResult> getAllBinary(Collection<byte[]> keys, ReadOptions options) {
+    guard.checkBlockingAllowed();
+    return startReadAll(keys, Keys::fromBytes, options).await();
+  }
+
+  /** The asynchronous form of {@link #getAllBinary(Collection, ReadOptions)}. */
+  public CompletableFuture<List<KeyResult>> getAllBinaryAsync(
+      Collection<byte[]> keys, ReadOptions options) {
+    return startReadAll(keys, Keys::fromBytes, options);
+  }
+
+  /** Durably inserts or replaces a row in the database. */
+  public CommitResult commitValue(String key, byte[] value) {
+    guard.checkBlockingAllowed();
+    return startCommit(Transaction.builder().put(key, value).build()).await();
+  }
+
+  /** Durably inserts or replaces a row with a binary key in the database. */
+  public CommitResult commitValue(byte[] key, byte[] value) {
+    guard.checkBlockingAllowed();
+    return startCommit(Transaction.builder().put(key, value).build()).await();
+  }
+
+  /** Durably inserts or replaces a row in the database, encoded by {@code codec}. */
+  public <T> CommitResult commitValue(String key, T value, Codec<T> codec) {
+    guard.checkBlockingAllowed();
+    return startCommit(Transaction.builder().put(key, codec.encode(value)).build()).await();
+  }
+
+  /** The asynchronous form of {@link #commitValue(String, byte[])}. */
+  public CompletableFuture<CommitResult> commitValueAsync(String key, byte[] value) {
+    return startCommit(Transaction.builder().put(key, value).build());
+  }
+
+  /** The asynchronous form of {@link #commitValue(byte[], byte[])}. */
+  public CompletableFuture<CommitResult> commitValueAsync(byte[] key, byte[] value) {
+    return startCommit(Transaction.builder().put(key, value).build());
+  }
+
+  /** The asynchronous form of {@link #commitValue(String, Object, Codec)}. */
+  public <T> CompletableFuture<CommitResult> commitValueAsync(String key, T value, Codec<T> codec) {
+    return startCommit(Transaction.builder().put(key, codec.encode(value)).build());
+  }
+
+  /** Durably deletes a row from the database. */
+  public CommitResult commitDelete(String key) {
+    guard.checkBlockingAllowed();
+    return startCommit(Transaction.builder().delete(key).build()).await();
+  }
+
+  /** Durably deletes a row with a binary key from the database. */
+  public CommitResult commitDelete(byte[] key) {
+    guard.checkBlockingAllowed();
+    return startCommit(Transaction.builder().delete(key).build()).await();
+  }
+
+  /** The asynchronous form of {@link #commitDelete(String)}. */
+  public CompletableFuture<CommitResult> commitDeleteAsync(String key) {
+    return startCommit(Transaction.builder().delete(key).build());
+  }
+
+  /** The asynchronous form of {@link #commitDelete(byte[])}. */
+  public CompletableFuture<CommitResult> commitDeleteAsync(byte[] key) {
+    return startCommit(Transaction.builder().delete(key).build());
+  }
+
+  /**
+   * Commits {@code transaction}. Until the timeout the client retries under the same request id, so
+   * a failover of the primary only delays the call.
+   */
+  public CommitResult commit(Transaction transaction) {
+    guard.checkBlockingAllowed();
+    return startCommit(transaction).await();
+  }
+
+  /** The asynchronous form of {@link #commit(Transaction)}. */
+  public CompletableFuture<CommitResult> commitAsync(Transaction transaction) {
+    return startCommit(transaction);
+  }
+
+  /**
+   * Returns a token that covers every call of this session that has completed, for {@link
+   * FenceCacheClient#resumeSession} in any process. It is URL-safe text of under 600 characters,
+   * and holds log positions and hashes of recently used keys.
+   */
+  public String exportToken() {
+    return engine.exportToken(state);
+  }
+
+  private ClientFuture<ReadResult> startRead(Key key, ReadOptions options) {
+    var future = new ReadFuture(guard);
+    engine.read(state, key, options.requirement, future);
+    return future;
+  }
+
+  private <K> ClientFuture<List<KeyResult>> startReadAll(
+      Collection<K> keys, Function<K, Key> keyConverter, ReadOptions options) {
+    var convertedKeys = new ArrayList<Key>(keys.size());
+    for (K key : keys) {
+      convertedKeys.add(keyConverter.apply(key));
+    }
+    var future = new ClientFuture<List<KeyResult>>(guard);
+    engine.readAll(
+        state,
+        convertedKeys,
+        options.requirement,
+        outcomes -> {
+          var results = new ArrayList<KeyResult>(outcomes.size());
+          for (ReadOutcome outcome : outcomes) {
+            results.add(new KeyResult(outcome));
+          }
+          future.complete(results);
+        });
+    return future;
+  }
+
+  private ClientFuture<CommitResult> startCommit(Transaction transaction) {
+    var future = new CommitFuture(guard);
+    engine.commit(state, transaction.request, future);
+    return future;
+  }
+
+  private static final class ReadFuture extends ClientFuture<ReadResult> implements ReadCallback {
+    ReadFuture(EventLoopGuard guard) {
+      super(guard);
+    }
+
+    @Override
+    public void onAnswer(Answer answer, long ageNanos) {
+      complete(new ReadResult(answer, ageNanos));
+    }
+
+    @Override
+    public void onFailure(FenceCacheException error) {
+      completeExceptionally(error);
+    }
+  }
+
+  private static final class CommitFuture extends ClientFuture<CommitResult>
+      implements ResultCallback<Receipt> {
+    CommitFuture(EventLoopGuard guard) {
+      super(guard);
+    }
+
+    @Override
+    public void onResult(Receipt receipt) {
+      complete(new CommitResult(receipt));
+    }
+
+    @Override
+    public void onFailure(FenceCacheException error) {
+      completeExceptionally(error);
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package dev.fencecache.client;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.Write;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes that commit atomically, or not at all if a condition fails. Immutable.
+ *
+ * <p>A transaction has a request id and commits at most once under it. Committing the same object
+ * again returns the first result, for as long as the database remembers the id.
+ */
+public final class Transaction {
+  private static final UUID FIRST_GENERATED_ID = UUID.randomUUID();
+  private static final AtomicLong GENERATED_ID_COUNT = new AtomicLong();
+
+  final dev.fencecache.core.data.Transaction request;
+
+  private Transaction(RequestId requestId, List<Write> writes) {
+    this.request = new dev.fencecache.core.data.Transaction(requestId, writes);
+  }
+
+  /** Returns a builder with no writes. */
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** Returns the id under which the transaction commits at most once. */
+  public UUID getRequestId() {
+    return new UUID(request.requestId().high(), request.requestId().low());
+  }
+
+  private static RequestId generateRequestId() {
+    return new RequestId(
+        FIRST_GENERATED_ID.getMostSignificantBits(),
+        FIRST_GENERATED_ID.getLeastSignificantBits() + GENERATED_ID_COUNT.getAndIncrement());
+  }
+
+  /**
+   * Collects writes, copying each key and value. A key or value beyond its limit causes an {@link
+   * IllegalArgumentException}. Not thread-safe.
+   */
+  public static final class Builder {
+    private final List<Write> writes = new ArrayList<>();
+    private @Nullable RequestId requestId;
+
+    private Builder() {}
+
+    /** Inserts or replaces a row. */
+    public Builder put(String key, byte[] value) {
+      return addWrite(Keys.fromText(key), value.clone(), Write.ANY_VERSION);
+    }
+
+    /** Inserts or replaces a row. */
+    public Builder put(byte[] key, byte[] value) {
+      return addWrite(Keys.fromBytes(key), value.clone(), Write.ANY_VERSION);
+    }
+
+    /** Writes a row, provided that its {@link ReadResult#getVersion} is {@code expectedVersion}. */
+    public Builder putIfVersion(String key, byte[] value, long expectedVersion) {
+      return addWrite(Keys.fromText(key), value.clone(), checkVersion(expectedVersion));
+    }
+
+    /** Writes a row, provided that its {@link ReadResult#getVersion} is {@code expectedVersion}. */
+    public Builder putIfVersion(byte[] key, byte[] value, long expectedVersion) {
+      return addWrite(Keys.fromBytes(key), value.clone(), checkVersion(expectedVersion));
+    }
+
+    /** Inserts a row, provided that there is no such row. */
+    public Builder putIfAbsent(String key, byte[] value) {
+      return addWrite(Keys.fromText(key), value.clone(), Answer.NO_VERSION);
+    }
+
+    /** Inserts a row, provided that there is no such row. */
+    public Builder putIfAbsent(byte[] key, byte[] value) {
+      return addWrite(Keys.fromBytes(key), value.clone(), Answer.NO_VERSION);
+    }
+
+    /** Deletes a row, if there is one. */
+    public Builder delete(String key) {
+      return addWrite(Keys.fromText(key), null, Write.ANY_VERSION);
+    }
+
+    /** Deletes a row, if there is one. */
+    public Builder delete(byte[] key) {
+      return addWrite(Keys.fromBytes(key), null, Write.ANY_VERSION);
+    }
+
+    /**
+     * Deletes a row, provided that its {@link ReadResult#getVersion} is {@code expectedVersion}.
+     */
+    public Builder deleteIfVersion(String key, long expectedVersion) {
+      return addWrite(Keys.fromText(key), null, checkVersion(expectedVersion));
+    }
+
+    /**
+     * Deletes a row, provided that its {@link ReadResult#getVersion} is {@code expectedVersion}.
+     */
+    public Builder deleteIfVersion(byte[] key, long expectedVersion) {
+      return addWrite(Keys.fromBytes(key), null, checkVersion(expectedVersion));
+    }
+
+    /** Sets the request id. By default each transaction gets a new one. */
+    public Builder requestId(UUID id) {
+      requestId = new RequestId(id.getMostSignificantBits(), id.getLeastSignificantBits());
+      return this;
+    }
+
+    /** Derives the request id from an application's own idempotency key. */
+    public Builder requestId(String idempotencyKey) {
+      return requestId(UUID.nameUUIDFromBytes(idempotencyKey.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    /**
+     * Returns the transaction.
+     *
+     * @throws IllegalArgumentException if it is empty, repeats a key, or exceeds 10,000 rows or 16
+     *     MiB
+     */
+    public Transaction build() {
+      return new Transaction(requestId == null ? generateRequestId() : requestId, writes);
+    }
+
+    private Builder addWrite(Key key, byte @Nullable [] value, long expectedVersion) {
+      writes.add(new Write(key, value, expectedVersion));
+      return this;
+    }
+
+    private static long checkVersion(long expectedVersion) {
+      Limits.checkRange("expectedVersion", expectedVersion, Answer.NO_VERSION, Long.MAX_VALUE);
+      return expectedVersion;
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package dev.fencecache.client.engine;
+
+import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.metrics.Metrics;
+
+/** The client's main counters. Reads count keys. Thread-safe. */
+public final class ClientCounters {
+  public final Counter cacheHits;
+  public final Counter databaseReads;
+  public final Counter failedReads;
+  public final Counter bypassReads;
+  public final Counter rejectedAnswers;
+  public final Counter commits;
+  public final Counter failedCommits;
+  public final Counter commitRetries;
+
+  ClientCounters(Metrics metrics) {
+    cacheHits = metrics.getCounter("reads_total", "result", "hit");
+    databaseReads = metrics.getCounter("reads_total", "result", "miss");
+    failedReads = metrics.getCounter("reads_total", "result", "error");
+    bypassReads = metrics.getCounter("bypass_reads_total");
+    rejectedAnswers = metrics.getCounter("rejected_answers_total");
+    commits = metrics.getCounter("commits_total", "outcome", "committed");
+    failedCommits = metrics.getCounter("commits_total", "outcome", "error");
+    commitRetries = metrics.getCounter("commit_retries_total");
+  }
+}

@@ -1,0 +1,144 @@
+package dev.fencecache.client.engine;
+
+import dev.fencecache.client.exception.InvalidTokenException;
+import dev.fencecache.client.exception.UnavailableException;
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.runtime.NodeContext;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's state machines behind a callback interface that copies nothing, for the gateway and
+ * the simulator. Applications use {@code FenceCacheClient}.
+ *
+ * <p>Thread-safe. A callback runs once, on the event loop or inside the call, and must not block or
+ * throw.
+ */
+public final class ClientEngine {
+  private final EngineComponents components;
+  private final ViewWatcher viewWatcher;
+  private final int maxSessionKeyCount;
+
+  /** Creates an engine that learns the view from any of {@code seeds}. */
+  public ClientEngine(NodeContext context, List<Member> seeds, ClientSettings settings) {
+    this.components = new EngineComponents(context, settings);
+    this.viewWatcher = new ViewWatcher(context, seeds, this::updateView);
+    this.maxSessionKeyCount = settings.maxSessionKeyCount();
+  }
+
+  /** Starts to connect. Calls that are made before the first probe succeeds wait for it. */
+  public void start() {
+    components.context.execute(viewWatcher::start);
+  }
+
+  /** Fails the calls in progress and all later ones, and closes the connections. */
+  public void close() {
+    components.readQueue.close();
+    components.commitQueue.close();
+    components.context.execute(this::closeOnEventLoop);
+  }
+
+  public ClientCounters getCounters() {
+    return components.counters;
+  }
+
+  /** Opens a session that starts from this engine's first probe. */
+  public SessionState openSession() {
+    return new SessionState(components.prober.getWindow(), maxSessionKeyCount);
+  }
+
+  /**
+   * Opens a session with the floors of an untrusted token, which its first call verifies.
+   *
+   * @throws InvalidTokenException if the token is malformed
+   */
+  public SessionState resumeSession(String token) {
+    SessionToken parsed = SessionToken.parse(token);
+    return parsed.isEmpty() ? openSession() : new SessionState(parsed, maxSessionKeyCount);
+  }
+
+  /** Returns a token for the session's floors. */
+  public String exportToken(SessionState session) {
+    return exportToken(session, null);
+  }
+
+  /** Returns a token for the session's floors and a {@link ReadRequirement#minimum}. */
+  public String exportToken(SessionState session, @Nullable LogPosition minimum) {
+    return session.createToken(components.prober.getWindow(), minimum).format();
+  }
+
+  /** Reads one key. */
+  public void read(
+      SessionState session, Key key, ReadRequirement requirement, ReadCallback callback) {
+    components.readQueue.submit(
+        new ReadOperation(
+            components, session, key, requirement, components.clock.readNanos(), callback));
+  }
+
+  /** Reads several keys, and delivers an outcome for each, in order. */
+  public void readAll(
+      SessionState session,
+      List<Key> keys,
+      ReadRequirement requirement,
+      Consumer<List<ReadOutcome>> callback) {
+    Limits.checkRange("read_key_count", keys.size(), 0, Limits.MAX_READ_KEY_COUNT);
+    new BatchRead(components, session, keys, requirement, callback).runRound();
+  }
+
+  /** Commits a transaction, retrying under its request id across a failover. */
+  public void commit(
+      SessionState session, Transaction transaction, ResultCallback<Receipt> callback) {
+    components.commitQueue.submit(new CommitOperation(components, session, transaction, callback));
+  }
+
+  /** Delivers the result of a probe that is sent after this call. */
+  public void probe(ResultCallback<LogPosition> callback) {
+    components.readQueue.submit(new ProbeOperation(components, openSession(), callback));
+  }
+
+  /** Delivers a verified position at or after every floor of an untrusted token. */
+  public void verifyToken(String token, ResultCallback<LogPosition> callback) {
+    SessionState session;
+    try {
+      session = resumeSession(token);
+    } catch (InvalidTokenException e) {
+      callback.onFailure(e);
+      return;
+    }
+    components.readQueue.submit(new ProbeOperation(components, session, callback));
+  }
+
+  /**
+   * Applies the freshness rule again to an answer whose delivery was delayed. If it fails, the key
+   * must be read again. An answer whose {@code validFrom} exceeds its {@code validThrough} always
+   * fails, so an answer that is delivered at once should not be checked again.
+   */
+  public boolean recheck(SessionState session, Key key, Answer answer) {
+    return components.rule.accept(session, key, answer, ReadRequirement.DEFAULT, null)
+        != FreshnessRule.REJECTED;
+  }
+
+  private void updateView(ClusterView view) {
+    components.prober.updateView(view);
+    components.router.updateView(view);
+  }
+
+  private void closeOnEventLoop() {
+    for (DeadlineQueue.Entry entry : components.deadlines.listEntries()) {
+      if (entry instanceof Operation operation) {
+        operation.fail(new UnavailableException(SubmissionQueue.CLOSED_MESSAGE));
+      }
+    }
+    viewWatcher.close();
+    components.prober.close();
+    components.router.close();
+  }
+}

@@ -1,0 +1,180 @@
+package dev.fencecache.client.engine;
+
+import dev.fencecache.client.exception.CommitOutcomeUnknownException;
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.UnavailableException;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.OriginMessage;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits one transaction, retrying under its request id until the outcome is known. It then raises
+ * the session's floors and invalidates the cache nodes before the caller learns the result.
+ */
+final class CommitOperation extends Operation {
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
+  private static final int OVERHEAD_BYTES = 1024;
+
+  private final Transaction transaction;
+  private final ResultCallback<Receipt> callback;
+  private final int byteCount;
+
+  // Attempts that were sent and have not been refused, so that each may still commit.
+  private int unresolvedAttemptCount;
+
+  // A reply from another history, held until a probe has shown which history is current.
+  private OriginMessage.@Nullable CommitReply unconfirmedReply;
+
+  CommitOperation(
+      EngineComponents engine,
+      SessionState session,
+      Transaction transaction,
+      ResultCallback<Receipt> callback) {
+    super(engine, session, engine.clock.readNanos(), engine.timeoutNanos);
+    this.transaction = transaction;
+    this.callback = callback;
+    int totalBytes = OVERHEAD_BYTES;
+    for (Write write : transaction.writes()) {
+      totalBytes += write.getByteCount();
+    }
+    this.byteCount = totalBytes;
+  }
+
+  @Override
+  SubmissionQueue getQueue() {
+    return engine.commitQueue;
+  }
+
+  @Override
+  int getWeight() {
+    return byteCount;
+  }
+
+  @Override
+  void sendAttempt(ProbeWindow window) {
+    if (unconfirmedReply != null) {
+      if (unconfirmedReply.receipt().historyId() == window.historyId) {
+        acknowledgeCommit(unconfirmedReply, window);
+      } else {
+        failWithHistoryChange(window);
+      }
+      return;
+    }
+    Peer primary = engine.router.findPrimary();
+    if (primary == null) {
+      resumeAfter(RETRY_DELAY_NANOS, "the primary is unreachable");
+    } else {
+      unresolvedAttemptCount++;
+      primary.sendCall(new CommitCall(primary));
+    }
+  }
+
+  @Override
+  FenceCacheException createAbortError(String message) {
+    return new UnavailableException(message);
+  }
+
+  @Override
+  void deliverFailure(FenceCacheException error) {
+    engine.counters.failedCommits.increment();
+    if (unresolvedAttemptCount == 0) {
+      callback.onFailure(error);
+      return;
+    }
+    var requestId = new UUID(transaction.requestId().high(), transaction.requestId().low());
+    var unknown = new CommitOutcomeUnknownException(String.valueOf(error.getMessage()), requestId);
+    unknown.initCause(error);
+    callback.onFailure(unknown);
+  }
+
+  private void handleReply(OriginMessage.CommitReply reply) {
+    // Also after the timeout: the write is committed, and its invalidation is still useful.
+    engine.cacheUpdater.sendInvalidations(transaction, reply);
+    ProbeWindow window = engine.prober.getWindow();
+    if (reply.receipt().historyId() == window.historyId) {
+      acknowledgeCommit(reply, window);
+    } else {
+      // Acknowledging now would let the next read be served from a history without this write.
+      unconfirmedReply = reply;
+      engine.prober.reportHistoryMismatch();
+      awaitProbe();
+    }
+  }
+
+  private void acknowledgeCommit(OriginMessage.CommitReply reply, ProbeWindow window) {
+    if (tryFinish()) {
+      for (Write write : transaction.writes()) {
+        session.recordWrite(write.key(), reply.receipt().position(), window);
+      }
+      engine.counters.commits.increment();
+      callback.onResult(reply.receipt());
+    }
+  }
+
+  private void handleError(RequestError error) {
+    if (error.code() != ErrorCode.INDETERMINATE) {
+      unresolvedAttemptCount--;
+    }
+    // Versions only rise, so a delayed attempt meets the same conflict. Absence can recur.
+    if (error.code() == ErrorCode.CONFLICT
+        && transaction.writes().stream()
+            .noneMatch(write -> write.expectedVersion() == Answer.NO_VERSION)) {
+      unresolvedAttemptCount = 0;
+    }
+    FenceCacheException exception = Errors.toFinalException(error);
+    boolean outcomeNeeded = error.code() == ErrorCode.OVERLOADED && unresolvedAttemptCount > 0;
+    if (exception != null && !outcomeNeeded) {
+      fail(exception);
+      return;
+    }
+    engine.router.reportPrimaryError(error);
+    engine.counters.commitRetries.increment();
+    resumeAfter(
+        Math.max(RETRY_DELAY_NANOS, TimeUnit.MILLISECONDS.toNanos(error.retryAfterMillis())),
+        error.detail());
+  }
+
+  private final class CommitCall extends Call {
+    CommitCall(Peer primary) {
+      super(primary);
+    }
+
+    @Override
+    Message createRequest() {
+      return new OriginMessage.CommitRequest(callId, transaction);
+    }
+
+    @Override
+    void onReply(Message reply) {
+      if (reply instanceof OriginMessage.CommitReply commitReply) {
+        handleReply(commitReply);
+      } else {
+        rejectReply(reply);
+      }
+    }
+
+    @Override
+    void onError(RequestError error) {
+      handleError(error);
+    }
+
+    @Override
+    void onLoss(String cause) {
+      handleError(RequestError.of(ErrorCode.INDETERMINATE, cause));
+    }
+
+    @Override
+    void onSlow() {
+      engine.router.reportSlowPrimary();
+    }
+  }
+}

@@ -1,0 +1,211 @@
+package dev.fencecache.client.engine;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.message.OriginMessage.ReadPriority;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one row at or after a floor: from a replica that has reached it, else from the primary. It
+ * ends with exactly one of {@link #onAnswer} and {@link #onFailure}. Confined to the event loop.
+ */
+abstract class OriginRead extends DeadlineQueue.Entry {
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int MAX_REPLICA_ATTEMPT_COUNT = 3;
+  private static final int REPLICA_WAIT_MILLIS = 2;
+  private static final int PRIMARY_WAIT_MILLIS = 100;
+
+  final EngineComponents engine;
+  final Key key;
+
+  private final LogPosition floor;
+  private final ReadPriority priority;
+  private final List<ReplicaState> triedReplicas = new ArrayList<>(1);
+  private boolean withProbe;
+  private boolean primaryRequired;
+  private boolean primaryTried;
+  private int pendingCallCount;
+  private boolean finished;
+
+  OriginRead(EngineComponents engine, Key key, LogPosition floor, ReadPriority priority) {
+    this.engine = engine;
+    this.key = key;
+    this.floor = floor;
+    this.priority = priority;
+  }
+
+  /**
+   * Receives an answer that meets the floor, in the floor's history.
+   *
+   * @param probe the probe that preceded the read, after {@link #startWithProbe}
+   */
+  abstract void onAnswer(SignedAnswer answer, @Nullable LogPosition probe);
+
+  abstract void onFailure(RequestError error);
+
+  final void start() {
+    engine.deadlines.schedule(this, engine.clock.readNanos() + TIMEOUT_NANOS);
+    continueAfter(RequestError.of(ErrorCode.UNAVAILABLE, "no suitable origin is reachable"));
+  }
+
+  /** Starts a linearizable read: the primary probes first, which a deposed primary cannot. */
+  final void startWithProbe() {
+    withProbe = true;
+    primaryRequired = true;
+    start();
+  }
+
+  @Override
+  final void onDeadline() {
+    fail(RequestError.of(ErrorCode.UNAVAILABLE, "no origin replied"));
+  }
+
+  private void continueAfter(RequestError error) {
+    if (!trySendNextCall() && pendingCallCount == 0) {
+      fail(error);
+    }
+  }
+
+  private boolean trySendNextCall() {
+    if (finished || primaryTried) {
+      return false;
+    }
+    ReplicaState replica = primaryRequired ? null : selectReplica();
+    Peer origin = replica == null ? engine.router.findPrimary() : replica.peer;
+    if (replica == null) {
+      primaryTried = true;
+    } else {
+      triedReplicas.add(replica);
+    }
+    if (origin == null) {
+      return false;
+    }
+    pendingCallCount++;
+    origin.sendCall(new ReadCall(origin, replica));
+    return true;
+  }
+
+  /** Returns a random one of the untried replicas that are likely to answer. */
+  private @Nullable ReplicaState selectReplica() {
+    if (triedReplicas.size() >= MAX_REPLICA_ATTEMPT_COUNT) {
+      return null;
+    }
+    long nowNanos = engine.clock.readNanos();
+    ReplicaState selected = null;
+    int candidateCount = 0;
+    for (ReplicaState replica : engine.router.getReplicas()) {
+      if (replica.peer.isResponsive()
+          && replica.isLikelyToMeet(floor.position(), nowNanos)
+          && !triedReplicas.contains(replica)
+          && engine.context.getRandom().nextInt(++candidateCount) == 0) {
+        selected = replica;
+      }
+    }
+    return selected;
+  }
+
+  private boolean tryFinish() {
+    boolean first = !finished;
+    finished = true;
+    engine.deadlines.cancel(this);
+    return first;
+  }
+
+  private void fail(RequestError error) {
+    if (tryFinish()) {
+      onFailure(error);
+    }
+  }
+
+  private boolean meetsFloor(Answer answer) {
+    return answer.historyId() == floor.historyId() && answer.validThrough() >= floor.position();
+  }
+
+  private final class ReadCall extends Call {
+    private final @Nullable ReplicaState replica;
+    private final Prober.@Nullable Ticket ticket = withProbe ? engine.prober.issueTicket() : null;
+
+    ReadCall(Peer origin, @Nullable ReplicaState replica) {
+      super(origin);
+      this.replica = replica;
+    }
+
+    @Override
+    Message createRequest() {
+      int maxWaitMillis = replica == null ? PRIMARY_WAIT_MILLIS : REPLICA_WAIT_MILLIS;
+      return new OriginMessage.ReadRequest(
+          callId, List.of(key), floor, priority, maxWaitMillis, withProbe);
+    }
+
+    @Override
+    void onReply(Message message) {
+      if (!(message instanceof OriginMessage.ReadReply reply)
+          || reply.answers().size() != 1
+          || withProbe != (reply.probe() != null)) {
+        rejectReply(message);
+        return;
+      }
+      if (ticket != null && reply.probe() != null) {
+        engine.prober.recordProbe(ticket, reply.probe());
+      }
+      SignedAnswer signed = reply.answers().get(0);
+      if (signed == null || !meetsFloor(signed.answer())) {
+        onError(RequestError.of(ErrorCode.BEHIND, "node=" + peer.member.id() + " has no answer"));
+        return;
+      }
+      recordPosition(signed.answer().validThrough());
+      if (tryFinish()) {
+        onAnswer(signed, reply.probe());
+      }
+    }
+
+    @Override
+    void onError(RequestError error) {
+      pendingCallCount--;
+      if (error.code() == ErrorCode.HISTORY_MISMATCH) {
+        engine.prober.reportHistoryMismatch();
+      }
+      if (replica == null) {
+        engine.router.reportPrimaryError(error);
+      } else if (error.code() == ErrorCode.BEHIND) {
+        primaryRequired = true;
+        if (error.sourcePosition() != null) {
+          recordPosition(error.sourcePosition().position());
+        }
+      } else if (Errors.toFinalException(error) == null) {
+        replica.recordUnavailable(engine.clock.readNanos());
+      }
+      continueAfter(error);
+    }
+
+    @Override
+    void onSlow() {
+      if (replica == null) {
+        engine.router.reportSlowPrimary();
+      } else {
+        trySendNextCall();
+      }
+    }
+
+    private void recordPosition(long position) {
+      if (replica != null) {
+        ProbeWindow window = engine.prober.getWindow();
+        long nowNanos = engine.clock.readNanos();
+        long ageNanos =
+            position >= window.getNewestPosition()
+                ? 0
+                : window.computeAgeNanos(position, nowNanos, engine.clock.readWallMillis());
+        replica.recordPosition(position, ageNanos, nowNanos);
+      }
+    }
+  }
+}

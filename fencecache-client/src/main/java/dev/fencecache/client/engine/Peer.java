@@ -1,0 +1,123 @@
+package dev.fencecache.client.engine;
+
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.link.PeerLink;
+import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.Clock;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.NodeContext;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The connection to one node, with the calls in progress on it. Confined to the event loop. */
+final class Peer implements ConnectionHandler {
+  private static final long SLOW_CALL_NANOS = Duration.ofMillis(250).toNanos();
+  private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
+  private static final int MAX_CALL_COUNT = 131_072;
+
+  final Member member;
+
+  private final Clock clock;
+  private final DeadlineQueue deadlines;
+  private final PeerLink link;
+  private final PeerHealth health;
+  private final Map<Long, Call> calls = new HashMap<>();
+  private long nextCallId = 1;
+  private long repliedAtNanos;
+
+  // True during the first connection attempt too, which buffers what is sent.
+  private boolean connected = true;
+
+  Peer(NodeContext context, DeadlineQueue deadlines, Member member) {
+    this.member = member;
+    this.clock = context.getClock();
+    this.deadlines = deadlines;
+    this.repliedAtNanos = clock.readNanos();
+    this.health = new PeerHealth(context, deadlines, this);
+    this.link = new PeerLink(context, member, this);
+  }
+
+  /** Returns whether a call can be sent. */
+  boolean isConnected() {
+    return connected && calls.size() < MAX_CALL_COUNT;
+  }
+
+  /** Returns whether a call can be expected to get a prompt reply. */
+  boolean isResponsive() {
+    return isConnected() && !health.isSuspected();
+  }
+
+  void sendMessage(Message message) {
+    link.send(message);
+  }
+
+  void sendCall(Call call) {
+    call.callId = nextCallId++;
+    call.sentAtNanos = clock.readNanos();
+    calls.put(call.callId, call);
+    deadlines.schedule(call, call.sentAtNanos + SLOW_CALL_NANOS);
+    link.send(call.createRequest());
+  }
+
+  /** Ends every call in progress with {@link Call#onLoss}. */
+  void abandonCalls(String cause) {
+    List<Call> abandoned = List.copyOf(calls.values());
+    calls.clear();
+    abandoned.forEach(deadlines::cancel);
+    abandoned.forEach(call -> call.onLoss("node=" + member.id() + " " + cause));
+  }
+
+  void close() {
+    connected = false;
+    link.close();
+    abandonCalls("is no longer used");
+  }
+
+  void handleDeadline(Call call) {
+    if (!call.slow) {
+      call.slow = true;
+      deadlines.schedule(call, clock.readNanos() + CALL_TIMEOUT_NANOS);
+      health.checkPeer();
+      call.onSlow();
+      return;
+    }
+    calls.remove(call.callId);
+    if (link.isOpen() && repliedAtNanos - call.sentAtNanos < 0) {
+      // After a partition, a new connection works long before TCP retransmits on the old one.
+      connected = false;
+      link.reconnect();
+    }
+    call.onLoss("node=" + member.id() + " did not reply");
+  }
+
+  @Override
+  public void onOpen(Connection connection) {
+    connected = true;
+    health.clearSuspicion();
+  }
+
+  @Override
+  public void onMessage(Connection connection, Message message) {
+    Call call = calls.remove(message.callId());
+    if (call == null) {
+      return;
+    }
+    deadlines.cancel(call);
+    repliedAtNanos = clock.readNanos();
+    if (message instanceof ControlMessage.Failure failure) {
+      call.onError(failure.error());
+    } else {
+      call.onReply(message);
+    }
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    connected = false;
+    abandonCalls("is disconnected");
+  }
+}

@@ -1,0 +1,101 @@
+package dev.fencecache.client.engine;
+
+import dev.fencecache.core.data.LogPosition;
+import java.util.ArrayList;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The recent probe samples of one history. A sample proves that every write committed before it was
+ * sent is at or before its position. Immutable, so any thread may use it.
+ */
+final class ProbeWindow {
+  /** The result of {@link #findFloor} when no sample is recent enough. */
+  static final long NO_FLOOR = -1;
+
+  /** The result of {@link #computeAgeNanos} when no sample is at or before the position. */
+  static final long UNKNOWN_AGE = Long.MAX_VALUE;
+
+  static final long MAX_SAMPLE_AGE_NANOS = ReadRequirement.DEFAULT.getMaxSampleAgeNanos();
+  static final ProbeWindow EMPTY = new ProbeWindow(LogPosition.NO_HISTORY, 0, new Sample[0]);
+
+  // Bounds the sample count when callers probe continuously.
+  private static final long MIN_SAMPLE_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /** A probed position, with both clocks as read before the probe was sent. */
+  record Sample(long sentAtNanos, long sentAtWallMillis, long position) {
+    /** The wall clock covers a suspend, and the monotonic clock a backward step. */
+    long computeAgeNanos(long nowNanos, long nowWallMillis) {
+      return Math.max(
+          nowNanos - sentAtNanos, TimeUnit.MILLISECONDS.toNanos(nowWallMillis - sentAtWallMillis));
+    }
+  }
+
+  final long historyId;
+
+  /** The position of this client's first probe in the history: the first {@code baseFloor}. */
+  final long openingPosition;
+
+  // Invariant: send times and positions both ascend. Omitting a sample can only raise a floor.
+  private final Sample[] samples;
+
+  private ProbeWindow(long historyId, long openingPosition, Sample[] samples) {
+    this.historyId = historyId;
+    this.openingPosition = openingPosition;
+    this.samples = samples;
+  }
+
+  static ProbeWindow open(LogPosition openingProbe) {
+    return new ProbeWindow(openingProbe.historyId(), openingProbe.position(), new Sample[0]);
+  }
+
+  /** Returns this window with {@code sample}, which was sent after all of its samples. */
+  ProbeWindow addSample(Sample sample) {
+    var retained = new ArrayList<Sample>(samples.length + 1);
+    for (Sample older : samples) {
+      long ageNanos = older.computeAgeNanos(sample.sentAtNanos(), sample.sentAtWallMillis());
+      if (ageNanos <= MAX_SAMPLE_AGE_NANOS && older.position() < sample.position()) {
+        retained.add(older);
+      }
+    }
+    int count = retained.size();
+    if (count >= 2
+        && sample.sentAtNanos() - retained.get(count - 2).sentAtNanos()
+            < MIN_SAMPLE_SPACING_NANOS) {
+      retained.remove(count - 1);
+    }
+    retained.add(sample);
+    return new ProbeWindow(historyId, openingPosition, retained.toArray(new Sample[0]));
+  }
+
+  /** Returns the smallest position among the samples of at most {@code maxAgeNanos}. */
+  long findFloor(long maxAgeNanos, long nowNanos, long nowWallMillis) {
+    for (Sample sample : samples) {
+      if (sample.computeAgeNanos(nowNanos, nowWallMillis) <= maxAgeNanos) {
+        return sample.position();
+      }
+    }
+    return NO_FLOOR;
+  }
+
+  /**
+   * Returns the age of the newest sample at or before {@code validThrough}. An answer proven
+   * through that position meets the staleness floor for this age and any greater one.
+   */
+  long computeAgeNanos(long validThrough, long nowNanos, long nowWallMillis) {
+    for (int index = samples.length - 1; index >= 0; index--) {
+      if (samples[index].position() <= validThrough) {
+        return samples[index].computeAgeNanos(nowNanos, nowWallMillis);
+      }
+    }
+    return UNKNOWN_AGE;
+  }
+
+  /** Returns a position that every staleness floor of this window has reached. */
+  long getOldestPosition() {
+    return samples.length == 0 ? 0 : samples[0].position();
+  }
+
+  long getNewestPosition() {
+    return samples.length == 0 ? 0 : samples[samples.length - 1].position();
+  }
+}

@@ -1,0 +1,17 @@
+package dev.fencecache.client.engine;
+
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.core.data.Answer;
+
+/** Receives the outcome of one read, exactly once. */
+public interface ReadCallback {
+  /**
+   * Receives an answer that passed the freshness rule. Its value is shared and must not be
+   * modified.
+   *
+   * @param ageNanos the answer reflects every write committed longer ago than this
+   */
+  void onAnswer(Answer answer, long ageNanos);
+
+  void onFailure(FenceCacheException error);
+}

@@ -1,0 +1,241 @@
+package dev.fencecache.client.engine;
+
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.FreshnessUnprovenException;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.OriginMessage.ReadPriority;
+import dev.fencecache.core.metrics.Counter;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one key: from the cache nodes of its preference list, and from an origin if one of them
+ * grants a lease or none can serve. Every answer ends at {@link #offerAnswer}.
+ */
+final class ReadOperation extends Operation {
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** After this many rejected answers the primary is asked, whose answer cannot be outdated. */
+  private static final int MAX_REJECTION_COUNT = 3;
+
+  private final Key key;
+  private final ReadRequirement requirement;
+  private final ReadCallback callback;
+
+  // Bit i is set once the node at rank i of the preference list has been asked.
+  private int triedRanks;
+  private int rejectionCount;
+  private boolean directReadPending;
+
+  ReadOperation(
+      EngineComponents engine,
+      SessionState session,
+      Key key,
+      ReadRequirement requirement,
+      long startedAtNanos,
+      ReadCallback callback) {
+    super(
+        engine,
+        session,
+        startedAtNanos,
+        requirement.timeoutNanos() == 0 ? engine.timeoutNanos : requirement.timeoutNanos());
+    this.key = key;
+    this.requirement = requirement;
+    this.callback = callback;
+  }
+
+  @Override
+  SubmissionQueue getQueue() {
+    return engine.readQueue;
+  }
+
+  @Override
+  void sendAttempt(ProbeWindow window) {
+    LogPosition minimum = requirement.minimum();
+    if (minimum != null && minimum.historyId() != window.historyId) {
+      failWithHistoryChange(window);
+      return;
+    }
+    long sessionFloor = Math.max(session.getFloor(key), minimum == null ? 0 : minimum.position());
+    if (requirement.primaryOnly()
+        || rejectionCount >= MAX_REJECTION_COUNT
+        || engine.router.isUncached(key)) {
+      if (!directReadPending) {
+        new DirectRead(new LogPosition(window.historyId, sessionFloor), ReadPriority.HIGH)
+            .startWithProbe();
+      }
+      return;
+    }
+    long stalenessFloor = findStalenessFloor(window);
+    if (stalenessFloor == ProbeWindow.NO_FLOOR) {
+      awaitProbe();
+      return;
+    }
+    var floor = new LogPosition(window.historyId, Math.max(stalenessFloor, sessionFloor));
+    ReadPriority priority = sessionFloor > stalenessFloor ? ReadPriority.HIGH : ReadPriority.NORMAL;
+    Peer cacheNode = takeNextCacheNode();
+    if (cacheNode != null) {
+      cacheNode.sendCall(new GetCall(cacheNode, floor, priority));
+    } else if (!directReadPending) {
+      engine.counters.bypassReads.increment();
+      new DirectRead(floor, priority).start();
+    }
+  }
+
+  @Override
+  FenceCacheException createAbortError(String message) {
+    return new FreshnessUnprovenException(message);
+  }
+
+  @Override
+  void deliverFailure(FenceCacheException error) {
+    engine.counters.failedReads.increment();
+    callback.onFailure(error);
+  }
+
+  /** Returns a floor with a margin, so that an answer that meets it is still fresh on arrival. */
+  private long findStalenessFloor(ProbeWindow window) {
+    if (ownProbe != null && ownProbe.historyId() == window.historyId) {
+      return ownProbe.position();
+    }
+    long maxAgeNanos = requirement.getMaxSampleAgeNanos();
+    return window.findFloor(
+        maxAgeNanos - maxAgeNanos / 16, engine.clock.readNanos(), engine.clock.readWallMillis());
+  }
+
+  private @Nullable Peer takeNextCacheNode() {
+    Peer[] nodes = engine.router.getPreferenceList(key);
+    for (int rank = 0; rank < nodes.length; rank++) {
+      if ((triedRanks & (1 << rank)) == 0 && nodes[rank].isResponsive()) {
+        triedRanks |= 1 << rank;
+        return nodes[rank];
+      }
+    }
+    return null;
+  }
+
+  /** Returns {@code answer} to the caller if it passes the freshness rule, and retries if not. */
+  private void offerAnswer(Answer answer, Counter sourceCounter) {
+    if (isFinished()) {
+      return;
+    }
+    long ageNanos = engine.rule.accept(session, key, answer, requirement, ownProbe);
+    if (ageNanos != FreshnessRule.REJECTED && tryFinish()) {
+      sourceCounter.increment();
+      callback.onAnswer(answer, ageNanos);
+      return;
+    }
+    engine.counters.rejectedAnswers.increment();
+    rejectionCount++;
+    triedRanks = 0;
+    ownProbe = null;
+    resume();
+  }
+
+  private void handleOriginFailure(RequestError error) {
+    FenceCacheException exception = Errors.toFinalException(error);
+    if (exception != null) {
+      fail(exception);
+    } else {
+      triedRanks = 0;
+      resumeAfter(RETRY_DELAY_NANOS, error.detail());
+    }
+  }
+
+  private final class GetCall extends Call implements Callback<Answer> {
+    private final LogPosition floor;
+    private final ReadPriority priority;
+
+    GetCall(Peer cacheNode, LogPosition floor, ReadPriority priority) {
+      super(cacheNode);
+      this.floor = floor;
+      this.priority = priority;
+    }
+
+    @Override
+    Message createRequest() {
+      return new CacheMessage.Get(callId, key, floor.historyId(), floor.position());
+    }
+
+    @Override
+    void onReply(Message reply) {
+      if (reply instanceof CacheMessage.Hit hit) {
+        offerAnswer(hit.answer(), engine.counters.cacheHits);
+      } else if (reply instanceof CacheMessage.LeaseGrant grant) {
+        if (isBypass(grant)) {
+          engine.counters.bypassReads.increment();
+        }
+        new LeaseFill(engine, peer, key, floor.historyId(), grant, priority, this).start();
+      } else {
+        rejectReply(reply);
+      }
+    }
+
+    /** Returns whether the node's stream had not passed the staleness floor. */
+    private boolean isBypass(CacheMessage.LeaseGrant grant) {
+      return priority == ReadPriority.NORMAL
+          && grant.leaseFloor() == floor.position()
+          && grant.promisedThrough() == floor.position()
+          && floor.position() < engine.prober.getWindow().getNewestPosition();
+    }
+
+    @Override
+    void onError(RequestError error) {
+      if (error.code() == ErrorCode.HISTORY_MISMATCH) {
+        engine.prober.reportHistoryMismatch();
+      }
+      FenceCacheException exception = Errors.toFinalException(error);
+      if (exception != null) {
+        fail(exception);
+      } else {
+        resume();
+      }
+    }
+
+    @Override
+    void onSlow() {
+      resume();
+    }
+
+    @Override
+    public void onSuccess(Answer filledAnswer) {
+      offerAnswer(filledAnswer, engine.counters.databaseReads);
+    }
+
+    @Override
+    public void onFailure(RequestError fillError) {
+      handleOriginFailure(fillError);
+    }
+  }
+
+  /** An origin read that holds no lease. */
+  private final class DirectRead extends OriginRead {
+    DirectRead(LogPosition floor, ReadPriority priority) {
+      super(ReadOperation.this.engine, ReadOperation.this.key, floor, priority);
+      directReadPending = true;
+    }
+
+    @Override
+    void onAnswer(SignedAnswer answer, @Nullable LogPosition probe) {
+      directReadPending = false;
+      if (probe != null) {
+        ownProbe = probe;
+      }
+      offerAnswer(answer.answer(), engine.counters.databaseReads);
+    }
+
+    @Override
+    void onFailure(RequestError error) {
+      directReadPending = false;
+      handleOriginFailure(error);
+    }
+  }
+}

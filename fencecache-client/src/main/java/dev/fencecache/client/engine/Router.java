@@ -1,0 +1,130 @@
+package dev.fencecache.client.engine;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.cluster.SlotAssignment;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.link.PrimaryLocator;
+import dev.fencecache.core.runtime.NodeContext;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Maps keys and roles to peers, following the view. Confined to the event loop. */
+final class Router {
+  /** The view of a client that has not reached a seed. */
+  static final ClusterView EMPTY_VIEW = new ClusterView(-1, List.of(), 1, List.of());
+
+  private final NodeContext context;
+  private final DeadlineQueue deadlines;
+  private final PrimaryLocator locator;
+  private final Map<Member, Peer> peers = new LinkedHashMap<>();
+  private ClusterView view = EMPTY_VIEW;
+  private SlotAssignment assignment = new SlotAssignment(EMPTY_VIEW);
+  private Peer[][] preferenceLists = new Peer[Key.SLOT_COUNT][];
+  private List<ReplicaState> replicas = List.of();
+  private byte[][] uncachedPrefixes = {};
+  private @Nullable Peer primary;
+
+  Router(NodeContext context, DeadlineQueue deadlines) {
+    this.context = context;
+    this.deadlines = deadlines;
+    this.locator = new PrimaryLocator(context, EMPTY_VIEW, this::changePrimary);
+  }
+
+  ClusterView getView() {
+    return view;
+  }
+
+  void updateView(ClusterView newView) {
+    view = newView;
+    assignment = new SlotAssignment(newView);
+    preferenceLists = new Peer[Key.SLOT_COUNT][];
+    assignment.getCacheNodes().forEach(this::connectPeer);
+    replicas =
+        newView.getMembers(Role.REPLICA).stream()
+            .map(member -> new ReplicaState(connectPeer(member)))
+            .toList();
+    uncachedPrefixes =
+        newView.uncachedPrefixes().stream()
+            .map(prefix -> prefix.getBytes(StandardCharsets.UTF_8))
+            .toArray(byte[][]::new);
+    locator.updateView(newView);
+
+    var members = new HashSet<>(newView.members());
+    if (primary == null || !members.contains(primary.member)) {
+      primary = null;
+      locator.searchPrimary();
+    }
+    List<Peer> removed =
+        peers.values().stream().filter(peer -> !members.contains(peer.member)).toList();
+    peers.keySet().retainAll(members);
+    removed.forEach(Peer::close);
+  }
+
+  void close() {
+    locator.close();
+    updateView(EMPTY_VIEW);
+  }
+
+  boolean isUncached(Key key) {
+    for (byte[] prefix : uncachedPrefixes) {
+      if (key.startsWith(prefix)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns the cache nodes for {@code key}, most preferred first. Must not be modified. */
+  Peer[] getPreferenceList(Key key) {
+    int slot = key.getSlot();
+    if (preferenceLists[slot] == null) {
+      int[] indexes = assignment.getPreferenceList(slot);
+      Peer[] nodes = new Peer[indexes.length];
+      for (int rank = 0; rank < nodes.length; rank++) {
+        nodes[rank] = connectPeer(assignment.getCacheNodes().get(indexes[rank]));
+      }
+      preferenceLists[slot] = nodes;
+    }
+    return preferenceLists[slot];
+  }
+
+  List<ReplicaState> getReplicas() {
+    return replicas;
+  }
+
+  /** Returns the primary if it is known and connected. Otherwise starts a search for it. */
+  @Nullable Peer findPrimary() {
+    if (primary != null && primary.isConnected()) {
+      return primary;
+    }
+    locator.searchPrimary();
+    return null;
+  }
+
+  void reportSlowPrimary() {
+    locator.searchPrimary();
+  }
+
+  void reportPrimaryError(RequestError error) {
+    locator.reportError(error);
+  }
+
+  private void changePrimary(Member member) {
+    Peer previous = primary;
+    primary = connectPeer(member);
+    if (previous != null && !previous.member.equals(member)) {
+      previous.abandonCalls("is no longer the primary");
+    }
+  }
+
+  private Peer connectPeer(Member member) {
+    return peers.computeIfAbsent(member, key -> new Peer(context, deadlines, key));
+  }
+}

@@ -1,0 +1,154 @@
+package dev.fencecache.client.engine;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import java.util.List;
+import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The floors of one session. Any thread may check an answer against them; only the event loop moves
+ * the session to another history or marks its token verified.
+ */
+public final class SessionState {
+  private final StampedLock lock = new StampedLock();
+  private final int maxKeyCount;
+
+  private long historyId;
+  private KeyFloors floors;
+
+  // While either field is set, the session accepts no answer.
+  private @Nullable LogPosition unverifiedFloor;
+  private boolean historyChangeUnreported;
+
+  /** Opens a session with no past. */
+  SessionState(ProbeWindow window, int maxKeyCount) {
+    this.maxKeyCount = maxKeyCount;
+    this.historyId = window.historyId;
+    this.floors = new KeyFloors(window.openingPosition, maxKeyCount);
+  }
+
+  /** Opens a session with the floors of an unverified token. */
+  SessionState(SessionToken token, int maxKeyCount) {
+    this.maxKeyCount = maxKeyCount;
+    this.historyId = token.historyId();
+    this.floors = new KeyFloors(token.baseFloor(), maxKeyCount);
+    this.unverifiedFloor = token.findHighestFloor();
+    for (SessionToken.KeyFloor floor : token.keyFloors()) {
+      floors.raiseFloor(floor.keyHash(), floor.position(), 0);
+    }
+  }
+
+  /**
+   * Returns whether {@code answer} meets the key's floor, and if so raises the floor to the
+   * answer's {@code validFrom}, atomically.
+   */
+  boolean tryAccept(Key key, Answer answer, ProbeWindow window) {
+    long stamp = lock.tryOptimisticRead();
+    long floor = floors.getFloor(key.getHash());
+    boolean acceptable = isAcceptable(answer, floor);
+    if (lock.validate(stamp) && (!acceptable || answer.validFrom() <= floor)) {
+      return acceptable;
+    }
+    stamp = lock.writeLock();
+    try {
+      acceptable = isAcceptable(answer, floors.getFloor(key.getHash()));
+      if (acceptable) {
+        floors.raiseFloor(key.getHash(), answer.validFrom(), window.getOldestPosition());
+      }
+      return acceptable;
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  long getFloor(Key key) {
+    long stamp = lock.readLock();
+    try {
+      return floors.getFloor(key.getHash());
+    } finally {
+      lock.unlockRead(stamp);
+    }
+  }
+
+  /** Records the session's own write at {@code position}, in the history of {@code window}. */
+  void recordWrite(Key key, long position, ProbeWindow window) {
+    enterHistory(window);
+    long stamp = lock.writeLock();
+    try {
+      floors.raiseFloor(key.getHash(), position, window.getOldestPosition());
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  /** Returns the highest floor of the session's token until a probe has confirmed it. */
+  @Nullable LogPosition getUnverifiedFloor() {
+    return unverifiedFloor;
+  }
+
+  /** Ends verification: the token's positions exist, or its history has ended. */
+  void markVerified(ProbeWindow window) {
+    long stamp = lock.writeLock();
+    try {
+      unverifiedFloor = null;
+      if (historyId == window.historyId) {
+        floors.raiseBaseFloor(window.openingPosition);
+      }
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  /**
+   * Moves the session to the history of {@code window}. Returns true once after each change that
+   * discarded floors; the caller must report it.
+   */
+  boolean takeHistoryChange(ProbeWindow window) {
+    enterHistory(window);
+    if (!historyChangeUnreported) {
+      return false;
+    }
+    long stamp = lock.writeLock();
+    historyChangeUnreported = false;
+    lock.unlockWrite(stamp);
+    return true;
+  }
+
+  SessionToken createToken(ProbeWindow window, @Nullable LogPosition minimum) {
+    long stamp = lock.readLock();
+    try {
+      if (minimum != null && historyId == LogPosition.NO_HISTORY) {
+        return new SessionToken(minimum.historyId(), minimum.position(), List.of());
+      }
+      long minimumPosition =
+          minimum != null && minimum.historyId() == historyId ? minimum.position() : 0;
+      long stalenessFloor = historyId == window.historyId ? window.getOldestPosition() : 0;
+      return floors.createToken(historyId, minimumPosition, stalenessFloor);
+    } finally {
+      lock.unlockRead(stamp);
+    }
+  }
+
+  private void enterHistory(ProbeWindow window) {
+    if (historyId == window.historyId) {
+      return;
+    }
+    long stamp = lock.writeLock();
+    try {
+      historyChangeUnreported = historyId != LogPosition.NO_HISTORY;
+      historyId = window.historyId;
+      floors = new KeyFloors(window.openingPosition, maxKeyCount);
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  private boolean isAcceptable(Answer answer, long floor) {
+    return answer.validThrough() >= floor
+        && answer.historyId() == historyId
+        && unverifiedFloor == null
+        && !historyChangeUnreported;
+  }
+}

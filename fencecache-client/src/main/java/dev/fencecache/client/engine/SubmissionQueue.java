@@ -1,0 +1,105 @@
+package dev.fencecache.client.engine;
+
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.OverloadedException;
+import dev.fencecache.client.exception.UnavailableException;
+import dev.fencecache.core.runtime.NodeContext;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hands operations to the event loop, and bounds the weight of those in progress. All that is
+ * submitted before the loop runs shares one task, and so one write per connection. Thread-safe.
+ */
+final class SubmissionQueue {
+  static final String CLOSED_MESSAGE = "the client is closed";
+
+  private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+
+  private final NodeContext context;
+  private final String limitName;
+  private final long maxWeight;
+  private final AtomicLong pendingWeight = new AtomicLong();
+  private final AtomicReference<@Nullable Operation> newest = new AtomicReference<>();
+  private final Runnable startTask = this::startOperations;
+  private volatile boolean closed;
+
+  SubmissionQueue(NodeContext context, String limitName, long maxWeight) {
+    this.context = context;
+    this.limitName = limitName;
+    this.maxWeight = maxWeight;
+  }
+
+  /**
+   * Submits {@code head} and the older operations linked from it. Either all of them start on the
+   * event loop, or all fail on one thread.
+   */
+  void submit(Operation head) {
+    Operation tail = head;
+    long weight = head.getWeight();
+    while (tail.next != null) {
+      tail = tail.next;
+      weight += tail.getWeight();
+    }
+    if (!closed && pendingWeight.addAndGet(weight) > maxWeight) {
+      releaseWeight(weight);
+      refuseOperations(
+          head,
+          () ->
+              new OverloadedException(
+                  "the client has reached " + limitName + "=" + maxWeight, RETRY_DELAY));
+      return;
+    }
+    Operation previous;
+    do {
+      previous = newest.get();
+      tail.next = previous;
+    } while (!newest.compareAndSet(previous, head));
+    if (closed) {
+      // The event loop may have stopped.
+      close();
+    } else if (previous == null) {
+      context.execute(startTask);
+    }
+  }
+
+  void releaseWeight(long weight) {
+    pendingWeight.addAndGet(-weight);
+  }
+
+  /** Fails the operations that have not started, and all later ones. */
+  void close() {
+    closed = true;
+    refuseOperations(newest.getAndSet(null), () -> new UnavailableException(CLOSED_MESSAGE));
+  }
+
+  private void startOperations() {
+    if (closed) {
+      close();
+      return;
+    }
+    Operation oldest = null;
+    for (Operation operation = newest.getAndSet(null); operation != null; ) {
+      Operation older = operation.next;
+      operation.next = oldest;
+      oldest = operation;
+      operation = older;
+    }
+    while (oldest != null) {
+      Operation operation = oldest;
+      oldest = operation.next;
+      operation.next = null;
+      operation.start();
+    }
+  }
+
+  private static void refuseOperations(
+      @Nullable Operation head, Supplier<FenceCacheException> errorFactory) {
+    for (Operation operation = head; operation != null; operation = operation.next) {
+      operation.deliverFailure(errorFactory.get());
+    }
+  }
+}
