@@ -75,6 +75,11 @@ public final class ClientEngine {
     return session.createToken(components.prober.getWindow(), minimum).format();
   }
 
+  /** Returns a token whose floor for every key is {@code floor}. */
+  public static String formatToken(LogPosition floor) {
+    return new SessionToken(floor.historyId(), floor.position(), List.of()).format();
+  }
+
   /** Reads one key. */
   public void read(
       SessionState session, Key key, ReadRequirement requirement, ReadCallback callback) {
@@ -124,6 +129,14 @@ public final class ClientEngine {
   public boolean recheck(SessionState session, Key key, Answer answer) {
     return components.rule.accept(session, key, answer, ReadRequirement.DEFAULT, null)
         != FreshnessRule.REJECTED;
+  }
+
+  /**
+   * Returns the present proven age, in nanoseconds, of an answer that was delivered earlier, or a
+   * negative number if it no longer meets the staleness floor.
+   */
+  public long recheckStaleness(Answer answer) {
+    return components.rule.recheckStaleness(answer);
   }
 
   private void updateView(ClusterView view) {
