@@ -1,25 +1,14 @@
 package dev.fencecache.store.instance;
 
 import dev.fencecache.core.data.Answer;
-import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
-import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.core.data.OutboxBatch;
-import dev.fencecache.core.data.OutboxRecord;
-import dev.fencecache.core.data.RequestError;
-import dev.fencecache.core.data.SlotCounts;
-import dev.fencecache.core.data.SlotSet;
+import dev.fencecache.core.database.AbstractDatabase;
 import dev.fencecache.core.database.Callback;
-import dev.fencecache.core.database.Database;
-import dev.fencecache.core.database.DatabaseState;
-import dev.fencecache.core.database.DatabaseState.Mode;
-import dev.fencecache.core.flow.TokenBucket;
-import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.core.outbox.Outbox;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.store.state.Snapshot;
 import dev.fencecache.store.state.StoreState;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -28,28 +17,11 @@ import org.jspecify.annotations.Nullable;
  * The read side of the database contract, shared by group members and replicas. It enforces the
  * read capacity. Confined to the event loop.
  */
-public abstract class StoreInstance implements Database {
-  private static final double BURST_SECONDS = 0.1;
-  private static final int SLOT_COUNT_READS_PER_SECOND = 10;
-
-  private final TokenBucket readCapacity;
-  private final TokenBucket slotCountCapacity;
-  private final PositionTimeline timeline;
-  private final Counter readCount;
-  private final Counter overCapacityReadCount;
+public abstract class StoreInstance extends AbstractDatabase {
   private StoreState storeState = new StoreState();
-  private DatabaseState state =
-      new DatabaseState(Mode.UNAVAILABLE, LogPosition.NO_HISTORY, 0, null);
-  private Runnable stateListener = () -> {};
-  private @Nullable SlotCounts lastSlotCounts;
 
   protected StoreInstance(NodeContext context, StoreSettings settings) {
-    double rate = settings.readsPerSecond();
-    readCapacity = new TokenBucket(context.getClock(), rate, Math.max(1, rate * BURST_SECONDS));
-    slotCountCapacity = new TokenBucket(context.getClock(), SLOT_COUNT_READS_PER_SECOND, 2);
-    timeline = new PositionTimeline(context.getClock(), settings.outboxRetention());
-    readCount = context.getMetrics().getCounter("database_reads_total");
-    overCapacityReadCount = context.getMetrics().getCounter("over_capacity_reads_total");
+    super(context, settings.readsPerSecond(), settings.outboxRetention());
   }
 
   /** Exports the size of the data. */
@@ -69,16 +41,6 @@ public abstract class StoreInstance implements Database {
   }
 
   @Override
-  public final DatabaseState getState() {
-    return state;
-  }
-
-  @Override
-  public final void setStateListener(Runnable listener) {
-    stateListener = listener;
-  }
-
-  @Override
   public final void read(List<Key> keys, Callback<List<@Nullable Answer>> callback) {
     if (checkAvailable(callback) && chargeReads(keys.size(), callback)) {
       List<@Nullable Answer> answers = new ArrayList<>(keys.size());
@@ -89,85 +51,6 @@ public abstract class StoreInstance implements Database {
     }
   }
 
-  @Override
-  public final void readOutbox(
-      LogPosition after, int maxRecordCount, Callback<OutboxBatch> callback) {
-    if (!checkHistory(after.historyId(), callback)) {
-      return;
-    }
-    long position = after.position();
-    if (position > storeState.getPosition()) {
-      callback.onFailure(createError(ErrorCode.BEHIND, "position=" + position + " is not reached"));
-    } else if (position < storeState.getOutbox().getTruncatedThrough()) {
-      callback.onFailure(
-          createError(ErrorCode.TRUNCATED, "the outbox is truncated past position=" + position));
-    } else {
-      List<OutboxRecord> records = storeState.getOutbox().readRecords(position, maxRecordCount);
-      long completeThrough = records.isEmpty() ? position : records.getLast().position();
-      callback.onSuccess(
-          new OutboxBatch(after.historyId(), position, completeThrough, false, records));
-    }
-  }
-
-  @Override
-  public final void findReplayPosition(Duration age, Callback<LogPosition> callback) {
-    if (checkAvailable(callback)) {
-      callback.onSuccess(new LogPosition(storeState.getHistoryId(), findRetainedPosition(age)));
-    }
-  }
-
-  /** Calls above ten a second get the previous result, which is older but equally valid. */
-  @Override
-  public final void readSlotCounts(Callback<SlotCounts> callback) {
-    if (!checkAvailable(callback)) {
-      return;
-    }
-    if (slotCountCapacity.tryAcquire(1) || lastSlotCounts == null) {
-      lastSlotCounts =
-          new SlotCounts(
-              storeState.getHistoryId(),
-              storeState.getPosition(),
-              SlotSet.ALL,
-              storeState.getOutbox().copySlotCounts());
-    }
-    callback.onSuccess(lastSlotCounts);
-  }
-
-  @Override
-  public final void readSlotRecords(
-      long historyId,
-      int slot,
-      long afterSequence,
-      long throughSequence,
-      Callback<List<OutboxRecord>> callback) {
-    if (!checkHistory(historyId, callback)) {
-      return;
-    }
-    if (slot < 0
-        || slot >= Key.SLOT_COUNT
-        || afterSequence < 0
-        || afterSequence > throughSequence) {
-      callback.onFailure(
-          createError(
-              ErrorCode.INVALID_REQUEST,
-              "slot=%d, after_sequence=%d, through_sequence=%d is not a valid range"
-                  .formatted(slot, afterSequence, throughSequence)));
-    } else if (throughSequence > storeState.getOutbox().getSlotCount(slot)) {
-      callback.onFailure(
-          createError(ErrorCode.BEHIND, "through_sequence=" + throughSequence + " is not reached"));
-    } else if (chargeReads(throughSequence - afterSequence, callback)) {
-      var records = storeState.getOutbox().readSlotRecords(slot, afterSequence, throughSequence);
-      if (records == null) {
-        callback.onFailure(
-            createError(
-                ErrorCode.TRUNCATED,
-                "the outbox is truncated past after_sequence=" + afterSequence));
-      } else {
-        callback.onSuccess(records);
-      }
-    }
-  }
-
   protected final StoreState getStoreState() {
     return storeState;
   }
@@ -175,76 +58,21 @@ public abstract class StoreInstance implements Database {
   /** Replaces all data. The caller must then call {@link #publishState}. */
   protected final void replaceStoreState(StoreState replacement) {
     storeState = replacement;
-    lastSlotCounts = null;
-    timeline.clear();
+    clearOutboxSamples();
   }
 
-  /** Publishes the current position with {@code mode}, and notifies the listener of a change. */
-  protected final void publishState(Mode mode, @Nullable String primaryId) {
-    long historyId = storeState.getHistoryId();
-    var next =
-        new DatabaseState(
-            historyId == LogPosition.NO_HISTORY ? Mode.UNAVAILABLE : mode,
-            historyId,
-            storeState.getPosition(),
-            primaryId);
-    if (!next.equals(state)) {
-      state = next;
-      timeline.recordPosition(next.position());
-      stateListener.run();
-    }
+  @Override
+  protected final long getHistoryId() {
+    return storeState.getHistoryId();
   }
 
-  /** Returns the position of about {@code age} ago, or the start of the outbox if that is later. */
-  protected final long findRetainedPosition(Duration age) {
-    return Math.max(timeline.findPosition(age), storeState.getOutbox().getTruncatedThrough());
+  @Override
+  protected final long getPosition() {
+    return storeState.getPosition();
   }
 
-  /** Returns an error that carries the routing hints. */
-  protected final RequestError createError(ErrorCode code, String detail) {
-    LogPosition sourcePosition =
-        state.historyId() == LogPosition.NO_HISTORY
-            ? null
-            : new LogPosition(state.historyId(), state.position());
-    return new RequestError(code, detail, 0, state.primaryId(), sourcePosition);
-  }
-
-  protected final RequestError createNotPrimaryError() {
-    return createError(ErrorCode.NOT_PRIMARY, "this instance has mode=" + state.mode());
-  }
-
-  private boolean checkAvailable(Callback<?> callback) {
-    if (state.mode() == Mode.UNAVAILABLE) {
-      callback.onFailure(
-          createError(
-              ErrorCode.UNAVAILABLE, "the instance is starting, catching up or has no leader"));
-      return false;
-    }
-    return true;
-  }
-
-  private boolean checkHistory(long historyId, Callback<?> callback) {
-    if (!checkAvailable(callback)) {
-      return false;
-    }
-    if (historyId != storeState.getHistoryId()) {
-      callback.onFailure(
-          createError(
-              ErrorCode.HISTORY_MISMATCH,
-              "history_id=" + historyId + " is not the current history"));
-      return false;
-    }
-    return true;
-  }
-
-  private boolean chargeReads(long count, Callback<?> callback) {
-    if (!readCapacity.tryAcquire((double) count)) {
-      overCapacityReadCount.add(count);
-      callback.onFailure(
-          createError(ErrorCode.OVERLOADED, "read_count=" + count + " exceeds the read capacity"));
-      return false;
-    }
-    readCount.add(count);
-    return true;
+  @Override
+  protected final Outbox getOutbox() {
+    return storeState.getOutbox();
   }
 }

@@ -4,6 +4,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
+import dev.fencecache.core.outbox.Bytes;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;

@@ -5,6 +5,8 @@ import static dev.fencecache.store.state.LogEntry.REQUEST_ID_BYTES;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.fencecache.core.outbox.Bytes;
+import dev.fencecache.core.outbox.RecordQueue;
 import java.util.Arrays;
 
 /**

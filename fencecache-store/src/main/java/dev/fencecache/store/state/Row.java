@@ -1,6 +1,7 @@
 package dev.fencecache.store.state;
 
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.outbox.Bytes;
 import java.util.Arrays;
 
 /**

@@ -1,5 +1,7 @@
 package dev.fencecache.store.state;
 
+import dev.fencecache.core.outbox.Bytes;
+import dev.fencecache.core.outbox.RecordQueue;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;

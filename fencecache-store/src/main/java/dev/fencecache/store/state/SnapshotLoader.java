@@ -2,6 +2,7 @@ package dev.fencecache.store.state;
 
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.outbox.Bytes;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -9,6 +9,8 @@ import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Write;
+import dev.fencecache.core.outbox.Outbox;
+import dev.fencecache.core.outbox.RecordQueue;
 import dev.fencecache.store.state.LogEntry.EncodedTransaction;
 import dev.fencecache.store.state.LogEntry.EncodedWrite;
 import java.util.Arrays;

@@ -9,6 +9,7 @@ import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
+import dev.fencecache.core.outbox.Outbox;
 import dev.fencecache.store.state.StoreState.Committed;
 import dev.fencecache.store.state.StoreState.Duplicate;
 import dev.fencecache.store.state.StoreState.Outcome;

@@ -1,4 +1,4 @@
-package dev.fencecache.store.state;
+package dev.fencecache.core.outbox;
 
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
@@ -31,7 +31,7 @@ public final class Outbox {
   private final byte[] buffer = new byte[KEY_OFFSET + Limits.MAX_KEY_BYTES];
   private long truncatedThrough;
 
-  Outbox(long truncatedThrough, long[] slotCounts) {
+  public Outbox(long truncatedThrough, long[] slotCounts) {
     this.truncatedThrough = truncatedThrough;
     this.slotCounts = slotCounts;
     Arrays.fill(lastIndexBySlot, NO_INDEX);
@@ -117,7 +117,7 @@ public final class Outbox {
   }
 
   /** Appends the record of a write and returns its slot sequence. */
-  long addRecord(long position, Key key, boolean isDelete) {
+  public long addRecord(long position, Key key, boolean isDelete) {
     int slot = key.getSlot();
     long sequence = ++slotCounts[slot];
     long previousIndex = lastIndexBySlot[slot];
@@ -137,14 +137,14 @@ public final class Outbox {
   }
 
   /** Appends a record of a snapshot, whose slot counts already include it. */
-  void restoreRecord(byte[] source, int offset, int length) {
+  public void restoreRecord(byte[] source, int offset, int length) {
     long index = records.getEndIndex();
     records.addRecord(source, offset, length);
     lastIndexBySlot[decodeRecord(index).key().getSlot()] = index;
   }
 
   /** Removes the records through {@code position}, passing each delete to {@code deleteHandler}. */
-  void truncateThrough(long position, Consumer<OutboxRecord> deleteHandler) {
+  public void truncateThrough(long position, Consumer<OutboxRecord> deleteHandler) {
     long end = records.findIndexAfter(position);
     for (long index = records.getStartIndex(); index < end; index++) {
       if (records.getArray(index)[records.getOffset(index) + DELETE_OFFSET] != 0) {
@@ -155,7 +155,7 @@ public final class Outbox {
     truncatedThrough = position;
   }
 
-  RecordQueue createView() {
+  public RecordQueue createView() {
     return records.createView();
   }
 

@@ -1,4 +1,4 @@
-package dev.fencecache.store.instance;
+package dev.fencecache.core.database;
 
 import dev.fencecache.core.runtime.Clock;
 import java.time.Duration;

@@ -1,4 +1,4 @@
-package dev.fencecache.store.state;
+package dev.fencecache.core.outbox;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -9,7 +9,7 @@ import java.util.List;
  * chunks, so that millions of them cost the collector a few thousand objects. Each record starts
  * with a position, and positions never decrease.
  */
-final class RecordQueue {
+public final class RecordQueue {
   private static final int CHUNK_SHIFT = 10;
   private static final int RECORDS_PER_CHUNK = 1 << CHUNK_SHIFT;
 
@@ -21,26 +21,27 @@ final class RecordQueue {
   private long endIndex;
   private long byteCount;
 
-  long getStartIndex() {
+  public long getStartIndex() {
     return startIndex;
   }
 
   /** Returns the index of the next record to be added. */
-  long getEndIndex() {
+  public long getEndIndex() {
     return endIndex;
   }
 
-  long getByteCount() {
+  public long getByteCount() {
     return byteCount;
   }
 
-  void addRecord(byte[] source, int offset, int length) {
+  public void addRecord(byte[] source, int offset, int length) {
     int indexInChunk = computeIndexInChunk(endIndex);
     if (indexInChunk == 0) {
-      int capacity = chunks.isEmpty() ? 0 : chunks.getLast().offsets[RECORDS_PER_CHUNK] * 33 / 32;
+      int capacity =
+          chunks.isEmpty() ? 0 : chunks.get(chunks.size() - 1).offsets[RECORDS_PER_CHUNK] * 33 / 32;
       chunks.add(new Chunk(new byte[capacity], new int[RECORDS_PER_CHUNK + 1]));
     }
-    Chunk chunk = chunks.getLast();
+    Chunk chunk = chunks.get(chunks.size() - 1);
     int start = chunk.offsets[indexInChunk];
     if (start + length > chunk.data.length) {
       chunk = new Chunk(Arrays.copyOf(chunk.data, (start + length) * 3 / 2), chunk.offsets);
@@ -53,7 +54,7 @@ final class RecordQueue {
   }
 
   /** Removes the records whose index is below {@code index}. */
-  void removeBefore(long index) {
+  public void removeBefore(long index) {
     for (long removed = startIndex; removed < index; removed++) {
       byteCount -= getLength(removed);
     }
@@ -62,7 +63,7 @@ final class RecordQueue {
   }
 
   /** Returns the index of the first record after {@code position}, or the end index. */
-  long findIndexAfter(long position) {
+  public long findIndexAfter(long position) {
     long low = startIndex;
     long high = endIndex;
     while (low < high) {
@@ -76,27 +77,27 @@ final class RecordQueue {
     return low;
   }
 
-  long getPosition(long index) {
+  public long getPosition(long index) {
     return Bytes.getLong(getArray(index), getOffset(index));
   }
 
   /** Returns the array that holds the record, at {@link #getOffset}. */
-  byte[] getArray(long index) {
+  public byte[] getArray(long index) {
     return chunks.get(computeChunkIndex(index)).data;
   }
 
-  int getOffset(long index) {
+  public int getOffset(long index) {
     return chunks.get(computeChunkIndex(index)).offsets[computeIndexInChunk(index)];
   }
 
-  int getLength(long index) {
+  public int getLength(long index) {
     int[] offsets = chunks.get(computeChunkIndex(index)).offsets;
     int indexInChunk = computeIndexInChunk(index);
     return offsets[indexInChunk + 1] - offsets[indexInChunk];
   }
 
   /** Returns a read-only view of the current records, which later changes do not affect. */
-  RecordQueue createView() {
+  public RecordQueue createView() {
     var view = new RecordQueue();
     view.chunks.addAll(chunks);
     view.startIndex = startIndex;

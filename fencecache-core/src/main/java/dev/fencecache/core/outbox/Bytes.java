@@ -1,11 +1,11 @@
-package dev.fencecache.store.state;
+package dev.fencecache.core.outbox;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /** Big-endian access to the fields of records that are packed in byte arrays. */
-final class Bytes {
+public final class Bytes {
   private static final VarHandle LONG = createHandle(long[].class);
   private static final VarHandle INT = createHandle(int[].class);
   private static final VarHandle SHORT = createHandle(short[].class);
@@ -16,27 +16,27 @@ final class Bytes {
     return MethodHandles.byteArrayViewVarHandle(arrayClass, ByteOrder.BIG_ENDIAN);
   }
 
-  static long getLong(byte[] bytes, int offset) {
+  public static long getLong(byte[] bytes, int offset) {
     return (long) LONG.get(bytes, offset);
   }
 
-  static void putLong(byte[] bytes, int offset, long value) {
+  public static void putLong(byte[] bytes, int offset, long value) {
     LONG.set(bytes, offset, value);
   }
 
-  static int getInt(byte[] bytes, int offset) {
+  public static int getInt(byte[] bytes, int offset) {
     return (int) INT.get(bytes, offset);
   }
 
-  static void putInt(byte[] bytes, int offset, int value) {
+  public static void putInt(byte[] bytes, int offset, int value) {
     INT.set(bytes, offset, value);
   }
 
-  static short getShort(byte[] bytes, int offset) {
+  public static short getShort(byte[] bytes, int offset) {
     return (short) SHORT.get(bytes, offset);
   }
 
-  static void putShort(byte[] bytes, int offset, short value) {
+  public static void putShort(byte[] bytes, int offset, short value) {
     SHORT.set(bytes, offset, value);
   }
 }
