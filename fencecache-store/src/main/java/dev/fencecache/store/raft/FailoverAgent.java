@@ -3,6 +3,7 @@ package dev.fencecache.store.raft;
 import dev.fencecache.core.runtime.NodeContext;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -22,16 +23,17 @@ final class FailoverAgent {
   private static final Logger LOG = LoggerFactory.getLogger(FailoverAgent.class);
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(1);
   private static final int MAX_BACKOFF_FACTOR = 20;
+  private static final int MAX_STALLED_CHECK_COUNT = 3;
 
   private final NodeContext context;
   private final GroupPeers peers;
-  private final Duration statusTimeout;
+  private final Duration failureTimeout;
   private final Semaphore leaderLostSignals = new Semaphore(0);
 
   FailoverAgent(NodeContext context, GroupPeers peers, RaftSettings settings) {
     this.context = context;
     this.peers = peers;
-    this.statusTimeout = settings.failureTimeout();
+    this.failureTimeout = settings.failureTimeout();
   }
 
   /** Thread-safe. */
@@ -40,18 +42,42 @@ final class FailoverAgent {
   }
 
   /** Replaces each leader that becomes unreachable, until the current thread is interrupted. */
-  void replaceLostLeaders(RatisMember ratis) throws InterruptedException {
+  void replaceLostLeaders(RatisMember ratis, GuardedProtocol protocol) throws InterruptedException {
     while (true) {
       leaderLostSignals.acquire();
       String leaderId = ratis.getLeaderId();
       for (int backoffFactor = 1;
           leaderId != null && ratis.getInfo().isFollower() && !peers.isReachable(leaderId);
           backoffFactor = Math.min(MAX_BACKOFF_FACTOR, backoffFactor + 1)) {
-        tryToCampaign(ratis, leaderId);
+        tryToCampaign(ratis, protocol, leaderId);
         Thread.sleep(MIN_RETRY_DELAY.multipliedBy(backoffFactor));
         leaderId = ratis.getLeaderId();
       }
       leaderLostSignals.drainPermits();
+    }
+  }
+
+  /**
+   * Gives up leadership whenever this member's disk stalls while both followers' disks work, until
+   * the current thread is interrupted. Ratis commits nothing that the leader has not synced.
+   */
+  void resignOnDiskStalls(RatisMember ratis) throws InterruptedException {
+    long previousFlushIndex = ratis.getLog().getFlushIndex();
+    int stalledCheckCount = 0;
+    while (true) {
+      Thread.sleep(failureTimeout);
+      long[] matchIndexes = ratis.getInfo().getFollowerMatchIndices();
+      long flushIndex = ratis.getLog().getFlushIndex();
+      boolean stalled =
+          matchIndexes != null
+              && flushIndex == previousFlushIndex
+              && Arrays.stream(matchIndexes).allMatch(index -> index > flushIndex);
+      previousFlushIndex = flushIndex;
+      stalledCheckCount = stalled ? stalledCheckCount + 1 : 0;
+      if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT) {
+        LOG.warn("Giving up leadership because the log is stalled at flush_index={}", flushIndex);
+        transferLeadership(ratis);
+      }
     }
   }
 
@@ -63,7 +89,7 @@ final class FailoverAgent {
     Map<String, TermIndex> lastEntries = new HashMap<>();
     for (PeerChannel channel : peers.channels()) {
       try {
-        lastEntries.put(channel.getPeerId(), channel.fetchStatus(statusTimeout).lastEntry());
+        lastEntries.put(channel.getPeerId(), channel.fetchStatus(failureTimeout).lastEntry());
       } catch (IOException e) {
         LOG.info("{} cannot take over: {}", channel.getPeerId(), e.toString());
       }
@@ -71,7 +97,7 @@ final class FailoverAgent {
     var successorId = lastEntries.keySet().stream().max(Comparator.comparing(lastEntries::get));
     try {
       if (successorId.isPresent()
-          && ratis.transferLeadership(successorId.get(), statusTimeout.multipliedBy(5))) {
+          && ratis.transferLeadership(successorId.get(), failureTimeout.multipliedBy(5))) {
         LOG.info("Transferred leadership to {}", successorId.get());
       }
     } catch (IOException e) {
@@ -79,14 +105,14 @@ final class FailoverAgent {
     }
   }
 
-  private void tryToCampaign(RatisMember ratis, String leaderId) {
+  private void tryToCampaign(RatisMember ratis, GuardedProtocol protocol, String leaderId) {
     PeerChannel otherFollower =
         peers.channels().stream()
             .filter(channel -> !channel.getPeerId().equals(leaderId))
             .findFirst()
             .orElseThrow();
     try {
-      MemberStatus status = otherFollower.fetchStatus(statusTimeout);
+      MemberStatus status = otherFollower.fetchStatus(failureTimeout);
       int logOrder = ratis.getLastEntry().compareTo(status.lastEntry());
       boolean preferred =
           logOrder > 0
@@ -94,7 +120,7 @@ final class FailoverAgent {
       if (preferred
           && !status.hasLeader()
           && status.term() <= ratis.getInfo().getCurrentTerm()
-          && ratis.startElection(leaderId)) {
+          && protocol.replaceLeader(leaderId)) {
         LOG.info("Starting an election because {} is unreachable", leaderId);
         context.getMetrics().getCounter("raft_fast_elections_total").increment();
       }

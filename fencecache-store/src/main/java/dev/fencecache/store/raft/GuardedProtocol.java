@@ -21,9 +21,9 @@ import org.apache.ratis.util.LifeCycle;
 /**
  * Passes the calls of other members to Ratis, with the checks that Ratis lacks.
  *
- * <p>One thread must make all calls to {@link #handleRequest}. Ratis checks a leader's term and
- * appends its entries in separate steps; a vote or another append in between would let the old
- * leader commit an entry that the new leader does not have.
+ * <p>Calls run one at a time. Ratis checks a leader's term and appends its entries in separate
+ * steps; a vote or another append in between would let the old leader commit an entry that the new
+ * leader does not have.
  */
 final class GuardedProtocol {
   private static final Duration SYNC_POLL_INTERVAL = Duration.ofMillis(1);
@@ -55,7 +55,7 @@ final class GuardedProtocol {
   }
 
   /** Returns the payload of the reply, or throws if the call is refused. */
-  byte[] handleRequest(Request request) throws IOException, InterruptedException {
+  synchronized byte[] handleRequest(Request request) throws IOException, InterruptedException {
     byte[] payload = request.payload();
     return switch (request.procedure()) {
       case GET_STATUS -> getStatus().encode();
@@ -67,6 +67,11 @@ final class GuardedProtocol {
       case START_ELECTION ->
           startElection(StartLeaderElectionRequestProto.parseFrom(payload)).toByteArray();
     };
+  }
+
+  /** Makes this member a candidate, once no append is in progress. */
+  synchronized boolean replaceLeader(String leaderId) throws IOException {
+    return startElection(ratis.createElectionRequest(leaderId)).getServerReply().getSuccess();
   }
 
   private MemberStatus getStatus() throws IOException, InterruptedException {

@@ -143,10 +143,11 @@ public final class RaftNode implements AutoCloseable {
         .registerGauge("raft_term", () -> (double) ratis.getInfo().getCurrentTerm());
     tasks.startTask(() -> requestHandler.serveCalls(protocol));
     tasks.startTask(() -> commitLog.submitEntries(ratis));
+    tasks.startTask(() -> failoverAgent.resignOnDiskStalls(ratis));
     tasks.startTask(
         () -> {
           gate.open(peers.waitForStatuses(status -> true));
-          failoverAgent.replaceLostLeaders(ratis);
+          failoverAgent.replaceLostLeaders(ratis, protocol);
         });
   }
 

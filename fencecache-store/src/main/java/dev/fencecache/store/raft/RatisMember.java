@@ -111,20 +111,18 @@ final class RatisMember implements Closeable {
                 .build());
   }
 
-  /** Starts an election at once, as a leadership transfer from {@code leaderId} would. */
-  boolean startElection(String leaderId) throws IOException {
+  /** Returns the request with which {@code leaderId} would transfer leadership to this member. */
+  StartLeaderElectionRequestProto createElectionRequest(String leaderId) {
     RaftRpcRequestProto header =
         RaftRpcRequestProto.newBuilder()
             .setRequestorId(RaftPeerId.valueOf(leaderId).toByteString())
             .setReplyId(server.getId().toByteString())
             .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP_ID.toByteString()))
             .build();
-    StartLeaderElectionRequestProto request =
-        StartLeaderElectionRequestProto.newBuilder()
-            .setServerRequest(header)
-            .setLeaderLastEntry(getLastEntry().toProto())
-            .build();
-    return server.startLeaderElection(request).getServerReply().getSuccess();
+    return StartLeaderElectionRequestProto.newBuilder()
+        .setServerRequest(header)
+        .setLeaderLastEntry(getLastEntry().toProto())
+        .build();
   }
 
   /** Blocks until {@code successorId} leads or the transfer has failed. */

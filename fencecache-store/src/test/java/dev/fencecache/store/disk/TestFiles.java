@@ -26,6 +26,15 @@ public final class TestFiles {
     Files.write(file, bytes);
   }
 
+  /**
+   * Copies a directory that was written in format version 1, and must never be regenerated. The
+   * transaction at position {@code p} has the request id {@code (1, p)}. The snapshot holds
+   * positions 1 to 4, and the open log segment 5 and 6.
+   */
+  public static void copyVersion1Fixture(Path target) throws IOException {
+    copyDirectory(Path.of("src/test/resources/format-version-1"), target);
+  }
+
   public static void copyDirectory(Path source, Path target) throws IOException {
     try (Stream<Path> paths = Files.walk(source)) {
       for (Path path : paths.toList()) {

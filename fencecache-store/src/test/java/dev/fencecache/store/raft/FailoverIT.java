@@ -13,14 +13,30 @@ import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Database;
 import dev.fencecache.store.RecordingCallback;
+import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.raft.RaftMessage.Procedure;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FailoverIT {
+  private static final String APPEND_INJECTION_POINT = "RaftServerImpl.appendEntries.logComplete";
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
+
   @TempDir Path directory;
   private TestGroup group;
 
@@ -84,6 +100,61 @@ class FailoverIT {
     assertThat(group.readAt(leaderId, receipt.position(), "key").value())
         .asString(UTF_8)
         .isEqualTo("majority");
+  }
+
+  /** A vote between a follower's term check and its reply is how Ratis loses a write. */
+  @Test
+  void followerAnswersNoVoteRequestWhileAppendIsInProgress() throws Exception {
+    String leaderId = group.waitForLeader();
+    String followerId = TestGroup.listOthers(leaderId).get(0);
+    String candidateId = TestGroup.listOthers(leaderId).get(1);
+    PeerChannel channel = group.openChannel(candidateId, followerId);
+    MemberStatus status = channel.fetchStatus(CALL_TIMEOUT);
+    var appendStalled = new AtomicBoolean();
+    var appendResumed = new CompletableFuture<Boolean>();
+    CodeInjectionForTesting.put(
+        APPEND_INJECTION_POINT,
+        (localId, remoteId, arguments) ->
+            localId.toString().equals(followerId)
+                && !appendStalled.getAndSet(true)
+                && appendResumed.join());
+    var vote =
+        new FutureTask<>(
+            () ->
+                channel.callProcedure(
+                    Procedure.REQUEST_VOTE, encodeVoteRequest(candidateId, status), CALL_TIMEOUT));
+    Receipt receipt;
+    try {
+      group.waitUntil(appendStalled::get);
+      receipt = group.commitValue("key", "acknowledged");
+      Thread.ofPlatform().start(vote);
+      assertThat(TestGroup.pollCondition(vote::isDone, Duration.ofMillis(500))).isFalse();
+    } finally {
+      appendResumed.complete(true);
+      CodeInjectionForTesting.remove(APPEND_INJECTION_POINT);
+    }
+
+    assertThat(RequestVoteReplyProto.parseFrom(vote.get()).getTerm()).isGreaterThan(status.term());
+    for (String id : TestGroup.IDS) {
+      assertThat(group.readAt(id, receipt.position(), "key").value())
+          .asString(UTF_8)
+          .isEqualTo("acknowledged");
+    }
+  }
+
+  private static byte[] encodeVoteRequest(String candidateId, MemberStatus voterStatus) {
+    var groupId =
+        RaftGroupIdProto.newBuilder()
+            .setId(RaftGroupId.valueOf(DataDirectory.GROUP_ID).toByteString());
+    return RequestVoteRequestProto.newBuilder()
+        .setServerRequest(
+            RaftRpcRequestProto.newBuilder()
+                .setRequestorId(RaftPeerId.valueOf(candidateId).toByteString())
+                .setRaftGroupId(groupId))
+        .setCandidateTerm(voterStatus.term() + 1)
+        .setCandidateLastEntry(voterStatus.lastEntry().toProto())
+        .build()
+        .toByteArray();
   }
 
   private RecordingCallback<Receipt> startCommit(String id, String value) {

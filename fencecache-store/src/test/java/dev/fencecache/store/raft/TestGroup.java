@@ -128,6 +128,15 @@ final class TestGroup implements AutoCloseable {
                     InjectedFaults.UNTHROTTLED)));
   }
 
+  /** Opens a further channel from the process of {@code senderId}, and waits until it is usable. */
+  PeerChannel openChannel(String senderId, String receiverId) {
+    NettyRuntime runtime = runtimes.get(senderId);
+    PeerChannel channel =
+        runtime.call(() -> new PeerChannel(runtime, members.get(receiverId), () -> {}));
+    waitUntil(channel::isReachable);
+    return channel;
+  }
+
   void healNetwork() {
     runtimes.values().forEach(runtime -> runtime.setFaults(InjectedFaults.NONE));
   }

@@ -1,0 +1,69 @@
+package dev.fencecache.store.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fencecache.store.state.StoreState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class DataDirectoryTest {
+  private Path root;
+
+  @BeforeEach
+  void copyFixture(@TempDir Path directory) throws IOException {
+    root = directory.resolve("member");
+    TestFiles.copyVersion1Fixture(root);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshot-", "log_5-5"})
+  void detectsFlippedBitAndTruncationAtAnyOffset(String fileName) throws IOException {
+    Path file = TestFiles.findFile(root, fileName);
+    byte[] original = Files.readAllBytes(file);
+
+    for (int offset = 0; offset < original.length; offset += 1 + offset / 16) {
+      byte[] flipped = original.clone();
+      flipped[offset] ^= (byte) 0x80;
+      Files.write(file, flipped);
+      assertThatThrownBy(this::recoverState)
+          .isInstanceOf(DamagedDataException.class)
+          .hasMessageContaining(fileName);
+      Files.write(file, Arrays.copyOf(original, offset));
+      assertThatThrownBy(this::recoverState).isInstanceOf(DamagedDataException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshot-", "raft-meta"})
+  void detectsMissingFile(String fileName) throws IOException {
+    Files.delete(TestFiles.findFile(root, fileName));
+
+    assertThatThrownBy(this::recoverState).isInstanceOf(DamagedDataException.class);
+  }
+
+  @Test
+  void deletesSnapshotsThatCrashLeftUnfinished() throws IOException {
+    Path written = Files.writeString(root.resolve("snapshot.partial"), "unfinished");
+    Path transfer =
+        Files.createDirectories(TestFiles.findFile(root, "sm").resolveSibling("tmp/snapshot-id"));
+    Path received = Files.writeString(transfer.resolve("snapshot-2-99"), "unfinished");
+
+    assertThat(recoverState().getPosition()).isEqualTo(4);
+    assertThat(written).doesNotExist();
+    assertThat(received).doesNotExist();
+  }
+
+  private StoreState recoverState() throws IOException {
+    try (var directory = new DataDirectory(root)) {
+      return directory.recoverState();
+    }
+  }
+}
