@@ -50,6 +50,11 @@ public final class ClientEngine {
     return components.counters;
   }
 
+  /** Returns the current history, or {@link LogPosition#NO_HISTORY} before the first probe. */
+  public long getHistoryId() {
+    return components.prober.getWindow().historyId;
+  }
+
   /** Opens a session that starts from this engine's first probe. */
   public SessionState openSession() {
     return new SessionState(components.prober.getWindow(), maxSessionKeyCount);

@@ -1,0 +1,133 @@
+package dev.fencecache.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.client.exception.CommitOutcomeUnknownException;
+import dev.fencecache.client.exception.OverloadedException;
+import dev.fencecache.client.exception.RequestRejectedException;
+import dev.fencecache.client.exception.UnavailableException;
+import dev.fencecache.client.exception.VersionConflictException;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.message.OriginMessage;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CommitTest {
+  private static final byte[] VALUE = {1};
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final FenceCacheClient client = cluster.startClient();
+
+  @Test
+  void invalidatesOwnerAfterCommit() {
+    FenceCacheClient reader = cluster.startClient();
+    assertThat(cluster.readText(reader, "a")).isNull();
+
+    cluster.commitText(client, "a", "new");
+    cluster.advanceMillis(60);
+
+    assertThat(cluster.readText(reader, "a")).isEqualTo("new");
+  }
+
+  @Test
+  void changesNothingOnVersionConflict() {
+    long version = cluster.commitText(client, "a", "first").getVersion();
+    Transaction outdated =
+        Transaction.builder().put("b", VALUE).putIfVersion("a", VALUE, version - 1).build();
+
+    assertThat(cluster.awaitFailure(client.commitAsync(outdated)))
+        .isInstanceOfSatisfying(
+            VersionConflictException.class, error -> assertThat(error.isRetrySafe()).isFalse());
+    Transaction current =
+        Transaction.builder().putIfAbsent("b", VALUE).deleteIfVersion("a", version).build();
+    assertThat(cluster.awaitResult(client.commitAsync(current)).getVersion(1))
+        .isEqualTo(version + 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitsOnceAcrossFailover(boolean killed) {
+    FakeNode oldPrimary = cluster.getPrimary();
+    oldPrimary.replyFilter = reply -> null;
+    var future = client.commitValueAsync("a", VALUE);
+    cluster.advanceMillis(10);
+    if (killed) {
+      oldPrimary.process.kill();
+    }
+    cluster.advanceMillis(1000);
+    cluster.primaryId = "primary-2";
+
+    assertThat(cluster.measureLatency(future)).isLessThan(Duration.ofMillis(500));
+    assertThat(cluster.listReceived(OriginMessage.CommitRequest.class)).hasSize(2);
+    assertThat(cluster.database.outbox).hasSize(1);
+  }
+
+  @Test
+  void reportsUnknownOutcomeWithRequestIdForSafeRetry() {
+    cluster.getPrimary().replyFilter =
+        reply -> reply instanceof OriginMessage.CommitReply ? null : reply;
+    var error =
+        (CommitOutcomeUnknownException) cluster.awaitFailure(client.commitValueAsync("a", VALUE));
+    cluster.getPrimary().replyFilter = reply -> reply;
+
+    cluster.awaitResult(
+        client.commitAsync(
+            Transaction.builder().put("a", VALUE).requestId(error.getRequestId()).build()));
+
+    assertThat(error.isRetrySafe()).isFalse();
+    assertThat(cluster.database.outbox).hasSize(1);
+  }
+
+  @Test
+  void keepsOutcomeUnknownWhenRetryIsRefused() {
+    FakeNode primary = cluster.getPrimary();
+    primary.refuseRequests(
+        OriginMessage.CommitRequest.class,
+        RequestError.of(ErrorCode.INDETERMINATE, "lost leadership"));
+    var future = client.commitValueAsync("a", VALUE);
+    cluster.advanceMillis(5);
+    primary.refuseRequests(
+        OriginMessage.CommitRequest.class, RequestError.of(ErrorCode.OVERLOADED, "queue is full"));
+
+    assertThat(cluster.awaitFailure(future)).isInstanceOf(CommitOutcomeUnknownException.class);
+  }
+
+  @Test
+  void reportsSafeRetryWhenEveryAttemptWasRefused() {
+    cluster.primaryId = null;
+
+    assertThat(cluster.awaitFailure(client.commitValueAsync("a", VALUE)))
+        .isInstanceOfSatisfying(
+            UnavailableException.class, error -> assertThat(error.isRetrySafe()).isTrue());
+  }
+
+  @Test
+  void doesNotRetryWithoutPermission() {
+    cluster
+        .getPrimary()
+        .refuseRequests(
+            OriginMessage.CommitRequest.class,
+            RequestError.of(ErrorCode.PERMISSION_DENIED, "read-only"));
+
+    assertThat(cluster.awaitFailure(client.commitDeleteAsync("a")))
+        .isInstanceOf(RequestRejectedException.class);
+    assertThat(cluster.listReceived(OriginMessage.CommitRequest.class)).hasSize(1);
+  }
+
+  @Test
+  void refusesCommitsBeyondPendingByteLimitUntilOthersFinish() {
+    byte[] largeValue = new byte[Limits.MAX_VALUE_BYTES];
+    var futures =
+        IntStream.range(0, 64).mapToObj(index -> client.commitValueAsync("a", largeValue)).toList();
+
+    assertThat(cluster.awaitFailure(futures.get(63))).isInstanceOf(OverloadedException.class);
+    cluster.awaitResult(futures.get(62));
+    assertThat(cluster.awaitResult(client.commitValueAsync("a", largeValue)).getVersion())
+        .isEqualTo(65);
+  }
+}

@@ -1,0 +1,80 @@
+package dev.fencecache.client;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.Write;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A multi-version table with exact positions. */
+final class FakeDatabase {
+  long historyId = 1;
+  long position = 1;
+
+  /** How far receipts exceed the position that the database has reached. */
+  long receiptOffset;
+
+  final List<OutboxRecord> outbox = new ArrayList<>();
+  private final Map<Key, TreeMap<Long, Write>> versions = new HashMap<>();
+  private final Map<RequestId, Receipt> receipts = new HashMap<>();
+
+  /** Commits as another writer would whose delete is lost, and returns the version. */
+  long putRow(String key, String value) {
+    position++;
+    applyWrite(new Write(Key.of(key), Codec.UTF_8.encode(value), Write.ANY_VERSION));
+    return position;
+  }
+
+  /** Returns the receipt, or null after a conflict. */
+  Receipt commit(dev.fencecache.core.data.Transaction transaction) {
+    if (receipts.containsKey(transaction.requestId())) {
+      return receipts.get(transaction.requestId());
+    }
+    for (Write write : transaction.writes()) {
+      if (write.expectedVersion() != Write.ANY_VERSION
+          && write.expectedVersion() != readRow(write.key(), position).version()) {
+        return null;
+      }
+    }
+    position++;
+    transaction.writes().forEach(this::applyWrite);
+    long[] newVersions = new long[transaction.writes().size()];
+    Arrays.fill(newVersions, position);
+    var receipt =
+        new Receipt(
+            historyId,
+            position + receiptOffset,
+            receiptOffset == 0,
+            newVersions,
+            new long[newVersions.length]);
+    receipts.put(transaction.requestId(), receipt);
+    return receipt;
+  }
+
+  Answer readRow(Key key, long atPosition) {
+    Map.Entry<Long, Write> row = versions.getOrDefault(key, new TreeMap<>()).floorEntry(atPosition);
+    byte[] value = row == null ? null : row.getValue().value();
+    long validFrom = row == null ? 0 : row.getKey();
+    return new Answer(historyId, value, value == null ? 0 : validFrom, validFrom, atPosition);
+  }
+
+  void restoreEmptyBackup() {
+    historyId++;
+    position = 1;
+    versions.clear();
+    receipts.clear();
+    outbox.clear();
+  }
+
+  private void applyWrite(Write write) {
+    versions.computeIfAbsent(write.key(), key -> new TreeMap<>()).put(position, write);
+    outbox.add(new OutboxRecord(position, write.key(), OutboxRecord.UNNUMBERED));
+  }
+}

@@ -1,0 +1,102 @@
+package dev.fencecache.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fencecache.client.exception.FreshnessUnprovenException;
+import dev.fencecache.client.exception.UnavailableException;
+import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.transport.TransportSettings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Argument checks and threading, on a real event loop whose only seed never replies. */
+class FenceCacheClientTest {
+  private ServerSocket silentSeed;
+  private FenceCacheClient.Builder builder;
+
+  @BeforeEach
+  void openSilentSeed() throws IOException {
+    silentSeed = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    builder =
+        FenceCacheClient.builder()
+            .seeds("localhost:" + silentSeed.getLocalPort())
+            .connectTimeout(Duration.ZERO)
+            .timeout(Duration.ofMillis(50));
+  }
+
+  @AfterEach
+  void closeSilentSeed() throws IOException {
+    silentSeed.close();
+  }
+
+  @Test
+  void namesSeedsWhenClusterDoesNotAnswer() {
+    assertThatThrownBy(builder.connectTimeout(Duration.ofMillis(100))::build)
+        .isInstanceOf(UnavailableException.class)
+        .hasMessageContaining("localhost:" + silentSeed.getLocalPort());
+  }
+
+  @Test
+  void throwsFromBlockingCallWithCallersStack() {
+    try (FenceCacheClient client = builder.build()) {
+      assertThatThrownBy(() -> client.get("a"))
+          .isInstanceOf(FreshnessUnprovenException.class)
+          .hasStackTraceContaining("throwsFromBlockingCallWithCallersStack");
+    }
+  }
+
+  @Test
+  void refusesToBlockTheEventLoop() {
+    try (var runtime = new NettyRuntime("client-1", TransportSettings.createDefault());
+        FenceCacheClient client = builder.runtime(runtime).build()) {
+      assertThatThrownBy(() -> runtime.call(() -> client.get("a")))
+          .hasMessageContaining("would deadlock");
+      assertThatThrownBy(
+              () -> runtime.call(() -> client.getAsync("a").thenApply(ReadResult::getAge).join()))
+          .hasMessageContaining("would deadlock");
+    }
+  }
+
+  @Test
+  void completesEveryCallThatRacesWithClose() {
+    FenceCacheClient client = builder.timeout(Duration.ofHours(1)).build();
+    var closing = CompletableFuture.runAsync(client::close);
+    var futures = new ArrayList<CompletableFuture<ReadResult>>();
+    do {
+      futures.add(client.getAsync("a"));
+    } while (!closing.isDone() && futures.size() < 50_000);
+    closing.join();
+
+    assertThat(futures).allMatch(CompletableFuture::isCompletedExceptionally);
+  }
+
+  @Test
+  void namesTheLimitThatAnArgumentExceeds() {
+    try (FenceCacheClient client = builder.build()) {
+      assertThatThrownBy(() -> client.get("")).hasMessageContaining("key_bytes=0");
+      assertThatThrownBy(() -> client.get("k".repeat(1025))).hasMessageContaining("key_bytes=1025");
+      assertThatThrownBy(() -> client.get("\uD83D\uDE00\uD83D")).hasMessageContaining("index=2");
+      assertThatThrownBy(() -> client.getAll(Collections.nCopies(1001, "a")))
+          .hasMessageContaining("read_key_count=1001");
+      assertThatThrownBy(() -> client.commitValue("a", new byte[(1 << 20) + 1]))
+          .hasMessageContaining("value_bytes=1048577");
+      assertThat(client.getAll(List.of())).isEmpty();
+    }
+    assertThatThrownBy(() -> ReadOptions.maxStaleness(Duration.ofSeconds(6)))
+        .hasMessageContaining("maxStaleness=PT6S");
+    assertThatThrownBy(() -> builder.seeds("cache-1")).hasMessageContaining("host:port");
+    assertThatThrownBy(() -> builder.seeds("cache-1:70000"))
+        .hasMessageContaining("seed_port=70000");
+    assertThatThrownBy(FenceCacheClient.builder()::build).hasMessageContaining("seeds");
+  }
+}

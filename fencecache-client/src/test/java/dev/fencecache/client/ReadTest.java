@@ -1,0 +1,241 @@
+package dev.fencecache.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fencecache.client.exception.CommitOutcomeUnknownException;
+import dev.fencecache.client.exception.FreshnessUnprovenException;
+import dev.fencecache.client.exception.OverloadedException;
+import dev.fencecache.client.exception.UnavailableException;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.runtime.InjectedFaults;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReadTest {
+  private final FakeCluster cluster = new FakeCluster();
+  private final long firstVersion = cluster.database.putRow("a", "old");
+  private final FenceCacheClient client = cluster.startClient();
+
+  @Test
+  void fillsFromReplicaOnMissAndThenHits() {
+    assertThat(cluster.readText(client, "a")).isEqualTo("old");
+    ReadResult result = cluster.awaitResult(client.getAsync("a"));
+
+    assertThat(result.getVersion()).isEqualTo(firstVersion);
+    assertThat(result.getAge()).isBetween(Duration.ofNanos(1), Duration.ofMillis(110));
+    assertThat(client.getStatistics().databaseReadCount()).isEqualTo(1);
+    assertThat(client.getStatistics().cacheHitCount()).isEqualTo(1);
+    assertThat(cluster.getPrimary().listReceived(OriginMessage.ReadRequest.class)).isEmpty();
+  }
+
+  @Test
+  void reportsMissingRowAsResult() {
+    ReadResult result = cluster.awaitResult(client.getAsync(new byte[] {(byte) 0xFF, 0}));
+
+    assertThat(result.isPresent()).isFalse();
+    assertThat(result.getValue()).isNull();
+    assertThat(result.getVersion()).isZero();
+  }
+
+  @Test
+  void rejectsStaleHitFromNodeThatIgnoresTheFloor() {
+    serveOldValueFromEveryCacheNode();
+    cluster.database.putRow("a", "new");
+    cluster.advanceMillis(4600);
+
+    assertThat(cluster.readText(client, "a")).isEqualTo("new");
+  }
+
+  @Test
+  void bypassesNodeAndReplicasThatAreBehindTheDeadline() {
+    cluster.readText(client, "a");
+    cluster.listNodes(Role.REPLICA).forEach(replica -> replica.maxPosition = firstVersion);
+    cluster.database.putRow("a", "new");
+    cluster.advanceMillis(4000);
+    cluster.database.putRow("b", "later");
+    cluster.advanceMillis(600);
+
+    assertThat(cluster.readText(client, "a")).isEqualTo("new");
+    assertThat(client.getStatistics().bypassReadCount()).isEqualTo(1);
+  }
+
+  @Test
+  void failsExplicitlyWhenNoProbeSucceeds() {
+    serveOldValueFromEveryCacheNode();
+    dropProbeReplies();
+    cluster.advanceMillis(4600);
+
+    assertThat(cluster.awaitFailure(client.getAsync("a")))
+        .isInstanceOf(FreshnessUnprovenException.class)
+        .hasMessageContaining("probe");
+  }
+
+  @Test
+  void timesProbeFromItsRequest() {
+    serveOldValueFromEveryCacheNode();
+    dropProbeReplies();
+    FakeNode relay = cluster.getNode("relay-1");
+    relay.replyFilter = reply -> reply;
+    relay.replyDelay = Duration.ofSeconds(2);
+    cluster.advanceMillis(3000);
+    cluster.database.putRow("a", "new");
+    cluster.advanceMillis(5001);
+
+    assertThat(cluster.readText(client, "a")).isEqualTo("new");
+  }
+
+  @Test
+  void expiresSamplesByWallClockAfterSuspend() {
+    serveOldValueFromEveryCacheNode();
+    cluster.database.putRow("a", "new");
+    setClockOffsetMillis(60_000);
+
+    assertThat(cluster.readText(client, "a")).isEqualTo("new");
+  }
+
+  @Test
+  void expiresSamplesByMonotonicClockAfterBackwardStep() {
+    serveOldValueFromEveryCacheNode();
+    cluster.database.putRow("a", "new");
+    setClockOffsetMillis(-60_000);
+    cluster.advanceMillis(4600);
+
+    assertThat(cluster.readText(client, "a")).isEqualTo("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 1000})
+  void honorsMaxStaleness(int stalenessMillis) {
+    serveOldValueFromEveryCacheNode();
+    cluster.database.putRow("a", "new");
+    cluster.advanceMillis(stalenessMillis);
+
+    ReadOptions options = ReadOptions.maxStaleness(Duration.ofMillis(stalenessMillis));
+    assertThat(cluster.awaitResult(client.getAsync("a", options)).decode(Codec.UTF_8))
+        .isEqualTo("new");
+  }
+
+  @Test
+  void ignoresProbeThatWasInFlightWhenZeroStalenessReadBegan() {
+    cluster.readText(client, "a");
+    cluster.getNode("relay-1").replyDelay = Duration.ofMillis(95);
+    cluster.advanceMillis(250);
+    cluster.database.putRow("a", "new");
+
+    ReadOptions options = ReadOptions.maxStaleness(Duration.ZERO);
+    assertThat(cluster.awaitResult(client.getAsync("a", options)).decode(Codec.UTF_8))
+        .isEqualTo("new");
+  }
+
+  @Test
+  void usesNoCacheForPrimaryReadsAndUncachedPrefixes() {
+    cluster.commitText(client, "stock:1", "7");
+    cluster.database.putRow("stock:1", "6");
+
+    assertThat(cluster.readText(client, "stock:1")).isEqualTo("6");
+    assertThat(cluster.awaitResult(client.getAsync("a", ReadOptions.primary())).isPresent())
+        .isTrue();
+    cluster.advanceMillis(200);
+    assertThat(cluster.listReceived(CacheMessage.Get.class)).isEmpty();
+    assertThat(cluster.listNodes(Role.CACHE)).allMatch(node -> node.entries.isEmpty());
+    assertThat(cluster.getPrimary().listReceived(OriginMessage.ReadRequest.class))
+        .hasSize(2)
+        .allMatch(OriginMessage.ReadRequest::withProbe);
+  }
+
+  @Test
+  void returnsResultOrErrorForEachKeyInOrder() {
+    cluster.readText(client, "a");
+    var overload = new RequestError(ErrorCode.OVERLOADED, "at capacity", 700, null, null);
+    cluster
+        .listNodes(Role.PRIMARY_GROUP, Role.REPLICA)
+        .forEach(origin -> origin.refuseRequests(OriginMessage.ReadRequest.class, overload));
+
+    List<KeyResult> results = cluster.awaitResult(client.getAllAsync(List.of("a", "cold", "a")));
+
+    assertThat(results.get(0).getResult().getVersion()).isEqualTo(firstVersion);
+    assertThat(results.get(2).getError()).isNull();
+    assertThatThrownBy(results.get(1)::getResult)
+        .isInstanceOfSatisfying(
+            OverloadedException.class,
+            error -> {
+              assertThat(error.isRetrySafe()).isTrue();
+              assertThat(error.getRetryAfter()).isEqualTo(Duration.ofMillis(700));
+            });
+    cluster.advanceMillis(10);
+    assertThat(cluster.listReceived(CacheMessage.ReleaseLease.class)).hasSize(1);
+  }
+
+  @Test
+  void rereadsKeyWhoseAnswerExpiredWhileBatchWaited() {
+    cluster.readText(client, "a");
+    List<FakeNode> origins = cluster.listNodes(Role.PRIMARY_GROUP, Role.REPLICA);
+    var starting = RequestError.of(ErrorCode.UNAVAILABLE, "starting");
+    origins.forEach(origin -> origin.refuseRequests(OriginMessage.ReadRequest.class, starting));
+    ReadOptions options = ReadOptions.defaults().withTimeout(Duration.ofSeconds(20));
+    var future = client.getAllAsync(List.of("a", "cold"), options);
+    cluster.advanceMillis(10);
+    cluster.database.putRow("a", "new");
+    cluster.advanceMillis(6000);
+    origins.forEach(origin -> origin.refusalPolicy = message -> null);
+
+    assertThat(cluster.awaitResult(future).get(0).getResult().decode(Codec.UTF_8)).isEqualTo("new");
+  }
+
+  @Test
+  void protectsSharedBytesFromCallers() {
+    byte[] value = {1, 2};
+    var commit = client.commitValueAsync("b", value);
+    value[0] = 9;
+    cluster.awaitResult(commit);
+    ReadResult result = cluster.awaitResult(client.getAsync("b"));
+    result.getValue()[1] = 9;
+
+    assertThat(result.getValueBuffer().isReadOnly()).isTrue();
+    assertThat(cluster.awaitResult(client.getAsync("b")).getValue()).containsExactly(1, 2);
+  }
+
+  @Test
+  void failsPendingAndLaterCallsOnClose() {
+    cluster.listNodes(Role.values()).forEach(node -> node.process.pause());
+    var read = client.getAsync("a");
+    var commit = client.commitDeleteAsync("a");
+    cluster.advanceMillis(1);
+    client.close();
+
+    assertThat(cluster.awaitFailure(read)).isInstanceOf(UnavailableException.class);
+    assertThat(cluster.awaitFailure(commit)).isInstanceOf(CommitOutcomeUnknownException.class);
+    assertThat(cluster.awaitFailure(client.getAsync("a"))).hasMessageContaining("closed");
+  }
+
+  private void serveOldValueFromEveryCacheNode() {
+    for (FakeNode node : cluster.listNodes(Role.CACHE)) {
+      node.entries.put(Key.of("a"), cluster.database.readRow(Key.of("a"), firstVersion));
+      node.ignoresFloors = true;
+    }
+  }
+
+  private void dropProbeReplies() {
+    for (FakeNode node : cluster.listNodes(Role.values())) {
+      node.replyFilter = reply -> reply instanceof ControlMessage.ProbeReply ? null : reply;
+    }
+  }
+
+  private void setClockOffsetMillis(long offsetMillis) {
+    cluster
+        .network
+        .findProcess("client-1")
+        .setFaults(new InjectedFaults(Set.of(), 0, offsetMillis, 0, InjectedFaults.UNTHROTTLED));
+  }
+}

@@ -1,0 +1,99 @@
+package dev.fencecache.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.OriginMessage;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RoutingTest {
+  private static final Duration DEADLINE = Duration.ofMillis(10);
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final long firstVersion = cluster.database.putRow("a", "old");
+  private final FenceCacheClient client = cluster.startClient();
+
+  @Test
+  void usesNextNodeAtOnceWhenOwnerDiesDuringRead() {
+    var future = client.getAsync("a");
+    cluster.getOwner("a", 0).process.kill();
+
+    assertThat(cluster.measureLatency(future)).isLessThan(DEADLINE);
+    assertThat(cluster.getOwner("a", 1).listReceived(CacheMessage.Get.class)).hasSize(1);
+  }
+
+  @Test
+  void avoidsPausedNodeUntilItAnswersPings() {
+    FakeNode owner = cluster.getOwner("a", 0);
+    owner.process.pause();
+    assertThat(cluster.readText(client, "a")).isEqualTo("old");
+    cluster.advanceMillis(500);
+
+    assertThat(cluster.measureLatency(client.getAsync("a"))).isLessThan(Duration.ofMillis(1));
+
+    owner.process.resume();
+    cluster.advanceMillis(1000);
+    assertThat(owner.listReceived(CacheMessage.Get.class)).hasSize(1);
+    cluster.readText(client, "a");
+    assertThat(owner.listReceived(CacheMessage.Get.class)).hasSize(2);
+  }
+
+  @Test
+  void readsFromReplicaWhenNoCacheNodeIsReachable() {
+    cluster.listNodes(Role.CACHE).forEach(node -> node.process.kill());
+
+    assertThat(cluster.readText(client, "a")).isEqualTo("old");
+    assertThat(client.getStatistics().bypassReadCount()).isEqualTo(1);
+  }
+
+  @Test
+  void skipsReplicasKnownToLagBehindTheFloor() {
+    cluster.listNodes(Role.REPLICA).forEach(replica -> replica.maxPosition = firstVersion);
+    cluster.database.putRow("a", "new");
+    cluster.advanceMillis(6000);
+
+    for (int index = 0; index < 20; index++) {
+      cluster.readText(client, "cold:" + index);
+    }
+
+    assertThat(cluster.listReceived(OriginMessage.ReadRequest.class)).hasSize(22);
+  }
+
+  @Test
+  void completesFillAfterItsCallerTimedOut() {
+    cluster
+        .listNodes(Role.REPLICA, Role.PRIMARY_GROUP)
+        .forEach(origin -> origin.replyDelay = Duration.ofMillis(80));
+    ReadOptions options = ReadOptions.defaults().withTimeout(DEADLINE);
+
+    assertThat(cluster.awaitFailure(client.getAsync("a", options)))
+        .hasMessageContaining("timeout_ms=10");
+    cluster.advanceMillis(200);
+    assertThat(cluster.getOwner("a", 0).entries).containsKey(Key.of("a"));
+  }
+
+  @Test
+  void routesToNodeAddedToTheView() {
+    FakeNode added = cluster.addNode("cache-6", Role.CACHE);
+    cluster.advanceMillis(1500);
+
+    cluster.awaitResult(
+        client.getAllAsync(IntStream.range(0, 100).mapToObj(index -> "key:" + index).toList()));
+
+    assertThat(added.listReceived(CacheMessage.Get.class)).isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cache-1", "cache-2"})
+  void connectsWhenOneSeedIsSilent(String seedId) {
+    cluster.getNode(seedId).process.pause();
+
+    assertThat(cluster.readText(cluster.startClient(), "a")).isEqualTo("old");
+  }
+}
