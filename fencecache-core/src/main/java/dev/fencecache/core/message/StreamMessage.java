@@ -5,6 +5,7 @@ import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.SlotCounts;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.runtime.Permission;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * subscribers.
  */
 public sealed interface StreamMessage extends Message {
+  /** How far back a subscription without a position starts. */
+  Duration REPLAY_AGE = Duration.ofSeconds(60);
+
   /**
    * Opens a subscription, identified by {@code callId}; a connection can have several. Batches
    * follow, empty ones when idle, until a {@link ControlMessage.Failure} such as {@code TRUNCATED}

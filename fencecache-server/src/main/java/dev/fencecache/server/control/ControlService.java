@@ -12,6 +12,7 @@ import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 
 /**
  * Serves the {@link ControlMessage} requests for an origin, a relay or a cache node, and holds the
@@ -22,6 +23,7 @@ public final class ControlService {
   private final Counter probeRequestCounter;
   // The view version that each watcher is known to have.
   private final Map<Connection, Long> watcherVersions = new LinkedHashMap<>();
+  private Consumer<ClusterView> viewListener = _ -> {};
   private ClusterView view;
 
   /**
@@ -40,6 +42,11 @@ public final class ControlService {
     return view;
   }
 
+  /** Registers the listener that receives each view adopted from now on. */
+  public void setViewListener(Consumer<ClusterView> listener) {
+    viewListener = listener;
+  }
+
   /** Adopts and publishes {@code newView} if it is newer, and returns whether it was. */
   public boolean updateView(ClusterView newView) {
     if (newView.version() <= view.version()) {
@@ -47,6 +54,7 @@ public final class ControlService {
     }
     view = newView;
     watcherVersions.forEach(this::sendViewIfNewer);
+    viewListener.accept(newView);
     return true;
   }
 

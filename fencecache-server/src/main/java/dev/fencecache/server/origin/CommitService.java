@@ -1,0 +1,133 @@
+package dev.fencecache.server.origin;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.codec.MalformedMessageException;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.Signature;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.database.Database;
+import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.OriginMessage.CommitReply;
+import dev.fencecache.core.message.OriginMessage.CommitRequest;
+import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.core.signing.Signer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Commits transactions and signs their receipts. Confined to the event loop. */
+final class CommitService {
+  private static final byte[] RESERVED_PREFIX =
+      ClusterView.RESERVED_PREFIX.getBytes(StandardCharsets.UTF_8);
+  private static final int WRITE_OVERHEAD_BYTES = 256;
+
+  private final Database database;
+  private final Signer signer;
+  private final RequestGate gate;
+  private final long maxPendingBytes;
+  private final Metrics metrics;
+  private final Counter committedCounter;
+  private long pendingBytes;
+
+  CommitService(
+      NodeContext context,
+      Database database,
+      Signer signer,
+      RequestGate gate,
+      OriginSettings settings) {
+    this.database = database;
+    this.signer = signer;
+    this.gate = gate;
+    this.maxPendingBytes = settings.maxPendingCommitBytes();
+    this.metrics = context.getMetrics();
+    this.committedCounter = metrics.getCounter("commits_total", "outcome", "committed");
+  }
+
+  void commitTransaction(Connection connection, CommitRequest request) {
+    RequestError refusal = gate.checkPrimary();
+    long byteCount = 0;
+    for (Write write : request.transaction().writes()) {
+      byteCount += write.getByteCount() + WRITE_OVERHEAD_BYTES;
+      if (refusal == null && write.key().startsWith(RESERVED_PREFIX)) {
+        refusal = checkReservedWrite(connection, write);
+      }
+    }
+    if (refusal == null && pendingBytes > 0 && pendingBytes + byteCount > maxPendingBytes) {
+      String detail = "pending commits exceed max_pending_commit_bytes=" + maxPendingBytes;
+      refusal = new RequestError(ErrorCode.OVERLOADED, detail, 25, null, null);
+    }
+    if (refusal != null) {
+      gate.refuseRequest(connection, request.callId(), refusal);
+    } else {
+      startCommit(connection, request, byteCount);
+    }
+  }
+
+  private static @Nullable RequestError checkReservedWrite(Connection connection, Write write) {
+    if (!connection.hasPermission(Permission.ADMIN)) {
+      return RequestError.of(
+          ErrorCode.PERMISSION_DENIED,
+          "a key with prefix=" + ClusterView.RESERVED_PREFIX + " requires permission=ADMIN");
+    }
+    if (write.key().equals(ClusterView.ROW_KEY) && write.value() != null) {
+      try {
+        ClusterViewCodec.decodeView(write.value());
+      } catch (MalformedMessageException | IllegalArgumentException e) {
+        return RequestError.of(ErrorCode.INVALID_REQUEST, "invalid member list: " + e.getMessage());
+      }
+    }
+    return null;
+  }
+
+  private void startCommit(Connection connection, CommitRequest request, long byteCount) {
+    pendingBytes += byteCount;
+    gate.beginRequest();
+    Consumer<Message> sendReply =
+        reply -> {
+          connection.send(reply);
+          pendingBytes -= byteCount;
+          gate.endRequest();
+        };
+    database.commit(
+        request.transaction(),
+        Callback.of(
+            receipt -> {
+              committedCounter.increment();
+              sendReply.accept(signReceipt(request, receipt));
+            },
+            error -> {
+              String outcome = error.code().name().toLowerCase(Locale.ROOT);
+              metrics.getCounter("commits_total", "outcome", outcome).increment();
+              sendReply.accept(new ControlMessage.Failure(request.callId(), error));
+            }));
+  }
+
+  private CommitReply signReceipt(CommitRequest request, Receipt receipt) {
+    List<Write> writes = request.transaction().writes();
+    var invalidationSignatures = new ArrayList<Signature>(writes.size());
+    var answerSignatures = new ArrayList<Signature>(writes.size());
+    for (int index = 0; index < writes.size(); index++) {
+      Write write = writes.get(index);
+      invalidationSignatures.add(
+          signer.signInvalidation(receipt.historyId(), receipt.toRecord(index, write)));
+      // Another write to the key can lie between an inexact receipt's commit and its position.
+      if (receipt.exact()) {
+        answerSignatures.add(
+            signer.signAnswer(write.key(), receipt.toAnswer(index, write)).signature());
+      }
+    }
+    return new CommitReply(request.callId(), receipt, invalidationSignatures, answerSignatures);
+  }
+}

@@ -1,0 +1,174 @@
+package dev.fencecache.server.origin;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.database.Database;
+import dev.fencecache.core.database.DatabaseState;
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.core.link.ProbeBatcher;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.message.StreamMessage;
+import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.signing.Signer;
+import dev.fencecache.server.control.ControlService;
+import dev.fencecache.server.stream.SubscriptionTable;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/**
+ * The server in front of one database instance: it admits reads, signs answers and receipts, and
+ * feeds the relays. Confined to the event loop.
+ */
+public final class Origin implements ConnectionHandler {
+  // Runs from the end of one read of the slot counts to the start of the next.
+  private static final long HEARTBEAT_INTERVAL_NANOS = Duration.ofMillis(101).toNanos();
+
+  private final NodeContext context;
+  private final Database database;
+  private final RequestGate gate;
+  private final ProbeBatcher probeBatcher;
+  private final ControlService control;
+  private final FloorWaiter floorWaiter;
+  private final ReadService reads;
+  private final CommitService commits;
+  private final ViewPublisher viewPublisher;
+  private final SubscriptionTable subscriptions;
+  private final OutboxFeed feed;
+  private volatile DatabaseState state =
+      new DatabaseState(Mode.UNAVAILABLE, LogPosition.NO_HISTORY, 0, null);
+
+  public Origin(
+      NodeContext context,
+      ClusterView view,
+      Database database,
+      Signer signer,
+      OriginSettings settings) {
+    var admission = new AdmissionController(context, settings);
+    this.context = context;
+    this.database = database;
+    this.gate = new RequestGate(context, database);
+    this.probeBatcher = new ProbeBatcher(context, database::probe);
+    this.control = new ControlService(context, view, this::probeDatabase);
+    this.floorWaiter = new FloorWaiter(context, database, gate, probeBatcher);
+    this.reads =
+        new ReadService(
+            database, signer, gate, this::probeDatabase, floorWaiter, admission, settings);
+    this.commits = new CommitService(context, database, signer, gate, settings);
+    this.viewPublisher = new ViewPublisher(context, database, gate, admission, control);
+    this.subscriptions = new SubscriptionTable(context);
+    this.feed =
+        new OutboxFeed(
+            context, database, gate, subscriptions, viewPublisher::loadViewIfWritten, settings);
+    Metrics metrics = context.getMetrics();
+    metrics.registerGauge("applied_position", () -> (double) state.position());
+    metrics.registerGauge("is_primary", () -> state.mode() == Mode.PRIMARY ? 1 : 0);
+    metrics.registerGauge("read_capacity", settings::readsPerSecond);
+  }
+
+  public void start() {
+    database.setStateListener(this::handleStateChange);
+    handleStateChange();
+    scheduleHeartbeat();
+  }
+
+  /** Returns whether the database instance is available and the origin is not draining. */
+  public boolean isReady() {
+    return state.mode() != Mode.UNAVAILABLE && !gate.isDraining();
+  }
+
+  public ClusterView getView() {
+    return control.getView();
+  }
+
+  /** Registers the listener that receives each view adopted from now on. */
+  public void setViewListener(Consumer<ClusterView> listener) {
+    control.setViewListener(listener);
+  }
+
+  /** Refuses new requests, and runs {@code onDrained} once the accepted ones are answered. */
+  public void drain(Runnable onDrained) {
+    gate.startDrain(onDrained);
+    endSubscriptionsUnlessPrimary();
+  }
+
+  @Override
+  public void onMessage(Connection connection, Message message) {
+    switch (message) {
+      case OriginMessage.ReadRequest request -> reads.readRows(connection, request);
+      case OriginMessage.CommitRequest request -> commits.commitTransaction(connection, request);
+      case OriginMessage.SlotRecordsRequest request -> reads.readSlotRecords(connection, request);
+      case StreamMessage.Subscribe request -> feed.addSubscription(connection, request);
+      case StreamMessage.Unsubscribe request ->
+          subscriptions.removeSubscription(connection, request.callId());
+      default -> control.handleMessage(connection, message);
+    }
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    subscriptions.removeConnection(connection);
+    control.removeConnection(connection);
+  }
+
+  private void probeDatabase(Callback<LogPosition> callback) {
+    RequestError error = gate.checkPrimary();
+    if (error != null) {
+      callback.onFailure(error);
+    } else {
+      probeBatcher.probe(callback);
+    }
+  }
+
+  private void handleStateChange() {
+    DatabaseState previous = state;
+    DatabaseState current = database.getState();
+    state = current;
+    boolean historyChanged = current.historyId() != previous.historyId();
+    if (historyChanged && previous.historyId() != LogPosition.NO_HISTORY) {
+      RequestError error =
+          gate.createError(ErrorCode.HISTORY_MISMATCH, "left historyId=" + previous.historyId());
+      floorWaiter.failWaiters(error);
+      feed.resetHistory(error);
+    }
+    if (historyChanged || current.mode() != previous.mode()) {
+      endSubscriptionsUnlessPrimary();
+      viewPublisher.loadView();
+    }
+    if (current.primaryId() != null && !current.primaryId().equals(previous.primaryId())) {
+      viewPublisher.watchPrimary(current.primaryId());
+    }
+    floorWaiter.releaseWaiters();
+  }
+
+  private void endSubscriptionsUnlessPrimary() {
+    RequestError error = gate.checkPrimary();
+    if (error != null) {
+      subscriptions.failAllSubscriptions(error);
+    }
+  }
+
+  private void scheduleHeartbeat() {
+    context.schedule(HEARTBEAT_INTERVAL_NANOS, this::sendHeartbeat);
+  }
+
+  private void sendHeartbeat() {
+    if (subscriptions.getSubscriptions().isEmpty()) {
+      scheduleHeartbeat();
+      return;
+    }
+    database.readSlotCounts(
+        Callback.of(
+            counts -> {
+              subscriptions.getSubscriptions().forEach(target -> target.sendSlotCounts(counts));
+              scheduleHeartbeat();
+            },
+            error -> scheduleHeartbeat()));
+  }
+}

@@ -1,0 +1,167 @@
+package dev.fencecache.server.origin;
+
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.OutboxBatch;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.SlotSet;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.database.Database;
+import dev.fencecache.core.message.StreamMessage;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.server.stream.Subscription;
+import dev.fencecache.server.stream.SubscriptionTable;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/**
+ * Serves the primary's outbox to relays and auditors. Each subscription has its own cursor and
+ * reads only while its connection is writable. Confined to the event loop.
+ */
+final class OutboxFeed {
+  private static final long POLL_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+  private static final long RETRY_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
+  private static final int MIN_THROTTLED_RECORD_COUNT = 64;
+
+  private final NodeContext context;
+  private final Database database;
+  private final RequestGate gate;
+  private final SubscriptionTable table;
+  private final OutboxThrottle throttle;
+  private final Consumer<OutboxBatch> batchListener;
+  private final int maxBatchRecordCount;
+
+  OutboxFeed(
+      NodeContext context,
+      Database database,
+      RequestGate gate,
+      SubscriptionTable table,
+      Consumer<OutboxBatch> batchListener,
+      OriginSettings settings) {
+    this.context = context;
+    this.database = database;
+    this.gate = gate;
+    this.table = table;
+    this.throttle = new OutboxThrottle(context);
+    this.batchListener = batchListener;
+    this.maxBatchRecordCount = settings.maxBatchRecordCount();
+  }
+
+  void addSubscription(Connection connection, StreamMessage.Subscribe request) {
+    Subscription subscription = table.addSubscription(connection, request);
+    if (subscription == null) {
+      return;
+    }
+    Permission permission = request.audit() ? Permission.ADMIN : Permission.NODE;
+    RequestError error =
+        connection.hasPermission(permission)
+            ? gate.checkPrimary()
+            : RequestError.of(
+                ErrorCode.PERMISSION_DENIED, "this subscription requires permission=" + permission);
+    Callback<LogPosition> starter =
+        Callback.of(
+            start -> new Reader(subscription, start).start(),
+            failure -> table.failSubscription(subscription, failure));
+    if (error != null) {
+      starter.onFailure(error);
+    } else if (request.after() != null) {
+      starter.onSuccess(request.after());
+    } else {
+      database.findReplayPosition(StreamMessage.REPLAY_AGE, starter);
+    }
+  }
+
+  /** Ends every subscription, because positions of the previous history no longer apply. */
+  void resetHistory(RequestError error) {
+    table.failAllSubscriptions(error);
+    throttle.resetCeiling();
+  }
+
+  /** The read loop of one subscription. */
+  private final class Reader {
+    private final Subscription subscription;
+    private final boolean throttled;
+    private LogPosition cursor;
+    private int recordLimit = maxBatchRecordCount;
+
+    Reader(Subscription subscription, LogPosition start) {
+      this.subscription = subscription;
+      this.throttled = !subscription.getRequest().audit();
+      this.cursor = start;
+    }
+
+    void start() {
+      RequestError error = gate.checkHistory(cursor.historyId());
+      if (error != null) {
+        table.failSubscription(subscription, error);
+        return;
+      }
+      if (throttled) {
+        throttle.raiseCeiling(cursor.position());
+      }
+      readBatch();
+    }
+
+    private void readBatch() {
+      if (subscription.isEnded()) {
+        return;
+      }
+      long head = database.getState().position();
+      if (subscription.isWritable()
+          && (head > cursor.position() || subscription.isIdleBatchDue())) {
+        database.readOutbox(
+            cursor, recordLimit, Callback.of(batch -> sendBatch(batch, head), this::handleFailure));
+      } else {
+        context.schedule(POLL_INTERVAL_NANOS, this::readBatch);
+      }
+    }
+
+    private void sendBatch(OutboxBatch batch, long head) {
+      if (subscription.isEnded()) {
+        return;
+      }
+      OutboxBatch prefix = throttled ? throttle.limitBatch(batch) : batch;
+      boolean advanced = prefix.completeThrough() > cursor.position();
+      if (advanced || subscription.isIdleBatchDue()) {
+        cursor = new LogPosition(prefix.historyId(), prefix.completeThrough());
+        subscription.sendBatch(selectSlots(prefix));
+        batchListener.accept(prefix);
+      }
+      if (prefix.completeThrough() < batch.completeThrough()) {
+        // Avoids reading a full batch again and again only to discard most of it.
+        recordLimit = Math.max(MIN_THROTTLED_RECORD_COUNT, prefix.records().size());
+        context.schedule(RETRY_INTERVAL_NANOS, this::readBatch);
+      } else {
+        boolean hasBacklog = advanced && cursor.position() < head;
+        context.schedule(hasBacklog ? 0 : POLL_INTERVAL_NANOS, this::readBatch);
+      }
+      recordLimit = Math.min(maxBatchRecordCount, 2 * recordLimit);
+    }
+
+    private OutboxBatch selectSlots(OutboxBatch batch) {
+      SlotSet slots = subscription.getRequest().slots();
+      if (slots.size() == Key.SLOT_COUNT) {
+        return batch;
+      }
+      return new OutboxBatch(
+          batch.historyId(),
+          batch.after(),
+          batch.completeThrough(),
+          batch.everyKey(),
+          batch.records().stream()
+              .filter(record -> slots.contains(record.key().getSlot()))
+              .toList());
+    }
+
+    private void handleFailure(RequestError error) {
+      if (error.code() == ErrorCode.BEHIND) {
+        context.schedule(RETRY_INTERVAL_NANOS, this::readBatch);
+      } else {
+        table.failSubscription(subscription, error);
+      }
+    }
+  }
+}

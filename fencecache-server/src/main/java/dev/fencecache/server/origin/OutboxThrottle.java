@@ -1,0 +1,76 @@
+package dev.fencecache.server.origin;
+
+import dev.fencecache.core.data.OutboxBatch;
+import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.runtime.InjectedFaults;
+import dev.fencecache.core.runtime.NodeContext;
+import java.util.List;
+
+/**
+ * Applies the injected limit on the rate at which the pipeline advances through the outbox. All
+ * relays share one ceiling; each record is charged once, and replay below the ceiling is free.
+ * Confined to the event loop.
+ *
+ * <p>A new primary learns the ceiling from the positions at which relays resume, so a failover does
+ * not release the backlog.
+ */
+final class OutboxThrottle {
+  private static final double BURST_SECONDS = 0.05;
+
+  private final NodeContext context;
+  // The highest position that any relay is known to have received.
+  private long ceiling;
+  // Negative after a position with more records than the credit, since positions are never split.
+  private double credit;
+  private long creditedAtNanos;
+
+  OutboxThrottle(NodeContext context) {
+    this.context = context;
+    this.creditedAtNanos = context.getClock().readNanos();
+  }
+
+  void raiseCeiling(long position) {
+    ceiling = Math.max(ceiling, position);
+  }
+
+  void resetCeiling() {
+    ceiling = 0;
+  }
+
+  /** Returns the longest prefix of {@code batch} that a relay may receive now. */
+  OutboxBatch limitBatch(OutboxBatch batch) {
+    double rate = context.getFaults().outboxRecordsPerSecond();
+    long nowNanos = context.getClock().readNanos();
+    double elapsedSeconds = (double) (nowNanos - creditedAtNanos) / 1e9;
+    creditedAtNanos = nowNanos;
+    OutboxBatch prefix = batch;
+    if (rate == InjectedFaults.UNTHROTTLED) {
+      credit = 0;
+    } else {
+      credit = Math.min(rate * BURST_SECONDS, credit + rate * elapsedSeconds);
+      prefix = chargePrefix(batch);
+    }
+    raiseCeiling(prefix.completeThrough());
+    return prefix;
+  }
+
+  private OutboxBatch chargePrefix(OutboxBatch batch) {
+    if (batch.everyKey() && batch.completeThrough() > ceiling && credit <= 0) {
+      return new OutboxBatch(batch.historyId(), batch.after(), batch.after(), false, List.of());
+    }
+    List<OutboxRecord> records = batch.records();
+    long chargedPosition = ceiling;
+    for (int index = 0; index < records.size(); index++) {
+      long position = records.get(index).position();
+      if (position > chargedPosition && credit <= 0) {
+        List<OutboxRecord> prefix = List.copyOf(records.subList(0, index));
+        return new OutboxBatch(batch.historyId(), batch.after(), position - 1, false, prefix);
+      }
+      if (position > ceiling) {
+        chargedPosition = position;
+        credit--;
+      }
+    }
+    return batch;
+  }
+}

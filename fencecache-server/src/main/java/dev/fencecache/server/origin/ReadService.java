@@ -1,0 +1,255 @@
+package dev.fencecache.server.origin;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.database.Database;
+import dev.fencecache.core.link.ProbeSource;
+import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.message.OriginMessage.ReadPriority;
+import dev.fencecache.core.message.OriginMessage.ReadRequest;
+import dev.fencecache.core.message.OriginMessage.SlotRecordsRequest;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.signing.Signer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the requests that cost database reads. Confined to the event loop. */
+final class ReadService {
+  private static final int MAX_WAIT_MILLIS = 5000;
+  private static final int MAX_SLOT_RECORD_COUNT = 10_000;
+  private static final long MAX_REPLY_BYTES = Limits.MAX_TRANSACTION_BYTES;
+  private static final RequestError BACKLOG_ERROR =
+      new RequestError(
+          ErrorCode.OVERLOADED, "too many reads or unsent replies are pending", 25, null, null);
+
+  private final Database database;
+  private final Signer signer;
+  private final RequestGate gate;
+  private final ProbeSource probeSource;
+  private final FloorWaiter floorWaiter;
+  private final AdmissionController admission;
+  private final int maxPendingReadCount;
+  private int pendingReadCount;
+
+  ReadService(
+      Database database,
+      Signer signer,
+      RequestGate gate,
+      ProbeSource probeSource,
+      FloorWaiter floorWaiter,
+      AdmissionController admission,
+      OriginSettings settings) {
+    this.database = database;
+    this.signer = signer;
+    this.gate = gate;
+    this.probeSource = probeSource;
+    this.floorWaiter = floorWaiter;
+    this.admission = admission;
+    this.maxPendingReadCount = settings.maxPendingReadCount();
+  }
+
+  void readRows(Connection connection, ReadRequest request) {
+    RequestError error = checkCount("key_count", request.keys().size(), Limits.MAX_READ_KEY_COUNT);
+    if (error == null) {
+      error = checkRequest(connection, request.floor().historyId());
+    }
+    if (error != null) {
+      gate.refuseRequest(connection, request.callId(), error);
+    } else {
+      new RowRead(connection, request).start();
+    }
+  }
+
+  void readSlotRecords(Connection connection, SlotRecordsRequest request) {
+    long recordCount = request.throughSequence() - request.afterSequence();
+    RequestError error = checkCount("record_count", recordCount, MAX_SLOT_RECORD_COUNT);
+    if (request.slot() < 0 || request.slot() >= Key.SLOT_COUNT || request.afterSequence() < 0) {
+      error = RequestError.of(ErrorCode.INVALID_REQUEST, "out of range: request=" + request);
+    }
+    if (error == null) {
+      error = checkRequest(connection, request.historyId());
+    }
+    if (error != null) {
+      gate.refuseRequest(connection, request.callId(), error);
+    } else {
+      // One record can restore the proof of every entry in its slot.
+      var read = new SlotRecordRead(connection, request, (int) recordCount);
+      admission.submitTask(read, (int) recordCount, ReadPriority.HIGH, Long.MAX_VALUE);
+    }
+  }
+
+  private static @Nullable RequestError checkCount(String name, long count, int maxCount) {
+    return count >= 1 && count <= maxCount
+        ? null
+        : RequestError.of(
+            ErrorCode.INVALID_REQUEST, name + "=" + count + " must be between 1 and " + maxCount);
+  }
+
+  private @Nullable RequestError checkRequest(Connection connection, long historyId) {
+    RequestError error = gate.checkReadable();
+    if (error == null) {
+      error = gate.checkHistory(historyId);
+    }
+    if (error == null && (pendingReadCount >= maxPendingReadCount || !connection.isWritable())) {
+      error = BACKLOG_ERROR;
+    }
+    return error;
+  }
+
+  /** A request that reads in admitted chunks, which can complete in any order, and replies once. */
+  private abstract class ChunkedRead<T extends @Nullable Object>
+      implements AdmissionController.Task {
+    private final Connection connection;
+    private final long callId;
+    private final int readCount;
+    private final List<List<T>> chunks = new ArrayList<>(1);
+    private int admittedCount;
+    private int completedCount;
+    private boolean finished;
+
+    ChunkedRead(Connection connection, long callId, int readCount) {
+      this.connection = connection;
+      this.callId = callId;
+      this.readCount = readCount;
+      pendingReadCount += readCount;
+      gate.beginRequest();
+    }
+
+    abstract void readChunk(int fromIndex, int toIndex, Callback<List<T>> callback);
+
+    abstract Message createReply(List<T> results);
+
+    @Override
+    public void onAdmitted(int chunkSize) {
+      if (finished) {
+        return;
+      }
+      int chunkIndex = chunks.size();
+      chunks.add(Collections.emptyList());
+      admittedCount += chunkSize;
+      readChunk(
+          admittedCount - chunkSize,
+          admittedCount,
+          Callback.of(chunk -> completeChunk(chunkIndex, chunkSize, chunk), this::onRefused));
+    }
+
+    @Override
+    public void onRefused(RequestError error) {
+      if (!finished) {
+        gate.refuseRequest(connection, callId, error);
+        finishRequest();
+      }
+    }
+
+    private void completeChunk(int chunkIndex, int chunkSize, List<T> chunk) {
+      chunks.set(chunkIndex, chunk);
+      completedCount += chunkSize;
+      if (!finished && completedCount == readCount) {
+        List<T> results = new ArrayList<>(readCount);
+        chunks.forEach(results::addAll);
+        connection.send(createReply(results));
+        finishRequest();
+      }
+    }
+
+    private void finishRequest() {
+      finished = true;
+      pendingReadCount -= readCount;
+      gate.endRequest();
+    }
+  }
+
+  private final class RowRead extends ChunkedRead<@Nullable Answer> {
+    private final ReadRequest request;
+    private @Nullable LogPosition probe;
+
+    RowRead(Connection connection, ReadRequest request) {
+      super(connection, request.callId(), request.keys().size());
+      this.request = request;
+    }
+
+    void start() {
+      if (!request.withProbe()) {
+        awaitFloor(request.floor(), this::requestAdmission);
+        return;
+      }
+      probeSource.probe(
+          Callback.of(
+              position -> {
+                probe = position;
+                awaitFloor(position, () -> awaitFloor(request.floor(), this::requestAdmission));
+              },
+              this::onRefused));
+    }
+
+    private void awaitFloor(LogPosition floor, Runnable onReached) {
+      floorWaiter.awaitFloor(floor, getMaxWaitNanos(), onReached, this::onRefused);
+    }
+
+    private void requestAdmission() {
+      admission.submitTask(this, request.keys().size(), request.priority(), getMaxWaitNanos());
+    }
+
+    private long getMaxWaitNanos() {
+      return Math.clamp(request.maxWaitMillis(), 0, MAX_WAIT_MILLIS) * 1_000_000L;
+    }
+
+    @Override
+    void readChunk(int fromIndex, int toIndex, Callback<List<@Nullable Answer>> callback) {
+      database.read(request.keys().subList(fromIndex, toIndex), callback);
+    }
+
+    @Override
+    Message createReply(List<@Nullable Answer> answers) {
+      List<@Nullable SignedAnswer> signedAnswers = new ArrayList<>(answers.size());
+      long replyBytes = 0;
+      for (int index = 0; index < answers.size(); index++) {
+        Answer answer = answers.get(index);
+        replyBytes += answer == null || answer.value() == null ? 0 : answer.value().length;
+        if (replyBytes > MAX_REPLY_BYTES) {
+          String detail = "the values exceed reply_bytes=" + MAX_REPLY_BYTES + "; read fewer keys";
+          return new ControlMessage.Failure(
+              request.callId(), RequestError.of(ErrorCode.INVALID_REQUEST, detail));
+        }
+        signedAnswers.add(
+            answer == null ? null : signer.signAnswer(request.keys().get(index), answer));
+      }
+      return new OriginMessage.ReadReply(request.callId(), signedAnswers, probe);
+    }
+  }
+
+  private final class SlotRecordRead extends ChunkedRead<OutboxRecord> {
+    private final SlotRecordsRequest request;
+
+    SlotRecordRead(Connection connection, SlotRecordsRequest request, int recordCount) {
+      super(connection, request.callId(), recordCount);
+      this.request = request;
+    }
+
+    @Override
+    void readChunk(int fromIndex, int toIndex, Callback<List<OutboxRecord>> callback) {
+      database.readSlotRecords(
+          request.historyId(),
+          request.slot(),
+          request.afterSequence() + fromIndex,
+          request.afterSequence() + toIndex,
+          callback);
+    }
+
+    @Override
+    Message createReply(List<OutboxRecord> records) {
+      return new OriginMessage.SlotRecordsReply(request.callId(), records);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.fencecache.server.relay;
+
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.OutboxBatch;
+import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.SlotSet;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * One upstream batch in columnar form. Filtering by slot scans a single dense array, and a minute
+ * of retained records adds few objects for the garbage collector to trace. Immutable.
+ */
+final class LogSegment {
+  private static final int SEGMENT_OVERHEAD_BYTES = 224;
+  private static final int RECORD_OVERHEAD_BYTES = 22;
+
+  private final long after;
+  private final boolean everyKey;
+  private final long receivedAtNanos;
+  private final short[] slots;
+  private final long[] positions;
+  private final long[] slotSequences;
+  private final int[] keyOffsets;
+  private final byte[] keyBytes;
+
+  LogSegment(OutboxBatch batch, long receivedAtNanos) {
+    List<OutboxRecord> records = batch.records();
+    int recordCount = records.size();
+    this.after = batch.after();
+    this.everyKey = batch.everyKey();
+    this.receivedAtNanos = receivedAtNanos;
+    this.slots = new short[recordCount];
+    this.positions = new long[recordCount];
+    this.slotSequences = new long[recordCount];
+    this.keyOffsets = new int[recordCount + 1];
+    for (int index = 0; index < recordCount; index++) {
+      OutboxRecord record = records.get(index);
+      slots[index] = (short) record.key().getSlot();
+      positions[index] = record.position();
+      slotSequences[index] = record.slotSequence();
+      keyOffsets[index + 1] = keyOffsets[index] + record.key().getBytes().length;
+    }
+    this.keyBytes = new byte[keyOffsets[recordCount]];
+    ByteBuffer keyBuffer = ByteBuffer.wrap(keyBytes);
+    records.forEach(record -> keyBuffer.put(record.key().getBytes()));
+  }
+
+  long getAfter() {
+    return after;
+  }
+
+  boolean isEveryKey() {
+    return everyKey;
+  }
+
+  long getReceivedAtNanos() {
+    return receivedAtNanos;
+  }
+
+  int getRecordCount() {
+    return slots.length;
+  }
+
+  long getByteCount() {
+    return SEGMENT_OVERHEAD_BYTES + (long) RECORD_OVERHEAD_BYTES * slots.length + keyBytes.length;
+  }
+
+  /** Appends the records of {@code selectedSlots} that follow {@code afterPosition}. */
+  void copyRecords(long afterPosition, SlotSet selectedSlots, List<OutboxRecord> target) {
+    for (int index = 0; index < slots.length; index++) {
+      if (selectedSlots.contains(slots[index]) && positions[index] > afterPosition) {
+        Key key = Key.wrap(Arrays.copyOfRange(keyBytes, keyOffsets[index], keyOffsets[index + 1]));
+        target.add(new OutboxRecord(positions[index], key, slotSequences[index]));
+      }
+    }
+  }
+}

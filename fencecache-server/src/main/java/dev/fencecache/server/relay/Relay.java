@@ -1,0 +1,203 @@
+package dev.fencecache.server.relay;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.OutboxBatch;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.core.data.SlotSet;
+import dev.fencecache.core.link.HistoryTracker;
+import dev.fencecache.core.link.PrimaryLocator;
+import dev.fencecache.core.link.StreamListener;
+import dev.fencecache.core.link.StreamSubscriber;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.StreamMessage;
+import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.server.control.ControlService;
+import dev.fencecache.server.stream.Subscription;
+import dev.fencecache.server.stream.SubscriptionTable;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tails the primary's outbox, fans it out by slot, and batches probes on their way to the primary.
+ * It keeps no state that it cannot rebuild. Confined to the event loop.
+ */
+public final class Relay implements ConnectionHandler {
+  private static final long LAG_SAMPLE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+  private static final double MAX_READY_LAG_SECONDS = 2;
+
+  private final NodeContext context;
+  private final RelaySettings settings;
+  private final PrimaryLocator locator;
+  private final HistoryTracker history;
+  private final ControlService control;
+  private final SubscriptionTable subscriptions;
+  private final LagMonitor lagMonitor;
+  private @Nullable StreamSubscriber upstream;
+  private @Nullable FanOut fanOut;
+  private @Nullable SlotCounts unsentCounts;
+  private volatile long appliedPosition;
+  private volatile long retainedBytes;
+  private boolean draining;
+
+  public Relay(NodeContext context, ClusterView view, RelaySettings settings) {
+    this.context = context;
+    this.settings = settings;
+    this.locator = new PrimaryLocator(context, view, this::followPrimary);
+    this.history = new HistoryTracker(context, locator, probe -> startHistory(probe.historyId()));
+    this.control = new ControlService(context, view, locator);
+    this.subscriptions = new SubscriptionTable(context);
+    this.lagMonitor = new LagMonitor(context.getClock(), locator);
+    Metrics metrics = context.getMetrics();
+    metrics.registerGauge("applied_position", () -> (double) appliedPosition);
+    metrics.registerGauge("retained_bytes", () -> (double) retainedBytes);
+    metrics.registerGauge("relay_lag_seconds", lagMonitor::getLagSeconds);
+  }
+
+  public void start() {
+    history.verifyHistory();
+    context.scheduleRepeating(settings.batchInterval().toNanos(), this::serveSubscriptions);
+    // These probes also expose a deposed primary that still sends idle batches.
+    context.scheduleRepeating(
+        LAG_SAMPLE_INTERVAL_NANOS,
+        () -> lagMonitor.updateLag(new LogPosition(history.getHistoryId(), appliedPosition)));
+  }
+
+  /** Returns whether the relay accepts subscribers and is close to the primary's position. */
+  public boolean isReady() {
+    return fanOut != null && !draining && lagMonitor.getLagSeconds() < MAX_READY_LAG_SECONDS;
+  }
+
+  public ClusterView getView() {
+    return control.getView();
+  }
+
+  /** Sends the subscribers to other relays, then runs {@code onDrained}. */
+  public void drain(Runnable onDrained) {
+    draining = true;
+    subscriptions.failAllSubscriptions(createError(ErrorCode.UNAVAILABLE, "is draining"));
+    context.execute(onDrained);
+  }
+
+  @Override
+  public void onMessage(Connection connection, Message message) {
+    switch (message) {
+      case StreamMessage.Subscribe request -> addSubscription(connection, request);
+      case StreamMessage.Unsubscribe request ->
+          subscriptions.removeSubscription(connection, request.callId());
+      default -> control.handleMessage(connection, message);
+    }
+  }
+
+  @Override
+  public void onWritable(Connection connection) {
+    if (fanOut != null) {
+      subscriptions.getSubscriptions(connection).forEach(fanOut::serveSubscription);
+    }
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    subscriptions.removeConnection(connection);
+    control.removeConnection(connection);
+  }
+
+  private void addSubscription(Connection connection, StreamMessage.Subscribe request) {
+    Subscription subscription = subscriptions.addSubscription(connection, request);
+    if (subscription == null) {
+      return;
+    }
+    LogPosition after = request.after();
+    if (fanOut == null || draining) {
+      subscriptions.failSubscription(
+          subscription,
+          createError(ErrorCode.UNAVAILABLE, draining ? "is draining" : "has no stream yet"));
+    } else if (after != null && after.historyId() != history.getHistoryId()) {
+      subscriptions.failSubscription(
+          subscription,
+          createError(ErrorCode.HISTORY_MISMATCH, "is not in historyId=" + after.historyId()));
+      history.verifyHistory();
+    } else {
+      fanOut.serveSubscription(subscription);
+    }
+  }
+
+  private void serveSubscriptions() {
+    if (fanOut != null) {
+      fanOut.serveAllSubscriptions(unsentCounts);
+      unsentCounts = null;
+    }
+  }
+
+  private void followPrimary(Member primary) {
+    if (upstream != null) {
+      upstream.setSources(List.of(primary));
+    }
+  }
+
+  private void startHistory(long historyId) {
+    if (upstream != null) {
+      upstream.close();
+    }
+    fanOut = null;
+    unsentCounts = null;
+    appliedPosition = 0;
+    subscriptions.failAllSubscriptions(
+        createError(ErrorCode.HISTORY_MISMATCH, "adopted historyId=" + historyId));
+    List<Member> sources = Stream.ofNullable(locator.getPrimary()).toList();
+    upstream = new StreamSubscriber(context, sources, historyId, SlotSet.ALL, new Receiver());
+  }
+
+  private RequestError createError(ErrorCode code, String predicate) {
+    return RequestError.of(code, "node=" + context.getNodeId() + " " + predicate);
+  }
+
+  private final class Receiver implements StreamListener {
+    @Override
+    public void onStreamStart(long position) {
+      var start = new LogPosition(history.getHistoryId(), position);
+      fanOut =
+          new FanOut(context, subscriptions, new RelayLog(context.getClock(), settings, start));
+    }
+
+    @Override
+    public void onBatch(OutboxBatch batch) {
+      RelayLog log = requireNonNull(fanOut).getLog();
+      log.appendBatch(batch);
+      appliedPosition = log.getHead();
+      retainedBytes = log.getByteCount();
+    }
+
+    @Override
+    public void onHistoryMismatch() {
+      history.verifyHistory();
+    }
+
+    @Override
+    public void onSlotCounts(SlotCounts counts) {
+      unsentCounts = counts;
+    }
+
+    @Override
+    public void onView(ClusterView view) {
+      if (control.updateView(view)) {
+        locator.updateView(view);
+      }
+    }
+
+    @Override
+    public void onSourceFailure() {
+      locator.searchPrimary();
+    }
+  }
+}

@@ -1,0 +1,277 @@
+package dev.fencecache.server.origin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.data.SlotSet;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.message.OriginMessage.CommitReply;
+import dev.fencecache.core.message.OriginMessage.CommitRequest;
+import dev.fencecache.core.message.OriginMessage.ReadPriority;
+import dev.fencecache.core.message.OriginMessage.ReadReply;
+import dev.fencecache.core.message.OriginMessage.ReadRequest;
+import dev.fencecache.core.message.StreamMessage;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.InjectedFaults;
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.simulatedruntime.database.PositionModel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OriginTest {
+  private static final Key KEY = Key.of("product:1");
+
+  private OriginCluster cluster = new OriginCluster(PositionModel.EXACT);
+  private RecordingPeer primary = cluster.connectPeer("primary-1");
+  private long nextCallId = 1;
+
+  @Test
+  void signsAnswersAndExactReceipts() {
+    var write = new Write(KEY, new byte[] {7}, Write.ANY_VERSION);
+    primary.send(createCommit(write));
+    primary.send(createRead(1, ReadPriority.NORMAL, 0));
+    cluster.runMillis(10);
+
+    CommitReply reply = primary.getMessages(CommitReply.class).getFirst();
+    Receipt receipt = reply.receipt();
+    var offer = new SignedAnswer(receipt.toAnswer(0, write), reply.answerSignatures().getFirst());
+    assertThat(cluster.signer.verifyAnswer(KEY, offer)).isTrue();
+    assertThat(
+            cluster.signer.verifyInvalidation(
+                receipt.historyId(),
+                receipt.toRecord(0, write),
+                reply.invalidationSignatures().getFirst()))
+        .isTrue();
+    assertThat(cluster.signer.verifyAnswer(KEY, getFirstAnswer(primary))).isTrue();
+    assertThat(getFirstAnswer(primary).answer().value()).containsExactly(7);
+  }
+
+  @Test
+  void reachesInexactReceiptOnDemandButSignsNoValueForIt() {
+    cluster = new OriginCluster(PositionModel.UPPER_BOUND);
+    primary = cluster.connectPeer("primary-1");
+    primary.send(createCommit(new Write(KEY, new byte[] {7}, Write.ANY_VERSION)));
+    cluster.runMillis(10);
+    CommitReply reply = primary.getMessages(CommitReply.class).getFirst();
+    assertThat(reply.answerSignatures()).isEmpty();
+    assertThat(reply.receipt().position()).isGreaterThan(cluster.group.getHead().position());
+
+    primary.send(createRead(reply.receipt().position(), ReadPriority.HIGH, 0));
+    cluster.runMillis(20);
+
+    assertThat(getFirstAnswer(primary).answer().validThrough())
+        .isGreaterThanOrEqualTo(reply.receipt().position());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 1000, Long.MAX_VALUE})
+  void refusesFloorThatWasNeverHandedOut(long floor) {
+    primary.send(createRead(floor, ReadPriority.HIGH, 1000));
+    cluster.runMillis(20);
+
+    assertThat(primary.getErrorCodes()).containsExactly(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void replicaWaitsForFloorOnlyUpToMaxWait() {
+    cluster
+        .network
+        .findProcess("replica-1")
+        .setFaults(new InjectedFaults(Set.of(), 0, 0, 50, InjectedFaults.UNTHROTTLED));
+    long position = cluster.commitRow("product:1").position();
+    RecordingPeer replica = cluster.connectPeer("replica-1");
+
+    replica.send(createRead(position, ReadPriority.NORMAL, 10));
+    replica.send(createRead(position, ReadPriority.NORMAL, 100));
+    cluster.runMillis(60);
+
+    assertThat(replica.getErrorCodes()).containsExactly(ErrorCode.BEHIND);
+    assertThat(replica.getErrors().getFirst().sourcePosition().position()).isZero();
+    assertThat(getFirstAnswer(replica).answer().version()).isEqualTo(position);
+    assertThat(cluster.getCount("replica-1", "database_reads_total")).isEqualTo(1);
+  }
+
+  @Test
+  void usesNearlyAllCapacityUnderOverloadAndServesHighPriorityFirst() {
+    RecordingPeer highPriority = cluster.connectPeer("primary-1");
+    RecordingPeer background = cluster.connectPeer("primary-1");
+    for (int step = 0; step < 2500; step++) {
+      highPriority.send(createRead(0, ReadPriority.HIGH, 50));
+      background.send(createRead(0, ReadPriority.BACKGROUND, 0));
+      for (int index = 0; index < 10; index++) {
+        primary.send(createRead(0, ReadPriority.NORMAL, 50));
+      }
+      cluster.runMillis(2);
+    }
+    cluster.runMillis(10);
+
+    assertThat(cluster.getCount("primary-1", "over_capacity_reads_total")).isZero();
+    assertThat(cluster.getCount("primary-1", "database_reads_total")).isGreaterThan(4900);
+    assertThat(highPriority.getMessages(ReadReply.class)).hasSize(2500);
+    assertThat(background.getMessages(ReadReply.class)).hasSizeLessThan(10);
+    assertThat(primary.getMessages(Message.class)).hasSize(25_000);
+    assertThat(primary.getErrors())
+        .allMatch(error -> error.code() == ErrorCode.OVERLOADED && error.retryAfterMillis() > 0);
+  }
+
+  @Test
+  void servesReadThatExceedsTheBurstInOrder() {
+    List<Key> keys = IntStream.range(0, 1000).mapToObj(index -> Key.of("row:" + index)).toList();
+    keys.forEach(key -> cluster.commitRow(key.toString()));
+    var random = new SplittableRandom(1);
+    cluster.databases.get("primary-1").setLatency(() -> random.nextLong(100_000_000));
+
+    primary.send(new ReadRequest(1, keys, cluster.group.getHead(), ReadPriority.NORMAL, 0, true));
+    cluster.runMillis(1300);
+
+    ReadReply reply = primary.getMessages(ReadReply.class).getFirst();
+    assertThat(reply.answers().stream().mapToLong(signed -> signed.answer().version()).toArray())
+        .isEqualTo(LongStream.rangeClosed(1, 1000).toArray());
+    assertThat(reply.probe()).isEqualTo(cluster.group.getHead());
+    assertThat(cluster.getCount("primary-1", "over_capacity_reads_total")).isZero();
+  }
+
+  @Test
+  void followerNamesThePrimary() {
+    RecordingPeer follower = cluster.connectPeer("primary-2");
+    follower.send(createRead(0, ReadPriority.NORMAL, 0));
+    follower.send(new ControlMessage.ProbeRequest(nextCallId++));
+    follower.send(createCommit(new Write(KEY, null, Write.ANY_VERSION)));
+    cluster.runMillis(5);
+
+    assertThat(follower.getErrorCodes()).hasSize(3).containsOnly(ErrorCode.NOT_PRIMARY);
+    assertThat(follower.getErrors()).extracting(RequestError::primaryId).containsOnly("primary-1");
+  }
+
+  @Test
+  void chargesOneReadPerSlotRecord() {
+    IntStream.range(0, 5).forEach(index -> cluster.commitRow("product:1"));
+    long readCount = cluster.getCount("primary-1", "database_reads_total");
+    long historyId = cluster.group.getHead().historyId();
+
+    primary.send(new OriginMessage.SlotRecordsRequest(1, historyId, KEY.getSlot(), 1, 4));
+    primary.send(new OriginMessage.SlotRecordsRequest(2, historyId, Key.SLOT_COUNT, 1, 4));
+    cluster.runMillis(5);
+
+    assertThat(primary.getMessages(OriginMessage.SlotRecordsReply.class).getFirst().records())
+        .extracting(OutboxRecord::slotSequence)
+        .containsExactly(2L, 3L, 4L);
+    assertThat(cluster.getCount("primary-1", "database_reads_total")).isEqualTo(readCount + 3);
+    assertThat(primary.getErrorCodes()).containsExactly(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void requiresPermissionsForReservedKeysAndSubscriptions() {
+    var connection = new ApplicationConnection();
+    Origin origin = cluster.origins.get("primary-1");
+
+    origin.onMessage(
+        connection, createCommit(new Write(ClusterView.ROW_KEY, null, Write.ANY_VERSION)));
+    origin.onMessage(connection, new StreamMessage.Subscribe(2, SlotSet.ALL, null, true));
+    origin.onMessage(connection, new StreamMessage.Subscribe(3, SlotSet.ALL, null, false));
+
+    assertThat(connection.errorCodes).hasSize(3).containsOnly(ErrorCode.PERMISSION_DENIED);
+    assertThat(cluster.group.getHead().position()).isZero();
+  }
+
+  @Test
+  void publishesValidMemberListToRelayWatchersAndOtherOrigins() {
+    cluster.startRelays();
+    RecordingPeer watcher = cluster.connectPeer("relay-1");
+    watcher.send(new ControlMessage.WatchView(0));
+    var newView = new ClusterView(1, cluster.view.members(), 2, List.of());
+
+    primary.send(createCommit(new Write(ClusterView.ROW_KEY, new byte[] {9}, Write.ANY_VERSION)));
+    primary.send(
+        createCommit(
+            new Write(
+                ClusterView.ROW_KEY, ClusterViewCodec.encodeView(newView), Write.ANY_VERSION)));
+    cluster.runMillis(200);
+
+    assertThat(primary.getErrorCodes()).containsExactly(ErrorCode.INVALID_REQUEST);
+    assertThat(watcher.getMessages(Message.class))
+        .containsExactly(new ControlMessage.ViewUpdate(newView));
+    assertThat(cluster.origins.values()).extracting(Origin::getView).containsOnly(newView);
+  }
+
+  @Test
+  void drainAnswersAcceptedRequestsAndRefusesNewOnes() {
+    cluster.databases.get("primary-1").setLatency(() -> 50_000_000);
+    primary.send(createCommit(new Write(KEY, null, Write.ANY_VERSION)));
+    cluster.runMillis(5);
+    var drained = new AtomicBoolean();
+
+    cluster.origins.get("primary-1").drain(() -> drained.set(true));
+    primary.send(createRead(0, ReadPriority.HIGH, 0));
+    cluster.runMillis(5);
+    assertThat(drained).isFalse();
+    cluster.runMillis(50);
+
+    assertThat(drained).isTrue();
+    assertThat(primary.getMessages(CommitReply.class)).hasSize(1);
+    assertThat(primary.getErrorCodes()).containsExactly(ErrorCode.UNAVAILABLE);
+  }
+
+  private ReadRequest createRead(long floor, ReadPriority priority, int maxWaitMillis) {
+    var position = new LogPosition(cluster.group.getHead().historyId(), floor);
+    return new ReadRequest(nextCallId++, List.of(KEY), position, priority, maxWaitMillis, false);
+  }
+
+  private CommitRequest createCommit(Write write) {
+    long callId = nextCallId++;
+    return new CommitRequest(callId, new Transaction(new RequestId(0, callId), List.of(write)));
+  }
+
+  private static SignedAnswer getFirstAnswer(RecordingPeer peer) {
+    return peer.getMessages(ReadReply.class).getFirst().answers().getFirst();
+  }
+
+  /** A connection whose credential permits only reads and commits. */
+  private static final class ApplicationConnection implements Connection {
+    private final List<ErrorCode> errorCodes = new ArrayList<>();
+
+    @Override
+    public void send(Message message) {
+      errorCodes.add(((ControlMessage.Failure) message).error().code());
+    }
+
+    @Override
+    public boolean isWritable() {
+      return true;
+    }
+
+    @Override
+    public void close() {}
+
+    @Override
+    public String getPeerId() {
+      return "client-2";
+    }
+
+    @Override
+    public boolean hasPermission(Permission permission) {
+      return permission == Permission.READ || permission == Permission.COMMIT;
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package dev.fencecache.simulatedruntime.database;
+
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.simulatedruntime.SimulatedNetwork;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The durable state that the instances of a simulated database share: the commit log and the
+ * identity of the primary.
+ */
+public final class SimulatedDatabaseGroup {
+  /** How far an inexact position can be ahead of the database. */
+  static final int MAX_POSITION_LEAD = 2;
+
+  private final SimulatedNetwork network;
+  private final PositionModel model;
+  private final RandomGenerator random;
+  private final Map<String, SimulatedDatabase> instances = new LinkedHashMap<>();
+  private final Map<RequestId, Receipt> receipts = new HashMap<>();
+  private final long[] slotCounts = new long[Key.SLOT_COUNT];
+  private SimulatedHistory history;
+  private @Nullable String primaryId;
+  private long head;
+  // Exceeds head while writes wait for a probe to sequence them.
+  private long lastWritePosition;
+  private long truncatedThrough;
+
+  public SimulatedDatabaseGroup(
+      SimulatedNetwork network, PositionModel model, RandomGenerator random) {
+    this.network = network;
+    this.model = model;
+    this.random = random;
+    this.history = new SimulatedHistory(random.nextLong(1, Long.MAX_VALUE));
+  }
+
+  /** Opens the instance of the node {@code context}, replacing that of an earlier incarnation. */
+  public SimulatedDatabase openInstance(NodeContext context, Role role, double readsPerSecond) {
+    var instance = new SimulatedDatabase(context, this, role, readsPerSecond);
+    instances.put(context.getNodeId(), instance);
+    instance.replicateState();
+    return instance;
+  }
+
+  public SimulatedHistory getHistory() {
+    return history;
+  }
+
+  public LogPosition getHead() {
+    return new LogPosition(history.getHistoryId(), head);
+  }
+
+  public @Nullable String getPrimaryId() {
+    return primaryId;
+  }
+
+  /** Moves the primary role without losing a commit; null leaves the group without a primary. */
+  public void setPrimaryId(@Nullable String newPrimaryId) {
+    primaryId = newPrimaryId;
+    replicateState();
+  }
+
+  /** Starts a new history that lacks the writes after {@code position}. */
+  public void forkHistory(long position) {
+    history = history.forkHistory(random.nextLong(1, Long.MAX_VALUE), position);
+    head = position;
+    lastWritePosition = position;
+    truncatedThrough = position;
+    receipts.clear();
+    Arrays.fill(slotCounts, 0);
+    replicateState();
+  }
+
+  /** Discards the outbox and collects the tombstones through the current position. */
+  public void truncateLog() {
+    truncatedThrough = head;
+  }
+
+  /** Commits {@code writes} unconditionally, as a writer that bypasses the origins does. */
+  public Receipt commitWrites(List<Write> writes) {
+    boolean exact = model == PositionModel.EXACT;
+    long position =
+        Math.max(lastWritePosition, head + (exact ? 1 : random.nextInt(1, MAX_POSITION_LEAD + 1)));
+    long[] versions = new long[writes.size()];
+    long[] sequences = new long[writes.size()];
+    for (int index = 0; index < writes.size(); index++) {
+      Write write = writes.get(index);
+      if (model != PositionModel.UPPER_BOUND) {
+        sequences[index] = ++slotCounts[write.key().getSlot()];
+      }
+      versions[index] = appendWrite(write, position, sequences[index]);
+    }
+    if (exact) {
+      advanceHead(position);
+    } else if (model == PositionModel.UPPER_BOUND || random.nextInt(8) == 0) {
+      Arrays.fill(sequences, OutboxRecord.UNNUMBERED);
+      position = head + MAX_POSITION_LEAD;
+    }
+    return new Receipt(history.getHistoryId(), position, exact, versions, sequences);
+  }
+
+  /** Commits {@code writes} with an "every key" batch in place of their outbox records. */
+  public void commitBulkWrites(List<Write> writes) {
+    long position = Math.max(head, lastWritePosition) + 1;
+    history.markEveryKey(position);
+    Arrays.setAll(slotCounts, slot -> slotCounts[slot] + 1);
+    writes.forEach(write -> appendWrite(write, position, OutboxRecord.UNNUMBERED));
+    advanceHead(position);
+  }
+
+  /** Returns a position at or after that of every write so far, advancing to it if need be. */
+  public LogPosition sequenceWrites() {
+    if (model != PositionModel.EXACT) {
+      advanceHead(Math.max(head + 1, lastWritePosition));
+    }
+    return getHead();
+  }
+
+  PositionModel getModel() {
+    return model;
+  }
+
+  long getTruncatedThrough() {
+    return truncatedThrough;
+  }
+
+  void commitTransaction(Transaction transaction, Callback<Receipt> callback) {
+    if (!receipts.containsKey(transaction.requestId())
+        && !transaction.writes().stream().allMatch(this::hasExpectedVersion)) {
+      callback.onFailure(RequestError.of(ErrorCode.CONFLICT, "expectedVersion does not match"));
+    } else {
+      callback.onSuccess(
+          receipts.computeIfAbsent(
+              transaction.requestId(), id -> commitWrites(transaction.writes())));
+    }
+  }
+
+  private boolean hasExpectedVersion(Write write) {
+    CommittedWrite last = history.findLastWrite(write.key(), Long.MAX_VALUE);
+    long version = last == null || last.value() == null ? Answer.NO_VERSION : last.version();
+    return write.expectedVersion() == Write.ANY_VERSION || write.expectedVersion() == version;
+  }
+
+  private long appendWrite(Write write, long position, long slotSequence) {
+    long version =
+        model == PositionModel.EXACT ? position : history.getWrites(write.key()).size() + 1L;
+    history.addWrite(
+        new CommittedWrite(
+            write.key(), write.value(), version, position, slotSequence, network.getNowNanos()));
+    lastWritePosition = position;
+    return version;
+  }
+
+  private void advanceHead(long position) {
+    head = position;
+    replicateState();
+  }
+
+  private void replicateState() {
+    instances.values().forEach(SimulatedDatabase::replicateState);
+  }
+}
