@@ -35,5 +35,10 @@
       <groupId>dev.fencecache</groupId>
       <artifactId>fencecache-gateway</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <version>1.87</version>
+    </dependency>
   </dependencies>
 </project>

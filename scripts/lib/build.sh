@@ -15,7 +15,8 @@ compute_source_checksum() {
 create_build() {
   local target_directory=$project_directory/fencecache-cli/target staging_directory jars
   echo "Building fencecache" >&2
-  run_maven --quiet --threads 4 -Dmaven.test.skip=true --projects fencecache-cli --also-make \
+  MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC ${MAVEN_OPTS:-}" \
+    run_maven --quiet --threads 4 -Dmaven.test.skip=true --projects fencecache-cli --also-make \
     package >&2 </dev/null
   mkdir -p "$1"
   staging_directory=$(mktemp -d "$1/staging.XXXXXX")

@@ -52,7 +52,7 @@ run_maven() {
   fi
   (
     cd "$project_directory" || exit
-    MAVEN_OPTS="-Djansi.noreset=true --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${MAVEN_OPTS:-}" \
+    MAVEN_OPTS="--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${MAVEN_OPTS:-}" \
       mvn --batch-mode --no-transfer-progress "$@"
   )
 }

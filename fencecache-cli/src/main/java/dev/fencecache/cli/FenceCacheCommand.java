@@ -1,5 +1,20 @@
 package dev.fencecache.cli;
 
+import dev.fencecache.cli.canary.CanaryCommand;
+import dev.fencecache.cli.cluster.ConfigCommand;
+import dev.fencecache.cli.cluster.DownCommand;
+import dev.fencecache.cli.cluster.InitCommand;
+import dev.fencecache.cli.cluster.MemberCommand;
+import dev.fencecache.cli.cluster.NodeCommand;
+import dev.fencecache.cli.cluster.RestartCommand;
+import dev.fencecache.cli.cluster.StartCommand;
+import dev.fencecache.cli.cluster.StatusCommand;
+import dev.fencecache.cli.cluster.StopCommand;
+import dev.fencecache.cli.cluster.UpCommand;
+import dev.fencecache.cli.data.DeleteCommand;
+import dev.fencecache.cli.data.GetCommand;
+import dev.fencecache.cli.data.PutCommand;
+import dev.fencecache.cli.importing.ImportCommand;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.server.admin.BuildInfo;
 import java.io.UncheckedIOException;
@@ -21,6 +36,21 @@ import picocli.CommandLine.Command;
     showDefaultValues = true,
     scope = CommandLine.ScopeType.INHERIT,
     subcommands = {
+      UpCommand.class,
+      DownCommand.class,
+      StatusCommand.class,
+      StartCommand.class,
+      StopCommand.class,
+      RestartCommand.class,
+      NodeCommand.class,
+      GetCommand.class,
+      PutCommand.class,
+      DeleteCommand.class,
+      ImportCommand.class,
+      InitCommand.class,
+      ConfigCommand.class,
+      MemberCommand.class,
+      CanaryCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class FenceCacheCommand {

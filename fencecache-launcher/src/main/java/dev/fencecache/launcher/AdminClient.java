@@ -6,7 +6,9 @@ import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.config.PemFiles;
 import dev.fencecache.server.admin.Json;
+import dev.fencecache.server.admin.KeyStatistics;
 import dev.fencecache.server.admin.NodeStatus;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -30,11 +32,15 @@ public final class AdminClient implements AutoCloseable {
   public AdminClient(Deployment deployment) {
     this.deployment = deployment;
     monitoringCredential = deployment.secrets().readMonitoringCredential();
-    httpClient =
+    HttpClient.Builder builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .build();
+            .proxy(HttpClient.Builder.NO_PROXY);
+    if (deployment.config().tls()) {
+      builder.sslContext(
+          PemFiles.createClientContext(deployment.secrets().getAuthorityCertificateFile()));
+    }
+    httpClient = builder.build();
   }
 
   /** Yields the node's status, or nothing if it does not answer within three seconds. */
@@ -61,6 +67,19 @@ public final class AdminClient implements AutoCloseable {
     requests.forEach(
         request -> request.join().ifPresent(status -> statuses.put(status.id(), status)));
     return statuses;
+  }
+
+  /** Returns the combined key statistics of those members that answer. */
+  public KeyStatistics fetchKeyStatistics(List<MemberConfig> members) {
+    var requests =
+        members.stream()
+            .map(
+                member ->
+                    sendRequest(createRequest(member, "/keys", monitoringCredential))
+                        .thenApply(body -> Json.parseKnownKeys(body, KeyStatistics.class))
+                        .exceptionally(error -> KeyStatistics.EMPTY))
+            .toList();
+    return KeyStatistics.merge(requests.stream().map(CompletableFuture::join).toList());
   }
 
   /** Replaces the faults of a running node that has fault injection enabled. */

@@ -14,12 +14,13 @@ import dev.fencecache.server.admin.NodeStatus;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
@@ -135,6 +136,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts those of the nodes that are not running. Does not wait until they serve. */
   public void startNodes(List<String> nodeIds) {
+    checkNodeIds(nodeIds);
     var pids = new ConcurrentHashMap<String, Long>();
     try {
       runConcurrently(
@@ -151,6 +153,15 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Throws {@link IllegalStateException}, with the end of its log, if a node exits or is late. */
   public void waitUntilServing(List<String> nodeIds, Duration timeout) {
+    waitForState(nodeIds, EnumSet.of(NodeState.SERVING), timeout);
+  }
+
+  /** Like {@link #waitUntilServing}, but also accepts a node that still waits for other nodes. */
+  public void waitUntilListening(List<String> nodeIds, Duration timeout) {
+    waitForState(nodeIds, EnumSet.of(NodeState.STARTING, NodeState.SERVING), timeout);
+  }
+
+  private void waitForState(List<String> nodeIds, Set<NodeState> states, Duration timeout) {
     long startNanos = System.nanoTime();
     for (String nodeId : nodeIds) {
       boolean serving =
@@ -158,7 +169,7 @@ public final class LocalCluster implements AutoCloseable {
               timeout.minusNanos(System.nanoTime() - startNanos),
               () -> {
                 if (fetchStatus(nodeId)
-                    .filter(status -> status.state() == NodeState.SERVING)
+                    .filter(status -> states.contains(status.state()))
                     .isPresent()) {
                   return true;
                 }
@@ -178,10 +189,28 @@ public final class LocalCluster implements AutoCloseable {
     getProcess(nodeId).stop();
   }
 
-  /** Stops every node gracefully: the gateways first, so that their commits complete. */
-  public void stopAll() {
-    runConcurrently(getNodeIds(Role.GATEWAY), this::stopNode);
-    runConcurrently(getNodeIds(), this::stopNode);
+  /**
+   * Stops every node gracefully, and returns how many were running. It does not read the
+   * configuration file, which may have been edited since they started.
+   */
+  public static long stopAll(ClusterDirectory directory) {
+    List<NodeProcess> running =
+        ProcessList.readPids(directory).entrySet().stream()
+            .map(entry -> new NodeProcess(directory, entry.getKey(), entry.getValue()))
+            .filter(process -> process.findHandle().isPresent())
+            .toList();
+    runConcurrently(running, NodeProcess::stop);
+    return running.size();
+  }
+
+  /** Rewrites {@code cluster.json} for the current members. */
+  public void writeProcessList() {
+    ProcessList.recordPids(directory, getConfig().members(), Map.of());
+  }
+
+  /** Throws {@link IllegalArgumentException} unless each id is a member's. */
+  public void checkNodeIds(List<String> nodeIds) {
+    nodeIds.forEach(this::getProcess);
   }
 
   /** Sends SIGKILL and waits for the exit. */
@@ -240,17 +269,12 @@ public final class LocalCluster implements AutoCloseable {
         members.filter(member -> getProcess(member.id()).isResponsive()).toList(), timeout);
   }
 
-  /**
-   * Returns the id of the primary. If a deposed one still claims the role, the higher position
-   * wins.
-   */
+  /** Returns the id of the primary. */
   public Optional<String> findLeader() {
     Stream<MemberConfig> origins =
         Stream.of(Role.PRIMARY_GROUP, Role.REPLICA)
             .flatMap(role -> getConfig().getMembers(role).stream());
-    return fetchStatuses(origins, Duration.ofSeconds(1)).values().stream()
-        .filter(status -> status.getMetric("is_primary") == 1)
-        .max(Comparator.comparingDouble(status -> status.getMetric("applied_position")))
+    return NodeStatus.findPrimary(fetchStatuses(origins, Duration.ofSeconds(1)).values())
         .map(NodeStatus::id);
   }
 
@@ -298,10 +322,10 @@ public final class LocalCluster implements AutoCloseable {
     }
   }
 
-  private static void runConcurrently(List<String> nodeIds, Consumer<String> action) {
+  private static <T> void runConcurrently(List<T> nodes, Consumer<T> action) {
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      nodeIds.stream()
-          .map(nodeId -> CompletableFuture.runAsync(() -> action.accept(nodeId), executor))
+      nodes.stream()
+          .map(node -> CompletableFuture.runAsync(() -> action.accept(node), executor))
           .toList()
           .forEach(CompletableFuture::join);
     } catch (CompletionException e) {

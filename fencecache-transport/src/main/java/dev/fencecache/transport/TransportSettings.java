@@ -48,6 +48,11 @@ public record TransportSettings(
         credential, accessPolicy, tls, codec, maxConnectionCount, maxBufferedBytes);
   }
 
+  public TransportSettings withCodec(MessageCodec codec) {
+    return new TransportSettings(
+        credential, accessPolicy, tls, codec, maxConnectionCount, maxBufferedBytes);
+  }
+
   public TransportSettings withLimits(int maxConnectionCount, long maxBufferedBytes) {
     return new TransportSettings(
         credential, accessPolicy, tls, codec, maxConnectionCount, maxBufferedBytes);

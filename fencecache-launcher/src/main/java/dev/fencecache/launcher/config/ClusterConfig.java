@@ -3,15 +3,17 @@ package dev.fencecache.launcher.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
-import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
-import com.fasterxml.jackson.databind.annotation.JsonPOJOBuilder;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.server.admin.Json;
+import dev.fencecache.server.cache.entries.EntryStore;
 import java.util.EnumSet;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The contents of the configuration file, which every node shares. It holds no secret.
  *
+ * @param publishedVersion the version of the member list last published from this file
  * @param primaryReadsPerS the primary's read capacity, in rows per second
  * @param replicaReadsPerS the read capacity of each replica
  * @param cacheMemory the memory that each cache node reserves for entries and fences
@@ -28,9 +31,9 @@ import org.jspecify.annotations.Nullable;
  * @param authentication whether connections must present a credential
  * @param jvmOptions further JVM options by role; they follow and so override the built-in ones
  */
-@JsonDeserialize(builder = ClusterConfig.Builder.class)
 public record ClusterConfig(
     int formatVersion,
+    long publishedVersion,
     int copyCount,
     List<String> uncachedPrefixes,
     int primaryReadsPerS,
@@ -49,7 +52,7 @@ public record ClusterConfig(
     Limits.checkRange("copy_count", copyCount, 1, SlotAssignment.MAX_PREFERENCE_COUNT);
     Limits.checkRange("primary_reads_per_s", primaryReadsPerS, 1, Integer.MAX_VALUE);
     Limits.checkRange("replica_reads_per_s", replicaReadsPerS, 1, Integer.MAX_VALUE);
-    Limits.checkRange("cache_memory", cacheMemory.byteCount(), 1, 1L << 40);
+    Limits.checkRange("cache_memory", cacheMemory.byteCount(), 2048, EntryStore.MAX_MEMORY_BYTES);
     Limits.checkRange("store_heap", storeHeap.byteCount(), 128L << 20, 1L << 43);
     for (String prefix : uncachedPrefixes) {
       Limits.checkRange(
@@ -87,10 +90,36 @@ public record ClusterConfig(
     return members.stream().filter(member -> member.role() == role).toList();
   }
 
+  /** Returns the rows per second that a database instance with {@code role} may read. */
+  public int getReadCapacity(Role role) {
+    return role == Role.PRIMARY_GROUP ? primaryReadsPerS : replicaReadsPerS;
+  }
+
+  public boolean isLoopbackOnly() {
+    return members.stream().allMatch(MemberConfig::isLoopbackOnly);
+  }
+
+  /** Returns this configuration with {@code member} added, or replacing the one with its id. */
+  public ClusterConfig withMember(MemberConfig member) {
+    var membersById = new LinkedHashMap<String, MemberConfig>();
+    members.forEach(existing -> membersById.put(existing.id(), existing));
+    membersById.put(member.id(), member);
+    return toBuilder().members(List.copyOf(membersById.values())).build();
+  }
+
+  public ClusterConfig withoutMember(String nodeId) {
+    return toBuilder()
+        .members(members.stream().filter(member -> !member.id().equals(nodeId)).toList())
+        .build();
+  }
+
   /** Returns the view that applies until the database holds one. */
   public ClusterView toView() {
     return new ClusterView(
-        0, members.stream().map(MemberConfig::toMember).toList(), copyCount, uncachedPrefixes);
+        0,
+        members.stream().filter(member -> !member.drained()).map(MemberConfig::toMember).toList(),
+        copyCount,
+        uncachedPrefixes);
   }
 
   private static void checkMembers(List<MemberConfig> members, boolean authentication) {
@@ -98,7 +127,9 @@ public record ClusterConfig(
     var addresses = new HashSet<String>();
     var roles = EnumSet.noneOf(Role.class);
     for (MemberConfig member : members) {
-      roles.add(member.role());
+      if (!member.drained()) {
+        roles.add(member.role());
+      }
       if (!ids.add(member.id())) {
         throw new IllegalArgumentException("members has id=" + member.id() + " twice");
       }
@@ -124,26 +155,38 @@ public record ClusterConfig(
   }
 
   /** Holds the defaults, for the configuration file and for programs alike. */
-  @JsonPOJOBuilder(withPrefix = "")
   @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
   public static final class Builder {
     private int formatVersion = FORMAT_VERSION;
+    private long publishedVersion;
     private int copyCount = 1;
+
+    @JsonSetter(nulls = Nulls.FAIL)
     private List<String> uncachedPrefixes = List.of();
+
     private int primaryReadsPerS = 30_000;
     private int replicaReadsPerS = 30_000;
+
+    @JsonSetter(nulls = Nulls.FAIL)
     private ByteSize cacheMemory = ByteSize.ofMebibytes(256);
+
+    @JsonSetter(nulls = Nulls.FAIL)
     private ByteSize storeHeap = ByteSize.ofMebibytes(4096);
+
     private @Nullable Boolean authentication;
     private @Nullable Boolean tls;
     private boolean faultInjection;
+
+    @JsonSetter(nulls = Nulls.FAIL)
     private Map<Role, List<String>> jvmOptions = Map.of();
+
+    @JsonSetter(nulls = Nulls.FAIL)
     private List<MemberConfig> members = List.of();
 
     private Builder() {}
 
-    Builder formatVersion(int value) {
-      formatVersion = value;
+    public Builder publishedVersion(long value) {
+      publishedVersion = value;
       return this;
     }
 
@@ -204,11 +247,16 @@ public record ClusterConfig(
       return this;
     }
 
+    public boolean hasMembers() {
+      return !members.isEmpty();
+    }
+
     public ClusterConfig build() {
       boolean beyondLoopback = !members.stream().allMatch(MemberConfig::isLoopbackOnly);
       boolean tlsEnabled = Objects.requireNonNullElse(tls, beyondLoopback);
       return new ClusterConfig(
           formatVersion,
+          publishedVersion,
           copyCount,
           uncachedPrefixes,
           primaryReadsPerS,

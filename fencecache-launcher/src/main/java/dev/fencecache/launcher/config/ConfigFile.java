@@ -26,12 +26,26 @@ public final class ConfigFile {
    * Throws {@link IllegalArgumentException}, naming the line and the key, if the file is invalid.
    */
   public static ClusterConfig read(Path file) {
+    ClusterConfig.Builder builder = readBuilder(file);
     try {
-      ClusterConfig config = Json.parse(Files.readAllBytes(file), ClusterConfig.class);
-      if (config == null) {
+      return builder.build();
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Reads a file that may lack the members, checking only its syntax, keys and types. */
+  public static ClusterConfig.Builder readBuilder(Path file) {
+    if (Files.isDirectory(file)) {
+      throw new IllegalArgumentException("config=" + file + " is a directory");
+    }
+    try {
+      ClusterConfig.Builder builder =
+          Json.parse(Files.readAllBytes(file), ClusterConfig.Builder.class);
+      if (builder == null) {
         throw new IllegalArgumentException(file + ": the file must be one JSON object");
       }
-      return config;
+      return builder;
     } catch (JsonProcessingException e) {
       throw new IllegalArgumentException(file + describeLocation(e) + ": " + describeProblem(e), e);
     } catch (IOException e) {

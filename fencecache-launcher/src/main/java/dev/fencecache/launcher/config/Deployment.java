@@ -1,11 +1,20 @@
 package dev.fencecache.launcher.config;
 
+import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.cluster.Role;
-import io.netty.util.NetUtil;
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.server.admin.AdminAuthorizer;
+import dev.fencecache.server.admin.AdminServer;
+import dev.fencecache.server.admin.Route;
+import dev.fencecache.transport.AccessPolicy;
+import dev.fencecache.transport.TlsContexts;
+import dev.fencecache.transport.TransportSettings;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 
 /**
  * A configuration with its secrets: everything that a process needs to join or call the cluster.
@@ -17,24 +26,111 @@ public record Deployment(Path configFile, ClusterConfig config, Secrets secrets)
 
   /** Writes the configuration file and generates the secrets that it lacks. */
   public static Deployment save(Path configFile, ClusterConfig config) {
-    Secrets secrets = Secrets.locate(configFile);
-    secrets.generateMissing();
+    var deployment = new Deployment(configFile, config, Secrets.locate(configFile));
+    deployment.generateFiles();
     ConfigFile.write(configFile, config);
-    return new Deployment(configFile, config, secrets);
+    return deployment;
+  }
+
+  /** Generates missing credentials and certificates, and updates each host's bundle. */
+  public void generateFiles() {
+    secrets.generateMissing();
+    if (config.tls()) {
+      new CertificateAuthority(secrets).issueMissing(config.members());
+    }
+    HostBundle.writeAll(this);
+  }
+
+  /** Copies the configuration and its secrets, or generates secrets if it has none. */
+  public void copyTo(Path targetConfigFile) {
+    if (Files.isDirectory(secrets.directory())) {
+      secrets.listFiles().forEach(Secrets.locate(targetConfigFile)::importFile);
+      ConfigFile.write(targetConfigFile, config);
+    } else {
+      save(targetConfigFile, config);
+    }
+  }
+
+  /** Returns a client builder with the cluster's seeds, TLS settings and credential. */
+  public FenceCacheClient.Builder createClientBuilder(Permission permission) {
+    return FenceCacheClient.builder()
+        .seeds(config.toView())
+        .transport(createTransportSettings(permission));
+  }
+
+  /**
+   * Returns the settings of a process that only connects. It reads no secret that it does not need.
+   */
+  public TransportSettings createTransportSettings(Permission permission) {
+    boolean anonymous =
+        !config.authentication()
+            && (permission == Permission.READ || permission == Permission.COMMIT);
+    return TransportSettings.createDefault()
+        .withCredential(anonymous ? AccessPolicy.ANONYMOUS : secrets.readCredential(permission))
+        .withTls(
+            config.tls() ? TlsContexts.loadForClient(secrets.getAuthorityCertificateFile()) : null);
+  }
+
+  /** Returns the settings with which the node connects and listens. */
+  public TransportSettings createNodeTransportSettings(String nodeId) {
+    return TransportSettings.createDefault()
+        .withCredential(secrets.readCredential(Permission.NODE))
+        .withAccessPolicy(createAccessPolicy())
+        .withTls(
+            config.tls()
+                ? TlsContexts.loadForNode(
+                    secrets.getAuthorityCertificateFile(),
+                    secrets.getCertificateFile(nodeId),
+                    secrets.getKeyFile(nodeId))
+                : null);
+  }
+
+  /** Returns who may do what. Acting as a node or an administrator always requires a credential. */
+  private AccessPolicy createAccessPolicy() {
+    AccessPolicy policy =
+        AccessPolicy.NONE
+            .withGrant(secrets.readCredential(Permission.READ), Permission.READ)
+            .withGrant(
+                secrets.readCredential(Permission.COMMIT), Permission.READ, Permission.COMMIT)
+            .withGrant(
+                secrets.readCredential(Permission.NODE),
+                Permission.READ,
+                Permission.COMMIT,
+                Permission.NODE)
+            .withGrant(secrets.readCredential(Permission.ADMIN), Permission.values());
+    return config.authentication()
+        ? policy
+        : policy.withGrant(AccessPolicy.ANONYMOUS, Permission.READ, Permission.COMMIT);
+  }
+
+  public AdminAuthorizer createAdminAuthorizer() {
+    return new AdminAuthorizer(
+        config.authentication(),
+        secrets.readMonitoringCredential(),
+        secrets.readCredential(Permission.ADMIN));
+  }
+
+  /** Serves {@code routes} on {@code port} with the member's address and certificate. */
+  public AdminServer startAdminServer(MemberConfig member, int port, List<Route> routes) {
+    SSLContext tlsContext =
+        config.tls()
+            ? PemFiles.createServerContext(
+                secrets.getCertificateFile(member.id()), secrets.getKeyFile(member.id()))
+            : null;
+    return new AdminServer(
+        member.resolveBindAddress(port), tlsContext, createAdminAuthorizer(), routes);
   }
 
   /** Returns {@code host:port} of the nodes from which a client can obtain the member list. */
   public List<String> listSeeds() {
     return Stream.of(Role.RELAY, Role.PRIMARY_GROUP)
         .flatMap(role -> config.getMembers(role).stream())
-        .map(member -> NetUtil.toSocketAddressString(member.host(), member.port()))
+        .map(member -> member.formatAddress(member.port()))
         .toList();
   }
 
   public URI getAdminUri(MemberConfig member) {
     return URI.create(
-        (config.tls() ? "https://" : "http://")
-            + NetUtil.toSocketAddressString(member.host(), member.adminPort())
-            + "/");
+        (config.tls() ? "https://" : "http://") + member.formatAddress(member.adminPort()) + "/");
   }
 }

@@ -1,5 +1,6 @@
 package dev.fencecache.launcher.config;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.fencecache.core.cluster.Member;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param host the name or address at which other processes reach the node
  * @param bindHost the address to listen on, if it differs from {@code host}
- * @param raftPort the port of a primary group member's Raft server
+ * @param drained whether the node is left out of the published member list
  * @param respPort the port of a gateway's RESP listener
  * @param httpPort the port of a gateway's HTTP listener
  */
@@ -32,9 +33,11 @@ public record MemberConfig(
     @Nullable String bindHost,
     int port,
     int adminPort,
-    @Nullable Integer raftPort,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        boolean drained,
     @Nullable Integer respPort,
     @Nullable Integer httpPort) {
+  public static final int DEFAULT_FIRST_PORT = 7400;
   public static final String LOOPBACK_HOST = "127.0.0.1";
 
   // An id is also a file name.
@@ -49,11 +52,14 @@ public record MemberConfig(
     checkHost("bind_host", bindHost);
     checkPort("port", port);
     checkPort("admin_port", adminPort);
-    checkPort("raft_port", raftPort);
+
     checkPort("resp_port", respPort);
     checkPort("http_port", httpPort);
-    if (raftPort != null && role != Role.PRIMARY_GROUP) {
-      throw new IllegalArgumentException("raft_port of id=" + id + " requires role=primary_group");
+    if (drained && role == Role.PRIMARY_GROUP) {
+      throw new IllegalArgumentException(
+          "id="
+              + id
+              + " has role=primary_group and cannot be drained or removed; use `member replace`");
     }
     boolean gateway = role == Role.GATEWAY;
     if (gateway != (respPort != null) || gateway != (httpPort != null)) {
@@ -71,18 +77,14 @@ public record MemberConfig(
         null,
         ports.next(),
         ports.next(),
-        role == Role.PRIMARY_GROUP ? ports.next() : null,
+        false,
         role == Role.GATEWAY ? ports.next() : null,
         role == Role.GATEWAY ? ports.next() : null);
   }
 
   /** Returns the number of ports that a node with {@code role} needs. */
   public static int countPorts(Role role) {
-    return switch (role) {
-      case GATEWAY -> 4;
-      case PRIMARY_GROUP -> 3;
-      case REPLICA, RELAY, CACHE -> 2;
-    };
+    return role == Role.GATEWAY ? 4 : 2;
   }
 
   /** Returns the conventional id of a node, such as {@code cache-1}. */
@@ -95,14 +97,21 @@ public record MemberConfig(
     return role.name().toLowerCase(Locale.ROOT);
   }
 
+  public MemberConfig withDrained(boolean value) {
+    return new MemberConfig(id, role, host, bindHost, port, adminPort, value, respPort, httpPort);
+  }
+
+  /** Returns {@code host:listenerPort}, with brackets around an IPv6 address. */
+  public String formatAddress(int listenerPort) {
+    return NetUtil.toSocketAddressString(host, listenerPort);
+  }
+
   public Member toMember() {
     return new Member(id, role, host, port);
   }
 
   public List<Integer> listPorts() {
-    return Stream.of(port, adminPort, raftPort, respPort, httpPort)
-        .filter(Objects::nonNull)
-        .toList();
+    return Stream.of(port, adminPort, respPort, httpPort).filter(Objects::nonNull).toList();
   }
 
   /** Returns the local address on which to listen for {@code listenerPort}. */

@@ -2,6 +2,7 @@ package dev.fencecache.launcher.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.core.signing.Signer;
 import java.io.IOException;
@@ -14,6 +15,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** The {@code secrets} directory beside a configuration file: one file of mode 0600 per secret. */
 public record Secrets(Path directory) {
@@ -65,7 +68,67 @@ public record Secrets(Path directory) {
   }
 
   public void writeSecret(String name, String secret) {
-    FileOperations.replaceFile(directory.resolve(name), secret.strip() + "\n", "rw-------");
+    writePrivateFile(directory.resolve(name), secret.strip() + "\n");
+  }
+
+  public Path getAuthorityCertificateFile() {
+    return directory.resolve("ca.pem");
+  }
+
+  Path getAuthorityKeyFile() {
+    return directory.resolve("ca.key");
+  }
+
+  public Path getCertificateFile(String nodeId) {
+    return directory.resolve(nodeId + ".tls.pem");
+  }
+
+  public Path getKeyFile(String nodeId) {
+    return directory.resolve(nodeId + ".tls.key");
+  }
+
+  /** Deletes the node's certificate and key, so that a later node with its id gets new ones. */
+  public void deleteCertificate(String nodeId) {
+    FileOperations.deleteRecursively(getCertificateFile(nodeId));
+    FileOperations.deleteRecursively(getKeyFile(nodeId));
+  }
+
+  List<Path> listFiles() {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(Files::isRegularFile).toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Returns whether {@code member} needs the file. A file named {@code NODE_ID.*} is that node's
+   * own.
+   */
+  boolean isNeededBy(Path file, MemberConfig member, Set<String> nodeIds) {
+    String name = file.getFileName().toString();
+    String stem = name.split("\\.", 2)[0];
+    if (file.equals(getAuthorityKeyFile())) {
+      return false;
+    }
+    if (nodeIds.contains(stem)) {
+      return stem.equals(member.id());
+    }
+    return !name.equals(SIGNING_SECRET)
+        || (member.role() != Role.GATEWAY && member.role() != Role.RELAY);
+  }
+
+  /** Copies {@code file} into this directory. */
+  void importFile(Path file) {
+    try {
+      writePrivateFile(directory.resolve(file.getFileName()), Files.readString(file));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  static void writePrivateFile(Path file, String contents) {
+    FileOperations.replaceFile(file, contents, "rw-------");
   }
 
   private static String formatCredentialName(Permission permission) {

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 
 /** The number of nodes in each role. */
 public record Topology(
@@ -21,6 +22,19 @@ public record Topology(
     Limits.checkRange("relay_count", relayCount, 0, MAX_COUNT);
     Limits.checkRange("cache_count", cacheCount, 0, MAX_COUNT);
     Limits.checkRange("gateway_count", gatewayCount, 0, MAX_COUNT);
+  }
+
+  public static Topology of(ClusterConfig config) {
+    return fromCounts(role -> config.getMembers(role).size());
+  }
+
+  public static Topology fromCounts(Function<Role, Integer> counts) {
+    return new Topology(
+        counts.apply(Role.PRIMARY_GROUP),
+        counts.apply(Role.REPLICA),
+        counts.apply(Role.RELAY),
+        counts.apply(Role.CACHE),
+        counts.apply(Role.GATEWAY));
   }
 
   public int getCount(Role role) {
@@ -41,12 +55,20 @@ public record Topology(
 
   /** Creates members on the loopback address, with conventional ids and the given ports. */
   public List<MemberConfig> createLoopbackMembers(Iterator<Integer> ports) {
+    return createMembers(role -> List.of(MemberConfig.LOOPBACK_HOST), host -> ports);
+  }
+
+  /** Creates members with conventional ids, assigning each role's nodes to its hosts in turn. */
+  public List<MemberConfig> createMembers(
+      Function<Role, List<String>> hostsOfRole, Function<String, Iterator<Integer>> portsOfHost) {
     var members = new ArrayList<MemberConfig>();
     for (Role role : Role.values()) {
       for (int number = 1; number <= getCount(role); number++) {
+        List<String> hosts = hostsOfRole.apply(role);
+        String host = hosts.get((number - 1) % hosts.size());
         members.add(
             MemberConfig.create(
-                MemberConfig.formatId(role, number), role, MemberConfig.LOOPBACK_HOST, ports));
+                MemberConfig.formatId(role, number), role, host, portsOfHost.apply(host)));
       }
     }
     return members;

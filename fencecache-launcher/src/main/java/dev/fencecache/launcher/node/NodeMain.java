@@ -1,17 +1,74 @@
 package dev.fencecache.launcher.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.fencecache.core.runtime.InjectedFaults;
+import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.server.admin.Json;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The entry point of a node process. It bypasses the command line parser to start faster. */
 public final class NodeMain {
   /** The environment variable that holds, as JSON, the faults in force from the start. */
   public static final String FAULTS_VARIABLE = "FENCECACHE_INJECTED_FAULTS";
 
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
+
   private NodeMain() {}
 
-  /** Returns the arguments of the node's process. */
+  /** Returns the arguments of {@link #main}. */
   public static List<String> createArguments(Path configFile, String nodeId, Path dataDirectory) {
     return List.of(configFile.toString(), nodeId, dataDirectory.toString());
+  }
+
+  /** Runs the node until SIGTERM or SIGINT, and then exits with 0. */
+  public static void main(String[] arguments) {
+    try {
+      Deployment deployment = Deployment.load(Path.of(arguments[0]));
+      var node =
+          new Node(
+              deployment,
+              arguments[1],
+              Path.of(arguments[2]),
+              readInitialFaults(deployment.config()),
+              RoleFactory::startServer);
+      Runtime.getRuntime()
+          .addShutdownHook(
+              new Thread(
+                  () -> {
+                    node.close();
+                    Runtime.getRuntime().halt(0);
+                  },
+                  "shutdown"));
+      node.startAdminServer();
+    } catch (IllegalArgumentException e) {
+      LOGGER.error("The node cannot start: {}", e.getMessage());
+      Runtime.getRuntime().halt(2);
+    } catch (UncheckedIOException e) {
+      LOGGER.error("The node cannot start: {}", e.getMessage());
+      Runtime.getRuntime().halt(1);
+    } catch (RuntimeException e) {
+      haltProcess(e);
+    }
+    new CompletableFuture<Void>().join();
+  }
+
+  private static InjectedFaults readInitialFaults(ClusterConfig config) {
+    String json = System.getenv(FAULTS_VARIABLE);
+    return json == null || !config.faultInjection()
+        ? InjectedFaults.NONE
+        : Json.parseKnownKeys(json.getBytes(UTF_8), InjectedFaults.class);
+  }
+
+  /** Ends the process at once, because continuing after {@code error} would be unsafe. */
+  static void haltProcess(Throwable error) {
+    LOGGER.error("The node stops after a fatal error", error);
+    Runtime.getRuntime().halt(1);
   }
 }

@@ -77,7 +77,8 @@ public final class PortReservation implements AutoCloseable {
     return lock;
   }
 
-  private static boolean isFree(int port) {
+  /** Returns whether nothing listens on the loopback port. */
+  public static boolean isFree(int port) {
     Optional<ServerSocket> socket = bindPort(port);
     socket.ifPresent(PortReservation::closeSocket);
     return socket.isPresent();

@@ -8,8 +8,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -32,7 +35,7 @@ public record NodeStatus(
     long cpuNanos,
     long residentBytes,
     Map<String, Double> metrics) {
-  private static final Path PROCESS_STATUS_FILE = Path.of("/proc/self/status");
+
   private static final Pattern RESIDENT_KIBIBYTES = Pattern.compile("VmRSS:\\s*(\\d+) kB");
 
   /** Takes a snapshot of this process without involving its event loop. */
@@ -54,8 +57,15 @@ public record NodeStatus(
         process.pid(),
         uptime.toMillis(),
         cpuNanos,
-        readResidentBytes(),
+        readResidentBytes(process.pid()),
         values);
+  }
+
+  /** Returns the primary. If a deposed one still claims the role, the higher position wins. */
+  public static Optional<NodeStatus> findPrimary(Collection<NodeStatus> statuses) {
+    return statuses.stream()
+        .filter(status -> status.getMetric("is_primary") == 1)
+        .max(Comparator.comparingDouble(status -> status.getMetric("applied_position")));
   }
 
   /** Returns the metric that has exactly these alternating label names and values, or 0. */
@@ -87,9 +97,11 @@ public record NodeStatus(
     return key.append('}').toString();
   }
 
-  private static long readResidentBytes() {
+  /** Returns the resident set size of a process, or 0 if it is unknown. */
+  public static long readResidentBytes(long pid) {
     try {
-      Matcher matcher = RESIDENT_KIBIBYTES.matcher(Files.readString(PROCESS_STATUS_FILE));
+      Matcher matcher =
+          RESIDENT_KIBIBYTES.matcher(Files.readString(Path.of("/proc/" + pid + "/status")));
       return matcher.find() ? Long.parseLong(matcher.group(1)) * 1024 : 0;
     } catch (IOException e) {
       return 0;

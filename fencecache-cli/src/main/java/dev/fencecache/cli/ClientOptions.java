@@ -1,0 +1,30 @@
+package dev.fencecache.cli;
+
+import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.runtime.Permission;
+import java.time.Duration;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A mixin that connects a client to a cluster. */
+public final class ClientOptions {
+  @Mixin private final ConfigOptions configOptions = new ConfigOptions();
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "SECONDS",
+      description = "The time limit for connecting and for each request.")
+  private int timeoutSeconds = 10;
+
+  public FenceCacheClient connect(Permission permission) {
+    Limits.checkRange("--timeout", timeoutSeconds, 1, 3600);
+    Duration timeout = Duration.ofSeconds(timeoutSeconds);
+    return configOptions
+        .loadDeployment()
+        .createClientBuilder(permission)
+        .timeout(timeout)
+        .connectTimeout(timeout)
+        .build();
+  }
+}

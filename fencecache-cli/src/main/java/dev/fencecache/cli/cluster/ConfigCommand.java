@@ -1,0 +1,43 @@
+package dev.fencecache.cli.cluster;
+
+import dev.fencecache.cli.ConfigOptions;
+import dev.fencecache.cli.Console;
+import dev.fencecache.launcher.Membership;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.server.admin.Json;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** The {@code config} commands. */
+@Command(name = "config", description = "Validate or publish the configuration file.")
+public final class ConfigCommand {
+  @Mixin private final Console console = new Console();
+
+  @Command(
+      name = "check",
+      description = "Validate the file and print it with every default filled in.")
+  void checkConfig(@Mixin ConfigOptions options) {
+    console.printLine("%s", Json.formatIndented(options.loadDeployment().config()).strip());
+  }
+
+  @Command(
+      name = "publish",
+      description =
+          "Apply the file's members, copy_count and uncached_prefixes to the running cluster and its clients.")
+  void publishConfig(@Mixin ConfigOptions options) {
+    Deployment deployment = options.loadDeployment();
+    console.printLine(
+        "The published version is %d",
+        Membership.publishConfig(deployment, deployment.config()).config().publishedVersion());
+  }
+
+  @Command(
+      name = "generate",
+      description =
+          "Generate missing credentials and certificates, and update the directory of each host.")
+  void generateFiles(@Mixin ConfigOptions options) {
+    Deployment deployment = options.loadDeployment();
+    deployment.generateFiles();
+    console.printLine("Every member has its secrets in %s", deployment.secrets().directory());
+  }
+}

@@ -1,0 +1,138 @@
+package dev.fencecache.cli.cluster;
+
+import dev.fencecache.cli.Console;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.ConfigFile;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.HostBundle;
+import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.config.Topology;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code init} command. */
+@Command(
+    name = "init",
+    description =
+        "Generate a cluster's configuration, credentials and certificates. A role with its own host list gets one node per entry.")
+public final class InitCommand implements Runnable {
+  @Mixin private final ClusterOptions clusterOptions = new ClusterOptions();
+  @Mixin private final Console console = new Console();
+
+  @Option(
+      names = "--output",
+      paramLabel = "DIRECTORY",
+      required = true,
+      description = "Where to write the files.",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER)
+  private Path outputDirectory = Path.of("");
+
+  @Option(
+      names = "--hosts",
+      paramLabel = "HOST",
+      split = ",",
+      defaultValue = MemberConfig.LOOPBACK_HOST,
+      description = "The hosts of the roles that have no list of their own.")
+  private List<String> sharedHosts = new ArrayList<>();
+
+  @Option(
+      names = "--first-port",
+      paramLabel = "PORT",
+      description = "Each host's ports are numbered from this one.")
+  private int firstPort = MemberConfig.DEFAULT_FIRST_PORT;
+
+  private final Map<Role, List<String>> hostsByRole = new EnumMap<>(Role.class);
+
+  @Option(
+      names = "--primary-hosts",
+      paramLabel = "HOST",
+      split = ",",
+      description = "The three hosts of the primary group.")
+  void setPrimaryHosts(List<String> hosts) {
+    hostsByRole.put(Role.PRIMARY_GROUP, hosts);
+  }
+
+  @Option(
+      names = "--replica-hosts",
+      paramLabel = "HOST",
+      split = ",",
+      description = "The hosts of the replicas.")
+  void setReplicaHosts(List<String> hosts) {
+    hostsByRole.put(Role.REPLICA, hosts);
+  }
+
+  @Option(
+      names = "--relay-hosts",
+      paramLabel = "HOST",
+      split = ",",
+      description = "The hosts of the relays.")
+  void setRelayHosts(List<String> hosts) {
+    hostsByRole.put(Role.RELAY, hosts);
+  }
+
+  @Option(
+      names = "--cache-hosts",
+      paramLabel = "HOST",
+      split = ",",
+      description = "The hosts of the cache nodes.")
+  void setCacheHosts(List<String> hosts) {
+    hostsByRole.put(Role.CACHE, hosts);
+  }
+
+  @Option(
+      names = "--gateway-hosts",
+      paramLabel = "HOST",
+      split = ",",
+      description = "The hosts of the gateways.")
+  void setGatewayHosts(List<String> hosts) {
+    hostsByRole.put(Role.GATEWAY, hosts);
+  }
+
+  @Override
+  public void run() {
+    Path configFile = outputDirectory.resolve(ConfigFile.DEFAULT_NAME);
+    if (Files.exists(configFile)) {
+      throw new IllegalArgumentException(
+          "--output=" + outputDirectory + " already holds " + ConfigFile.DEFAULT_NAME);
+    }
+    Topology topology = clusterOptions.overrideTopology(Topology.fromCounts(this::countNodes));
+    var portsByHost = new HashMap<String, Iterator<Integer>>();
+    List<MemberConfig> members =
+        topology.createMembers(
+            role -> hostsByRole.getOrDefault(role, sharedHosts),
+            host ->
+                portsByHost.computeIfAbsent(
+                    host, _ -> IntStream.iterate(firstPort, port -> port + 1).iterator()));
+    Deployment deployment =
+        Deployment.save(
+            configFile,
+            clusterOptions.overrideSettings(ClusterConfig.builder()).members(members).build());
+    console.printLine(
+        "Wrote %s with %d members, and its secrets to %s",
+        configFile, members.size(), deployment.secrets().directory());
+    if (members.stream().allMatch(MemberConfig::isLoopbackOnly)) {
+      console.printLine("Start it with: fencecache up --data-dir %s", outputDirectory);
+    } else {
+      console.printLine(
+          "Copy %s/HOST to each host, and run there for each of its nodes:%n  fencecache node --config %s --id NODE_ID",
+          HostBundle.getBundlesDirectory(deployment), ConfigFile.DEFAULT_NAME);
+    }
+  }
+
+  private int countNodes(Role role) {
+    List<String> hosts = hostsByRole.get(role);
+    return hosts == null ? ClusterOptions.DEFAULT_TOPOLOGY.getCount(role) : hosts.size();
+  }
+}

@@ -1,0 +1,53 @@
+package dev.fencecache.cli.cluster;
+
+import dev.fencecache.cli.Console;
+import dev.fencecache.cli.DataDirectoryOption;
+import dev.fencecache.launcher.LocalCluster;
+import dev.fencecache.launcher.Membership;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The {@code restart} command. */
+@Command(
+    name = "restart",
+    description =
+        "Restart nodes of the local cluster one at a time, each after the previous one serves.")
+public final class RestartCommand implements Runnable {
+  @Mixin private final DataDirectoryOption dataDirectory = new DataDirectoryOption();
+  @Mixin private final StartTimeoutOption timeoutOption = new StartTimeoutOption();
+  @Mixin private final Console console = new Console();
+
+  @Parameters(
+      paramLabel = "NODE_ID",
+      description = "The nodes to restart. By default, every running node.")
+  private @Nullable List<String> nodeIds;
+
+  @Override
+  public void run() {
+    Duration timeout = timeoutOption.getTimeout();
+    try (LocalCluster cluster = dataDirectory.openCluster()) {
+      List<String> selectedIds =
+          nodeIds != null
+              ? nodeIds
+              : cluster.getNodeIds().stream()
+                  .filter(nodeId -> cluster.findProcess(nodeId).isPresent())
+                  .toList();
+      cluster.checkNodeIds(selectedIds);
+      if (selectedIds.isEmpty()) {
+        throw new IllegalStateException(
+            "no node is running; start the cluster with `fencecache up`");
+      }
+      for (String nodeId : selectedIds) {
+        Membership.checkQuorumWithout(cluster.getDeployment(), nodeId);
+        cluster.stopNode(nodeId);
+        cluster.startNode(nodeId);
+        cluster.waitUntilServing(List.of(nodeId), timeout);
+        console.printLine("Restarted: %s", nodeId);
+      }
+    }
+  }
+}

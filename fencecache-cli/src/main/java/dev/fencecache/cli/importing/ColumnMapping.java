@@ -1,0 +1,86 @@
+package dev.fencecache.cli.importing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.data.Limits;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the key and the value among a record's columns. Names match regardless of letter case and
+ * surrounding white space.
+ *
+ * @param keyColumn null for the column named "key", or else "id"
+ * @param valueColumn null for the whole record as JSON, unless its only other column is "value"
+ */
+record ColumnMapping(@Nullable String keyColumn, String keyPrefix, @Nullable String valueColumn) {
+  static final int NOT_FOUND = -1;
+
+  private static final Pattern OUTER_SPACE =
+      Pattern.compile("^[\\h\\v\\uFEFF\\u200B]+|[\\h\\v\\uFEFF\\u200B]+$");
+
+  int findKeyIndex(List<String> names) {
+    if (keyColumn != null) {
+      return findIndex(names, keyColumn);
+    }
+    int index = findIndex(names, "key");
+    return index == NOT_FOUND ? findIndex(names, "id") : index;
+  }
+
+  /** Returns the index of the value, or {@link #NOT_FOUND} if the value is the whole record. */
+  int findValueIndex(long lineNumber, List<String> names) {
+    if (valueColumn == null) {
+      return names.size() == 2 ? findIndex(names, "value") : NOT_FOUND;
+    }
+    int index = findIndex(names, valueColumn);
+    if (index == NOT_FOUND) {
+      throw new InputException(
+          lineNumber, "--value-column=" + valueColumn + " is not among the columns " + names);
+    }
+    return index;
+  }
+
+  InputException createMissingKeyError(long lineNumber, List<String> names) {
+    return new InputException(
+        lineNumber,
+        "no column is named %s among %s; name the key's column with --key-column"
+            .formatted(keyColumn == null ? "\"key\" or \"id\"" : "\"" + keyColumn + "\"", names));
+  }
+
+  Row createRow(long lineNumber, String keyText, String valueText) {
+    String key = keyPrefix + keyText;
+    byte[] value = valueText.getBytes(UTF_8);
+    if (keyText.isEmpty()) {
+      throw new InputException(lineNumber, "the key is empty");
+    }
+    if (key.startsWith(ClusterView.RESERVED_PREFIX)) {
+      throw new InputException(
+          lineNumber, "the key prefix " + ClusterView.RESERVED_PREFIX + " is reserved");
+    }
+    try {
+      Limits.checkRange("key_bytes", key.getBytes(UTF_8).length, 1, Limits.MAX_KEY_BYTES);
+      Limits.checkRange("value_bytes", value.length, 0, Limits.MAX_VALUE_BYTES);
+    } catch (IllegalArgumentException e) {
+      throw new InputException(lineNumber, e.getMessage(), e);
+    }
+    return new Row(lineNumber, key, value);
+  }
+
+  /** Removes surrounding white space, including the no-break and zero-width kinds. */
+  static String stripSpace(String text) {
+    return OUTER_SPACE.matcher(text).replaceAll("");
+  }
+
+  private static int findIndex(List<String> names, String expected) {
+    int exactIndex = names.indexOf(expected);
+    return exactIndex != NOT_FOUND
+        ? exactIndex
+        : IntStream.range(0, names.size())
+            .filter(index -> stripSpace(names.get(index)).equalsIgnoreCase(expected))
+            .findFirst()
+            .orElse(NOT_FOUND);
+  }
+}

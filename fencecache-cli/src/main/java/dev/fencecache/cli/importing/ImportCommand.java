@@ -1,0 +1,161 @@
+package dev.fencecache.cli.importing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.fencecache.cli.ClientOptions;
+import dev.fencecache.cli.Console;
+import dev.fencecache.cli.FenceCacheCommand;
+import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.core.runtime.Permission;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code import} command. */
+@Command(
+    name = "import",
+    description =
+        "Commit the rows of a CSV or JSON Lines file. Nothing is committed unless the whole file is valid.")
+public final class ImportCommand implements Callable<Integer> {
+  private enum Format {
+    CSV,
+    JSONL
+  }
+
+  @Mixin private final ClientOptions clientOptions = new ClientOptions();
+  @Mixin private final Console console = new Console();
+
+  @Parameters(
+      paramLabel = "FILE",
+      description = "The input file, or - for standard input.",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER)
+  private Path inputFile = Path.of("-");
+
+  @Option(
+      names = "--format",
+      paramLabel = "csv|jsonl",
+      description = "By default jsonl if the text starts with { or [, otherwise csv.")
+  private @Nullable Format format;
+
+  @Option(
+      names = "--key-column",
+      paramLabel = "NAME",
+      description = "The column or field that holds the key. By default key, or else id.")
+  private @Nullable String keyColumn;
+
+  @Option(
+      names = "--key-prefix",
+      paramLabel = "TEXT",
+      description = "Text to put before each key, such as product:")
+  private @Nullable String keyPrefix;
+
+  @Option(
+      names = "--value-column",
+      paramLabel = "NAME",
+      description =
+          "The column or field that holds the value. By default the value is the whole record as JSON, unless the only other column is named value.")
+  private @Nullable String valueColumn;
+
+  @Option(
+      names = "--delimiter",
+      paramLabel = "CHARACTER",
+      description =
+          "The CSV delimiter. By default the comma, semicolon, tab or | that the header uses.")
+  private @Nullable Character delimiter;
+
+  @Option(names = "--encoding", paramLabel = "NAME", description = "The file's character encoding.")
+  private Charset encoding = UTF_8;
+
+  @Option(
+      names = "--keep-last",
+      description = "Import the last row of a repeated key instead of rejecting the file.")
+  private boolean keepLast;
+
+  @Option(
+      names = "--dry-run",
+      description = "Validate the file and print its rows as JSON Lines. Needs no cluster.")
+  private boolean dryRun;
+
+  @Override
+  public Integer call() throws IOException {
+    boolean standardInput = inputFile.toString().equals("-");
+    if (Files.isDirectory(inputFile)) {
+      throw new IllegalArgumentException("path=" + inputFile + " is a directory");
+    }
+    if (!standardInput && Files.isRegularFile(inputFile)) {
+      importFile(inputFile);
+      return FenceCacheCommand.EXIT_SUCCESS;
+    }
+    // A pipe can be read only once, and the import makes several passes.
+    Path copy = Files.createTempFile("fencecache-import", null);
+    copy.toFile().deleteOnExit();
+    try (InputStream input = standardInput ? System.in : Files.newInputStream(inputFile);
+        OutputStream output = Files.newOutputStream(copy)) {
+      input.transferTo(output);
+    }
+    importFile(copy);
+    return FenceCacheCommand.EXIT_SUCCESS;
+  }
+
+  private void importFile(Path path) throws IOException {
+    try {
+      RowSource source = openSource(new TextFile(path, encoding));
+      var importer = new Importer(source, console.getErr());
+      int rowCount = importer.validateRows(keepLast);
+      if (dryRun) {
+        source.readRows(
+            row ->
+                console.printJsonLine(
+                    new TreeMap<>(
+                        Map.of("key", row.key(), "value", new String(row.value(), UTF_8)))));
+        return;
+      }
+      try (FenceCacheClient client = clientOptions.connect(Permission.COMMIT)) {
+        importer.commitRows(client::commitAsync);
+      }
+      console.printLine("Imported %,d %s", rowCount, rowCount == 1 ? "row" : "rows");
+    } catch (InputException e) {
+      throw new IllegalArgumentException(
+          Console.escapeControlCharacters(inputFile + ", " + e.getMessage()), e);
+    }
+  }
+
+  private RowSource openSource(TextFile file) throws IOException {
+    file.checkEncoding();
+    var mapping =
+        new ColumnMapping(keyColumn, Objects.requireNonNullElse(keyPrefix, ""), valueColumn);
+    if ((format == null ? inferFormat(file) : format) == Format.JSONL) {
+      return new JsonLinesSource(file, mapping);
+    }
+    CsvHeader header = CsvHeader.find(file, mapping, delimiter);
+    if (header.lineNumber() > 1) {
+      console
+          .getErr()
+          .printf(
+              "The header is on line %d; the lines above it are skipped%n", header.lineNumber());
+    }
+    return new CsvSource(file, mapping, header);
+  }
+
+  private static Format inferFormat(TextFile file) throws IOException {
+    try (BufferedReader reader = file.openReader()) {
+      String firstLine =
+          reader.lines().map(String::strip).filter(line -> !line.isEmpty()).findFirst().orElse("");
+      return firstLine.startsWith("{") || firstLine.startsWith("[") ? Format.JSONL : Format.CSV;
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.fencecache.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.cli.CommandResult;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.config.PemFiles;
+import dev.fencecache.launcher.config.Topology;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class InitCommandTest {
+  @TempDir Path directory;
+
+  @BeforeEach
+  void generateCluster() {
+    CommandResult.runCommand(
+            "init",
+            "--output",
+            directory,
+            "--hosts=a.example,b.example,c.example",
+            "--cache-hosts=cache.example",
+            "--gateway-hosts=gateway.example")
+        .assertSuccess();
+  }
+
+  @Test
+  void issuesACertificateForEachNodesHost() throws GeneralSecurityException {
+    Deployment deployment = Deployment.load(directory.resolve("fencecache.json"));
+    X509Certificate authority =
+        PemFiles.readCertificates(deployment.secrets().getAuthorityCertificateFile()).getFirst();
+
+    assertThat(Topology.of(deployment.config())).isEqualTo(new Topology(3, 2, 3, 1, 1));
+    for (MemberConfig member : deployment.config().members()) {
+      X509Certificate certificate =
+          PemFiles.readCertificates(deployment.secrets().getCertificateFile(member.id()))
+              .getFirst();
+      certificate.verify(authority.getPublicKey());
+      assertThat(certificate.getSubjectAlternativeNames())
+          .containsExactly(List.of(2, member.host()));
+    }
+  }
+
+  @Test
+  void givesAHostOnlyTheSecretsOfItsNodes() throws IOException {
+    Path secrets = directory.resolve("hosts/gateway.example/secrets");
+
+    assertThat(secrets.toFile().list())
+        .contains("ca.pem", "gateway-1.tls.key")
+        .doesNotContain("ca.key", "cache-1.tls.key", "signing.secret");
+    assertThat(directory.resolve("hosts/cache.example/secrets/signing.secret"))
+        .hasSameTextualContentAs(directory.resolve("secrets/signing.secret"));
+    assertThat(
+            PosixFilePermissions.toString(
+                Files.getPosixFilePermissions(secrets.resolve("gateway-1.tls.key"))))
+        .isEqualTo("rw-------");
+  }
+
+  @Test
+  void generatesDifferentSecretsForEachCluster() throws IOException {
+    CommandResult.runCommand("init", "--output", directory.resolve("other")).assertSuccess();
+
+    assertThat(directory.resolve("other/secrets/signing.secret"))
+        .content()
+        .isNotEqualTo(Files.readString(directory.resolve("secrets/signing.secret")));
+  }
+
+  @Test
+  void refusesToOverwriteACluster() {
+    CommandResult.runCommand("init", "--output", directory).assertError(2, "already holds");
+  }
+}

@@ -1,0 +1,174 @@
+package dev.fencecache.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.abort;
+
+import dev.fencecache.cli.TestCluster;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.process.OwnedProcesses;
+import dev.fencecache.launcher.status.NodeSummary;
+import java.io.File;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LocalCommandsIT {
+  private static TestCluster cluster;
+
+  @TempDir Path scratchDirectory;
+
+  @BeforeAll
+  static void startCluster(@TempDir Path directory) {
+    cluster =
+        TestCluster.start(
+            directory.resolve("data directory"), "--replicas=0", "--relays=1", "--caches=1");
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @Test
+  void putsGetsAndDeletesARow() {
+    cluster.runCommand("put", "@product:1", "café", "--if-version=0").assertSuccess();
+    cluster.runCommand("put", "@product:1", "other", "--if-version=0").assertError(1, "ersion");
+    assertThat(cluster.runCommand("get", "@product:1", "--json").assertSuccess())
+        .contains("\"value\":\"café\"");
+
+    cluster.runCommand("delete", "@product:1").assertSuccess();
+
+    assertThat(cluster.runCommand("get", "@product:1", "--json").assertSuccess())
+        .contains("\"present\":false");
+    cluster.runCommand("get", "@product:1", "--fail-if-absent").assertError(1, "no such row");
+  }
+
+  @Test
+  void keepsRowsAcrossDownAndUp() {
+    cluster.runCommand("put", "product:2", "durable").assertSuccess();
+
+    assertThat(cluster.runCommand("down").assertSuccess()).contains("Stopped 5 nodes");
+    assertThat(cluster.runCommand("status").exitCode()).isEqualTo(1);
+    cluster.runCommand("up").assertSuccess();
+
+    assertThat(cluster.runCommand("get", "product:2", "--json").assertSuccess())
+        .contains("durable");
+  }
+
+  @Test
+  void importsEveryRowOfAValidFileAndNoneOfAnInvalidOne() throws IOException {
+    String rows =
+        IntStream.range(0, 5000)
+            .mapToObj(index -> "row:" + index + ",first\n")
+            .collect(Collectors.joining());
+    Path file =
+        Files.writeString(
+            scratchDirectory.resolve("rows.csv"), "key,value\n" + rows + "row:0,last\n");
+
+    cluster.runCommand("import", file).assertError(2, "line 5002");
+    cluster.runCommand("get", "row:1", "--fail-if-absent").assertError(1, "no such row");
+
+    assertThat(cluster.runCommand("import", file, "--keep-last").assertSuccess())
+        .contains("Imported 5,000 rows");
+    assertThat(cluster.runCommand("get", "row:0", "--json").assertSuccess()).contains("last");
+    assertThat(cluster.runCommand("get", "row:4999", "--json").assertSuccess()).contains("first");
+  }
+
+  @Test
+  void rejectsBadUsage() {
+    cluster.runCommand("up", "--caches=9").assertError(2, "differ from the existing cluster");
+    cluster
+        .runCommand("stop", "cache-1", "cache-9")
+        .assertError(2, "node_id=cache-9 is not a member");
+    cluster.runCommand("get", "k".repeat(1025)).assertError(2, "key_bytes=1025");
+
+    assertThat(cluster.fetchStatus().nodes())
+        .extracting(NodeSummary::state)
+        .containsOnly("serving");
+  }
+
+  @Test
+  void reportsAnOccupiedPort() throws IOException {
+    int port = cluster.loadDeployment().config().getMember("cache-1").port();
+    cluster.runCommand("stop", "cache-1").assertSuccess();
+    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      cluster.runCommand("start", "cache-1").assertError(1, "cannot listen", String.valueOf(port));
+      assertThat(cluster.fetchStatus().warnings()).contains("Not serving: cache-1");
+    } finally {
+      cluster.runCommand("start", "cache-1").assertSuccess();
+    }
+  }
+
+  @Test
+  void runsTheCanary() {
+    assertThat(
+            cluster.runCommand("canary", "--count=3", "--interval-ms=10").assertSuccess().lines())
+        .hasSize(3)
+        .allMatch(line -> line.startsWith("ok version="));
+  }
+
+  @Test
+  void rendersKeysAsTextOnTheStatusPage() throws IOException, InterruptedException {
+    String key = "<img src=x>";
+    cluster.runCommand("put", key, "v".repeat(50_000)).assertSuccess();
+    cluster.runCommand("get", key, "--json").assertSuccess();
+    Deployment deployment = cluster.loadDeployment();
+
+    String document = renderPage(deployment.getAdminUri(deployment.config().getMember("relay-1")));
+
+    assertThat(document)
+        .contains("5 of 5", "serving (primary)", "&lt;img src=x&gt;")
+        .doesNotContain("<img");
+  }
+
+  private String renderPage(URI uri) throws IOException, InterruptedException {
+    Path output = scratchDirectory.resolve("document.html");
+    var command =
+        new ArrayList<>(
+            List.of(
+                findChromium(),
+                "--headless",
+                "--disable-gpu",
+                "--disable-quic",
+                "--no-first-run",
+                "--disable-background-networking",
+                "--disable-component-update",
+                "--disable-sync",
+                "--user-data-dir=" + scratchDirectory.resolve("profile"),
+                "--virtual-time-budget=900",
+                "--dump-dom",
+                uri.toString()));
+    if (System.getProperty("user.name").equals("root")) {
+      command.add("--no-sandbox");
+    }
+    Process browser =
+        OwnedProcesses.start(
+            new ProcessBuilder(command)
+                .redirectOutput(output.toFile())
+                .redirectError(ProcessBuilder.Redirect.DISCARD));
+    assertThat(browser.waitFor(2, TimeUnit.MINUTES)).isTrue();
+    return Files.readString(output);
+  }
+
+  private static String findChromium() {
+    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+        .map(directory -> Path.of(directory, "chromium"))
+        .filter(Files::isExecutable)
+        .map(Path::toString)
+        .findFirst()
+        .orElseGet(() -> abort("chromium is not on PATH"));
+  }
+}

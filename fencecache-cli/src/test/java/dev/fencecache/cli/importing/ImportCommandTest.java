@@ -1,0 +1,142 @@
+package dev.fencecache.cli.importing;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.cli.CommandResult;
+import dev.fencecache.server.admin.Json;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ImportCommandTest {
+  private static final String CLEAN_CSV =
+      "id,name,price\n007,Café,\"1,50\"\n8,\"say \"\"hi\"\"\",2.10\n";
+  private static final Map<String, String> EXPECTED_ROWS =
+      Map.of(
+          "007",
+          "{\"id\":\"007\",\"name\":\"Café\",\"price\":\"1,50\"}",
+          "8",
+          "{\"id\":\"8\",\"name\":\"say \\\"hi\\\"\",\"price\":\"2.10\"}");
+
+  record PrintedRow(String key, String value) {}
+
+  @TempDir Path directory;
+
+  static Stream<String> listCsvVariants() {
+    return Stream.of(
+        CLEAN_CSV,
+        "\uFEFF" + CLEAN_CSV.replace("\n", "\r\n"),
+        CLEAN_CSV.replace("\n", "\r"),
+        CLEAN_CSV.strip(),
+        "Catalog export,,\n\n" + CLEAN_CSV + ",,\n\n",
+        CLEAN_CSV.replace("\n", ",,\n"),
+        CLEAN_CSV.replace("\n8", "\nid,name,price\n8"),
+        "sep=;\nid;name;price\n007;Café;1,50\n8;\"say \"\"hi\"\"\";2.10\n",
+        "id\tname\tprice\n007\tCafé\t1,50\n8\tsay \"hi\"\t2.10\n",
+        "id, name , price\n007, Café, \"1,50\"\n8, \"say \"\"hi\"\"\", 2.10\n");
+  }
+
+  @ParameterizedTest
+  @MethodSource("listCsvVariants")
+  void readsTheSameRowsFromEachCsvVariant(String text) throws IOException {
+    assertThat(parseRows(importText(text, UTF_8))).isEqualTo(EXPECTED_ROWS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{\"id\":1,\"price\":1.10,\"tags\":[1e2,{\"a\":null}]}\n{\"key\":\"b\",\"value\":\"text\"}\n",
+        "\uFEFF\r\n{\"id\": 1, \"price\": 1.10,\r\n \"tags\": [1e2, {\"a\": null}]}\r\n\r\n{\"value\":\"text\",\"key\":\"b\"}",
+        "[{\"id\":1,\"price\":1.10,\"tags\":[1e2,{\"a\":null}]},\n{\"key\":\"b\",\"value\":\"text\"}]"
+      })
+  void readsJsonWithoutChangingNumbers(String text) throws IOException {
+    assertThat(parseRows(importText(text, UTF_8)))
+        .isEqualTo(
+            Map.of("1", "{\"id\":1,\"price\":1.10,\"tags\":[1e2,{\"a\":null}]}", "b", "text"));
+  }
+
+  static Stream<Arguments> listInvalidFiles() {
+    return Stream.of(
+        Arguments.of("", "line 1: the file has no header"),
+        Arguments.of("sku,name\n1,key\n2,lock\n", "line 1: no column is named \"key\" or \"id\""),
+        Arguments.of("id,a,a\n1,2,3\n", "line 1: the header has the column \"a\" twice"),
+        Arguments.of(
+            "key,value\na,\"two\nlines\"\n\nb,1,50\n", "line 5: cell 3 has no column name"),
+        Arguments.of("Title\nkey,value\na,1\nb\n", "line 4: the row has 1 cells"),
+        Arguments.of("key,value\na,1\nb,\"open\nc,3\n", "line 3: a quoted cell is not closed"),
+        Arguments.of("key,value\n,1\n", "line 2: the key is empty"),
+        Arguments.of("key,value\na,1\nb,2\na,3\n", "line 4: key=a also occurs on line 2"),
+        Arguments.of(
+            "key,value\n4.00638E+12,1\n",
+            "line 2: key=4.00638E+12 is a number that a spreadsheet has rounded"),
+        Arguments.of("key,value\n" + "k".repeat(1025) + ",1\n", "line 2: key_bytes=1025"),
+        Arguments.of(
+            "key,value\n__fencecache:members,1\n",
+            "line 2: the key prefix __fencecache: is reserved"),
+        Arguments.of("{\"id\":1}\n{\"id\":2\n{\"id\":3}\n", "line 2: invalid JSON"),
+        Arguments.of("{\"id\":1}\n42\n", "line 2: expected a JSON object"),
+        Arguments.of(
+            "{\"id\":1.5}\n", "line 1: the key field \"id\" must be a string or an integer"),
+        Arguments.of("{\"key\":\"a\",\"value\":null}\n", "line 1: the value is null"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listInvalidFiles")
+  void namesTheLineOfAnError(String text, String expectedMessage) throws IOException {
+    CommandResult result = importText(text, UTF_8);
+
+    result.assertError(2, expectedMessage);
+    assertThat(result.output()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"windows-1252", "UTF-16"})
+  void readsAnotherEncodingOnlyIfItIsNamed(String encoding) throws IOException {
+    importText(CLEAN_CSV, Charset.forName(encoding))
+        .assertError(2, "is not UTF-8 text", "--encoding");
+
+    assertThat(parseRows(importText(CLEAN_CSV, Charset.forName(encoding), "--encoding", encoding)))
+        .isEqualTo(EXPECTED_ROWS);
+  }
+
+  @Test
+  void selectsTheNamedColumns() throws IOException {
+    CommandResult result =
+        importText(
+            "Name,SKU,Page\nkettle,42,\" a\nb \"\n",
+            UTF_8,
+            "--key-column=sku",
+            "--value-column=page",
+            "--key-prefix=product:");
+
+    assertThat(parseRows(result)).isEqualTo(Map.of("product:42", " a\nb "));
+  }
+
+  private CommandResult importText(String text, Charset encoding, String... options)
+      throws IOException {
+    Path file = Files.writeString(directory.resolve("rows"), text, encoding);
+    return CommandResult.runCommand(
+        Stream.concat(Stream.of("import", "--dry-run", file.toString()), Arrays.stream(options))
+            .toArray());
+  }
+
+  private static Map<String, String> parseRows(CommandResult result) {
+    return result
+        .assertSuccess()
+        .lines()
+        .map(line -> Json.parseKnownKeys(line.getBytes(UTF_8), PrintedRow.class))
+        .collect(Collectors.toMap(PrintedRow::key, PrintedRow::value));
+  }
+}

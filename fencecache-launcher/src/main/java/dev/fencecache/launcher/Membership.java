@@ -1,0 +1,111 @@
+package dev.fencecache.launcher;
+
+import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.ReadOptions;
+import dev.fencecache.client.ReadResult;
+import dev.fencecache.client.Transaction;
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.server.admin.NodeState;
+import dev.fencecache.server.admin.NodeStatus;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/** Publishes the member list through its database row, and checks that a change to it is safe. */
+public final class Membership {
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  private Membership() {}
+
+  /**
+   * Publishes the view of {@code config} unless it is the current one, and then saves {@code
+   * config}. Fails if the row was last published from another copy of the configuration file, whose
+   * changes this call would undo.
+   */
+  public static Deployment publishConfig(Deployment deployment, ClusterConfig config) {
+    byte[] rowKey = ClusterView.ROW_KEY.getBytes();
+    try (FenceCacheClient client =
+        deployment
+            .createClientBuilder(Permission.ADMIN)
+            .timeout(TIMEOUT)
+            .connectTimeout(TIMEOUT)
+            .build()) {
+      ReadResult row = client.get(rowKey, ReadOptions.primary());
+      byte[] encodedView = row.getValue();
+      long version = encodedView == null ? 0 : ClusterViewCodec.decodeView(encodedView).version();
+      if (!Arrays.equals(encodedView, encodeView(config, version))) {
+        if (version > config.publishedVersion()) {
+          throw new IllegalStateException(
+              "the cluster's member list has version=%d, but %s has published_version=%d; use the latest copy of the file, or set published_version=%d to overwrite the list"
+                  .formatted(version, deployment.configFile(), config.publishedVersion(), version));
+        }
+        version = config.publishedVersion() + 1;
+        client.commit(
+            Transaction.builder()
+                .putIfVersion(rowKey, encodeView(config, version), row.getVersion())
+                .build());
+      }
+      ClusterConfig published = config.toBuilder().publishedVersion(version).build();
+      return published.equals(deployment.config())
+          ? deployment
+          : Deployment.save(deployment.configFile(), published);
+    }
+  }
+
+  /**
+   * Throws {@link IllegalStateException} if stopping the node would leave no primary group
+   * majority.
+   */
+  public static void checkQuorumWithout(Deployment deployment, String nodeId) {
+    if (deployment.config().getMember(nodeId).role() == Role.PRIMARY_GROUP) {
+      List<MemberConfig> others =
+          deployment.config().getMembers(Role.PRIMARY_GROUP).stream()
+              .filter(member -> !member.id().equals(nodeId))
+              .toList();
+      checkServing(deployment, others, "the primary group has no majority without " + nodeId);
+    }
+  }
+
+  /**
+   * Throws {@link IllegalStateException}, stating {@code consequence}, unless all members serve.
+   */
+  public static void checkServing(
+      Deployment deployment, List<MemberConfig> members, String consequence) {
+    Map<String, NodeStatus> statuses = fetchStatuses(deployment, members);
+    for (MemberConfig member : members) {
+      NodeStatus status = statuses.get(member.id());
+      if (status == null || status.state() != NodeState.SERVING) {
+        throw new IllegalStateException(
+            "node_id=" + member.id() + " is not serving, so " + consequence);
+      }
+    }
+  }
+
+  /** Throws {@link IllegalStateException} if the member answers on its admin port. */
+  public static void checkStopped(Deployment deployment, MemberConfig member) {
+    if (!fetchStatuses(deployment, List.of(member)).isEmpty()) {
+      throw new IllegalStateException(
+          "node_id=" + member.id() + " is running on host=" + member.host() + "; stop it first");
+    }
+  }
+
+  private static Map<String, NodeStatus> fetchStatuses(
+      Deployment deployment, List<MemberConfig> members) {
+    try (var adminClient = new AdminClient(deployment)) {
+      return adminClient.fetchStatuses(members, TIMEOUT);
+    }
+  }
+
+  private static byte[] encodeView(ClusterConfig config, long version) {
+    ClusterView view = config.toView();
+    return ClusterViewCodec.encodeView(
+        new ClusterView(version, view.members(), view.copyCount(), view.uncachedPrefixes()));
+  }
+}

@@ -1,0 +1,157 @@
+package dev.fencecache.launcher.node;
+
+import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.core.runtime.InjectedFaults;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.config.PemFiles;
+import dev.fencecache.launcher.status.ClusterMonitor;
+import dev.fencecache.launcher.status.StatusPage;
+import dev.fencecache.server.admin.AdminServer;
+import dev.fencecache.server.admin.Json;
+import dev.fencecache.server.admin.NodeState;
+import dev.fencecache.server.admin.NodeStatus;
+import dev.fencecache.server.admin.PrometheusExporter;
+import dev.fencecache.server.admin.Route;
+import dev.fencecache.store.StoreCodec;
+import dev.fencecache.transport.NettyRuntime;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running node of any role, with its event loop and admin port. */
+final class Node implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+  private static final long READINESS_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+
+  private final long startNanos = System.nanoTime();
+  private final AtomicReference<NodeState> state = new AtomicReference<>(NodeState.STARTING);
+  private final Deployment deployment;
+  private final MemberConfig member;
+  private final NettyRuntime runtime;
+  private final RoleServer server;
+  private final ClusterMonitor monitor;
+  private volatile @Nullable AdminServer adminServer;
+
+  Node(
+      Deployment deployment,
+      String nodeId,
+      Path dataDirectory,
+      InjectedFaults faults,
+      Function<NodeEnvironment, RoleServer> serverFactory) {
+    this.deployment = deployment;
+    member = deployment.config().getMember(nodeId);
+    monitor = new ClusterMonitor(deployment.configFile());
+    runtime =
+        new NettyRuntime(
+            nodeId,
+            deployment.createNodeTransportSettings(nodeId).withCodec(StoreCodec.createCodec()));
+    try {
+      runtime.setFaults(faults);
+      server = serverFactory.apply(new NodeEnvironment(deployment, member, runtime, dataDirectory));
+      runtime.execute(this::checkReadiness);
+
+    } catch (RuntimeException e) {
+      runtime.close();
+      throw e;
+    }
+  }
+
+  void startAdminServer() {
+    registerGauges();
+    adminServer = deployment.startAdminServer(member, member.adminPort(), createRoutes());
+  }
+
+  NodeState getState() {
+    return Objects.requireNonNull(state.get());
+  }
+
+  /** Fails the readiness check, completes the requests in flight, and closes every connection. */
+  @Override
+  public void close() {
+    state.set(NodeState.DRAINING);
+    server.stop();
+    runtime.close();
+    if (adminServer != null) {
+      adminServer.close();
+    }
+    monitor.close();
+    LOGGER.info("node_id={} has stopped", member.id());
+  }
+
+  // Readiness is never withdrawn for lag or an outage of the primary, which affect all nodes at
+  // once.
+  private void checkReadiness() {
+    if (!server.isReady()) {
+      runtime.schedule(READINESS_INTERVAL_NANOS, this::checkReadiness);
+    } else if (state.compareAndSet(NodeState.STARTING, NodeState.SERVING)) {
+      LOGGER.info(
+          "node_id={} is serving at address={}", member.id(), member.formatAddress(member.port()));
+    }
+  }
+
+  private void registerGauges() {
+    Metrics metrics = runtime.getMetrics();
+    metrics.registerGauge("ready", () -> getState() == NodeState.SERVING ? 1 : 0);
+    if (deployment.config().tls()) {
+      Instant expiry =
+          PemFiles.readCertificates(deployment.secrets().getCertificateFile(member.id()))
+              .getFirst()
+              .getNotAfter()
+              .toInstant();
+      metrics.registerGauge(
+          "certificate_expiry_timestamp_seconds", () -> (double) expiry.getEpochSecond());
+    }
+  }
+
+  private List<Route> createRoutes() {
+    var routes = new ArrayList<>(server.createRoutes());
+    routes.addAll(StatusPage.createRoutes(monitor));
+    routes.add(
+        PrometheusExporter.createRoute(
+            runtime.getMetrics(),
+            "node",
+            member.id(),
+            "role",
+            MemberConfig.formatRole(member.role())));
+    routes.add(Route.ofGet("/livez", Route.Access.PUBLIC, () -> Route.Response.ofText(200, "ok")));
+    routes.add(Route.ofGet("/readyz", Route.Access.PUBLIC, this::reportReadiness));
+    routes.add(Route.ofGet("/status", Route.Access.MONITORING, this::reportStatus));
+    if (deployment.config().faultInjection()) {
+      routes.add(new Route("PUT", "/faults", Route.Access.ADMIN, this::replaceFaults));
+    }
+    return routes;
+  }
+
+  private Route.Response reportReadiness() {
+    NodeState currentState = getState();
+    return Route.Response.ofText(
+        currentState == NodeState.SERVING ? 200 : 503,
+        currentState.name().toLowerCase(Locale.ROOT));
+  }
+
+  private Route.Response reportStatus() {
+    return Route.Response.ofJson(
+        NodeStatus.capture(
+            member.toMember(),
+            getState(),
+            Duration.ofNanos(System.nanoTime() - startNanos),
+            runtime.getMetrics()));
+  }
+
+  private Route.Response replaceFaults(byte[] body) {
+    runtime.setFaults(
+        Objects.requireNonNullElse(
+            Json.parseKnownKeys(body, InjectedFaults.class), InjectedFaults.NONE));
+    return Route.Response.ofJson(runtime.getFaults());
+  }
+}

@@ -1,0 +1,62 @@
+package dev.fencecache.launcher.node;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.database.Database;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.signing.Signer;
+import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.server.origin.Origin;
+import dev.fencecache.server.origin.OriginSettings;
+import dev.fencecache.transport.NettyRuntime;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/** Runs an origin in front of a database instance. */
+final class OriginServer implements RoleServer {
+  /**
+   * An open database instance.
+   *
+   * @param handlerDecorator adds the database's own messages to those that the origin serves
+   * @param closeAction called off the event loop, after the origin has drained
+   */
+  record Instance(
+      Database database,
+      UnaryOperator<ConnectionHandler> handlerDecorator,
+      Consumer<ClusterView> viewListener,
+      Runnable closeAction) {}
+
+  private final NodeEnvironment environment;
+  private final Instance instance;
+  private final Origin origin;
+
+  OriginServer(NodeEnvironment environment, Instance instance) {
+    this.environment = environment;
+    this.instance = instance;
+    NettyRuntime runtime = environment.runtime();
+    ClusterConfig config = environment.getConfig();
+    Signer signer = environment.createSigner();
+    OriginSettings settings =
+        OriginSettings.DEFAULTS.withReadsPerSecond(
+            config.getReadCapacity(environment.member().role()));
+    origin =
+        runtime.call(
+            () -> new Origin(runtime, config.toView(), instance.database(), signer, settings));
+    runtime.execute(
+        () -> {
+          origin.setViewListener(instance.viewListener());
+          origin.start();
+        });
+    environment.startListener(instance.handlerDecorator().apply(origin));
+  }
+
+  @Override
+  public boolean isReady() {
+    return origin.isReady();
+  }
+
+  @Override
+  public void stop() {
+    environment.waitUntilDrained(origin::drain);
+    instance.closeAction().run();
+  }
+}

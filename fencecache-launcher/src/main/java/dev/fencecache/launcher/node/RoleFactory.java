@@ -1,0 +1,46 @@
+package dev.fencecache.launcher.node;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.store.StoreNode;
+import dev.fencecache.store.instance.StoreSettings;
+import dev.fencecache.store.raft.RaftSettings;
+
+/** Starts the server for a member's role. */
+final class RoleFactory {
+  private RoleFactory() {}
+
+  static RoleServer startServer(NodeEnvironment environment) {
+    return switch (environment.member().role()) {
+      case PRIMARY_GROUP, REPLICA -> new OriginServer(environment, openDatabase(environment));
+      case RELAY -> new RelayServer(environment);
+      case CACHE -> new CacheServer(environment);
+      case GATEWAY ->
+          throw new IllegalArgumentException("role=gateway is not supported by this build");
+    };
+  }
+
+  private static OriginServer.Instance openDatabase(NodeEnvironment environment) {
+    return adaptStore(environment.runtime().call(() -> startStore(environment)));
+  }
+
+  static OriginServer.Instance adaptStore(StoreNode store) {
+    return new OriginServer.Instance(
+        store.getDatabase(), store::wrapHandler, store::updateView, store::close);
+  }
+
+  private static StoreNode startStore(NodeEnvironment environment) {
+    Role role = environment.member().role();
+    ClusterView view = environment.getConfig().toView();
+    StoreSettings settings =
+        StoreSettings.withReadCapacity(environment.getConfig().getReadCapacity(role));
+    return role == Role.REPLICA
+        ? StoreNode.startReplica(environment.runtime(), view, settings)
+        : StoreNode.startGroupMember(
+            environment.runtime(),
+            view,
+            settings,
+            RaftSettings.inDirectory(environment.dataDirectory()),
+            NodeMain::haltProcess);
+  }
+}

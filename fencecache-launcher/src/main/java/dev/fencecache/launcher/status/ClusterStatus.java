@@ -1,0 +1,81 @@
+package dev.fencecache.launcher.status;
+
+import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.server.admin.KeyStatistics;
+import dev.fencecache.server.admin.NodeStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a whole cluster, as {@code status} and the status page show it.
+ *
+ * @param warnings the conditions that need attention; empty for a healthy cluster
+ */
+public record ClusterStatus(
+    @Nullable String primaryId,
+    List<String> warnings,
+    List<NodeSummary> nodes,
+    KeyStatistics keys) {
+  private static final double FRESHNESS_WARNING_SECONDS = 2.5;
+  private static final double LOAD_WARNING_SHARE = 0.9;
+
+  /** Summarizes the statuses by node id in {@code current}, with rates since {@code previous}. */
+  static ClusterStatus of(
+      List<MemberConfig> members,
+      Map<String, NodeStatus> current,
+      Map<String, NodeStatus> previous,
+      KeyStatistics keys) {
+    NodeStatus primary = NodeStatus.findPrimary(current.values()).orElse(null);
+    var nodes = new ArrayList<NodeSummary>();
+    for (MemberConfig member : members) {
+      NodeStatus status = current.get(member.id());
+      nodes.add(
+          status == null
+              ? NodeSummary.ofUnreachable(member)
+              : NodeSummary.of(member, status, previous.get(member.id()), primary));
+    }
+    nodes.sort(Comparator.comparing(NodeSummary::role));
+    var warnings = new ArrayList<String>();
+    if (primary == null) {
+      warnings.add("No primary: commits fail, and reads fail once freshness cannot be proven");
+    }
+    addWarning(warnings, "Not serving", nodes, node -> !node.state().equals(NodeSummary.SERVING));
+    addWarning(
+        warnings,
+        "More than " + FRESHNESS_WARNING_SECONDS + " s behind",
+        nodes,
+        node -> exceedsLimit(node.freshnessAgeS(), FRESHNESS_WARNING_SECONDS));
+    addWarning(
+        warnings,
+        "Near read capacity",
+        nodes,
+        node ->
+            node.readCapacity() != null
+                && exceedsLimit(node.readsPerS(), LOAD_WARNING_SHARE * node.readCapacity()));
+    return new ClusterStatus(primary == null ? null : primary.id(), warnings, nodes, keys);
+  }
+
+  private static boolean exceedsLimit(@Nullable Double value, double limit) {
+    return value != null && value > limit;
+  }
+
+  private static void addWarning(
+      List<String> warnings,
+      String condition,
+      List<NodeSummary> nodes,
+      Predicate<NodeSummary> predicate) {
+    List<String> ids =
+        nodes.stream()
+            .filter(node -> !node.state().equals(NodeSummary.DRAINED))
+            .filter(predicate)
+            .map(NodeSummary::id)
+            .toList();
+    if (!ids.isEmpty()) {
+      warnings.add(condition + ": " + String.join(", ", ids));
+    }
+  }
+}
