@@ -17,12 +17,14 @@ final class StreamMessageCodec {
             out.writeLong(message.callId())
                 .writeObject(message.slots(), DataCodec::writeSlots)
                 .writeNullable(message.after(), DataCodec::writePosition)
-                .writeBoolean(message.audit()),
+                .writeBoolean(message.audit())
+                .writeBoolean(message.withHeartbeats()),
         in ->
             new StreamMessage.Subscribe(
                 in.readLong(),
                 DataCodec.readSlots(in),
                 in.readNullable(DataCodec::readPosition),
+                in.readBoolean(),
                 in.readBoolean()));
     codec.registerType(
         65,

@@ -68,8 +68,22 @@ public final class StreamSubscriber {
       long historyId,
       SlotSet slots,
       StreamListener listener) {
+    this(context, sources, new LogPosition(historyId, NO_POSITION), slots, listener);
+  }
+
+  /**
+   * Subscribes to the records that follow {@code after}, which needs no {@link
+   * StreamListener#onStreamStart}.
+   */
+  public StreamSubscriber(
+      NodeContext context,
+      List<Member> sources,
+      LogPosition after,
+      SlotSet slots,
+      StreamListener listener) {
     this.context = context;
-    this.historyId = historyId;
+    this.historyId = after.historyId();
+    this.position = after.position();
     this.slots = slots;
     this.listener = listener;
     this.checkTimer = context.scheduleRepeating(CHECK_INTERVAL_NANOS, this::checkSource);
@@ -119,7 +133,9 @@ public final class StreamSubscriber {
         links.computeIfAbsent(member, key -> new PeerLink(context, key, new SourceHandler(key)));
     var call = new Call(nextCallId++, link);
     LogPosition after = resume ? new LogPosition(historyId, position) : null;
-    link.send(new StreamMessage.Subscribe(call.callId(), callSlots, after, false));
+    link.send(
+        new StreamMessage.Subscribe(
+            call.callId(), callSlots, after, false, listener.needsSlotCounts()));
     return call;
   }
 

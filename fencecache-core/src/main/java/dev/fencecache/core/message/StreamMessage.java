@@ -24,9 +24,20 @@ public sealed interface StreamMessage extends Message {
    * @param after where to resume, or null to start about 60 s back in the source's current history
    * @param audit whether this is a checker's copy, which an injected throttle does not delay; needs
    *     {@link Permission#ADMIN} and an origin
+   * @param withHeartbeats whether the source also sends each {@link SlotHeartbeat}
    */
-  record Subscribe(long callId, SlotSet slots, @Nullable LogPosition after, boolean audit)
-      implements StreamMessage, ReaderMessage {}
+  record Subscribe(
+      long callId,
+      SlotSet slots,
+      @Nullable LogPosition after,
+      boolean audit,
+      boolean withHeartbeats)
+      implements StreamMessage, ReaderMessage {
+    /** Creates a request for batches without heartbeats. */
+    public Subscribe(long callId, SlotSet slots, @Nullable LogPosition after, boolean audit) {
+      this(callId, slots, after, audit, false);
+    }
+  }
 
   /** Ends the subscription {@code callId}. */
   record Unsubscribe(long callId) implements StreamMessage, ReaderMessage {}

@@ -159,7 +159,8 @@ public final class Origin implements ConnectionHandler {
   }
 
   private void sendHeartbeat() {
-    if (subscriptions.getSubscriptions().isEmpty()) {
+    if (subscriptions.getSubscriptions().stream()
+        .noneMatch(target -> target.getRequest().withHeartbeats())) {
       scheduleHeartbeat();
       return;
     }

@@ -64,7 +64,7 @@ public final class Subscription {
   /** Sends the subscribed slots' part of {@code allCounts}, which must cover every slot. */
   public void sendSlotCounts(SlotCounts allCounts) {
     SlotSet slots = request.slots();
-    if (!isWritable() || request.audit() || slots.size() == 0) {
+    if (!isWritable() || !request.withHeartbeats() || slots.size() == 0) {
       return;
     }
     long[] counts =

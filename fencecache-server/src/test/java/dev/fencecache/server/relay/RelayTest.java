@@ -177,7 +177,7 @@ class RelayTest {
 
   private RecordingPeer subscribe(String relayId, SlotSet slots) {
     RecordingPeer peer = cluster.connectPeer(relayId);
-    peer.send(new Subscribe(1, slots, null, false));
+    peer.send(new Subscribe(1, slots, null, false, true));
     cluster.runMillis(50);
     return peer;
   }
