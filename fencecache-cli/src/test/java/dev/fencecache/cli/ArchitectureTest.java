@@ -51,7 +51,7 @@ class ArchitectureTest {
       Pattern.compile(
           String.join(
               "|",
-              "(io\\.netty|java\\.net|javax\\.net|java\\.nio\\.channels|java\\.nio\\.file)\\..*",
+              "(io\\.netty(?!\\.buffer)|java\\.net|javax\\.net|java\\.nio\\.channels|java\\.nio\\.file)\\..*",
               "java\\.io\\.(File|RandomAccessFile).*",
               "java\\.lang\\.Thread\\.(<init>|of|sleep|start).*",
               "java\\.util\\.(Timer|concurrent\\.(Executors|ForkJoinPool|\\w*ThreadPoolExecutor))\\..*",

@@ -12,11 +12,11 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.Deployment;
-import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.server.admin.AdminServer;
 import dev.fencecache.server.admin.PrometheusExporter;
 import dev.fencecache.server.admin.Route;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.time.Instant;
@@ -126,7 +126,7 @@ public final class CanaryCommand implements Callable<Integer> {
     List<Route> routes = List.of(PrometheusExporter.createRoute(metrics));
     return besideNodeId == null
         ? new AdminServer(
-            new InetSocketAddress(MemberConfig.LOOPBACK_HOST, port),
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
             null,
             deployment.createAdminAuthorizer(),
             routes)
