@@ -15,6 +15,9 @@ import dev.fencecache.cli.data.DeleteCommand;
 import dev.fencecache.cli.data.GetCommand;
 import dev.fencecache.cli.data.PutCommand;
 import dev.fencecache.cli.importing.ImportCommand;
+import dev.fencecache.cli.workload.DemoCommand;
+import dev.fencecache.cli.workload.RunCommand;
+import dev.fencecache.cli.workload.WorkloadCommand;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.server.admin.BuildInfo;
 import java.io.UncheckedIOException;
@@ -51,6 +54,9 @@ import picocli.CommandLine.Command;
       ConfigCommand.class,
       MemberCommand.class,
       CanaryCommand.class,
+      DemoCommand.class,
+      RunCommand.class,
+      WorkloadCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class FenceCacheCommand {

@@ -1,0 +1,228 @@
+package dev.fencecache.cli.workload;
+
+import dev.fencecache.cli.Console;
+import dev.fencecache.cli.FenceCacheCommand;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.launcher.ClusterDirectory;
+import dev.fencecache.launcher.Lifetime;
+import dev.fencecache.launcher.LocalCluster;
+import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.workload.check.Verdict;
+import dev.fencecache.workload.database.DatabaseKind;
+import dev.fencecache.workload.database.TableLoader;
+import dev.fencecache.workload.plan.RunPlan;
+import dev.fencecache.workload.process.ManagedProcess;
+import dev.fencecache.workload.report.MachineSummary;
+import dev.fencecache.workload.report.RunReport;
+import dev.fencecache.workload.run.MachineRun;
+import dev.fencecache.workload.system.SystemKind;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code fencecache workload}: the parts of a run, each of which ends by itself. */
+@Command(
+    name = "workload",
+    description = "Runs random fault schedules, and the parts of a run on many machines.",
+    subcommands = RandomFaultsCommand.class)
+public final class WorkloadCommand {
+  @Mixin private final Console console = new Console();
+
+  private static final String DATA_DIRECTORY_HELP =
+      "The directory with the cluster's configuration file and secrets.";
+  private static final String START_TIME_HELP =
+      "When the run starts, in Unix seconds; the same on every machine.";
+  private static final String SUMMARY_HELP =
+      "The directory for this machine's " + MachineSummary.FILE_NAME + ".";
+  private static final Pattern CLIENT_RANGE = Pattern.compile("(\\d{1,6})(?:-(\\d{1,6}))?");
+
+  @Command(
+      name = "plan",
+      description =
+          "Sizes a cluster's configuration for a workload, enables fault injection, and writes plan.json beside it.")
+  void writePlan(
+      @Mixin WorkloadOptions workload,
+      @Option(
+              names = "--data-dir",
+              paramLabel = "D",
+              required = true,
+              description = DATA_DIRECTORY_HELP)
+          Path dataDirectory) {
+    RunPlan plan =
+        RunPlan.createPlan(workload.toRunOptions(SystemKind.FENCECACHE, DatabaseKind.BUILTIN));
+    Path configFile = new ClusterDirectory(dataDirectory).getConfigFile();
+    ClusterConfig config =
+        plan.configureCluster(Deployment.load(configFile).config().toBuilder()).build();
+    plan.checkMembers(config);
+    Deployment.save(configFile, config);
+    plan.writeTo(dataDirectory);
+    console.printLine(
+        "Planned: table %d MiB, cache_memory %d MiB per node, store_heap %s",
+        plan.tableBytes() >> 20, config.cacheMemory().byteCount() >> 20, config.storeHeap());
+  }
+
+  @Command(
+      name = "load",
+      description = "Loads the table into the running cluster. Run it on one machine.")
+  void loadTable(
+      @Option(
+              names = "--data-dir",
+              paramLabel = "D",
+              required = true,
+              description = DATA_DIRECTORY_HELP)
+          Path dataDirectory)
+      throws IOException {
+    try (var machine = new MachineRun(dataDirectory, console.getOut())) {
+      machine.loadTable(TableLoader::loadTable);
+    }
+  }
+
+  @Command(
+      name = "faults",
+      description =
+          "Applies the fault schedule to the nodes that run on this machine, and samples them.")
+  void applyFaults(
+      @Option(
+              names = "--data-dir",
+              paramLabel = "D",
+              required = true,
+              description = DATA_DIRECTORY_HELP)
+          Path dataDirectory,
+      @Option(
+              names = "--start-time",
+              paramLabel = "T",
+              required = true,
+              description = START_TIME_HELP)
+          long startTime,
+      @Option(names = "--output", paramLabel = "D", required = true, description = SUMMARY_HELP)
+          Path outputDirectory)
+      throws IOException {
+    try (var machine = new MachineRun(dataDirectory, console.getOut());
+        var cluster = LocalCluster.open(dataDirectory, Lifetime.DETACHED)) {
+      List<ManagedProcess> nodes = machine.listNodes(cluster);
+      if (nodes.isEmpty()) {
+        throw new IllegalArgumentException(
+            "no node of --data-dir=" + dataDirectory + " is running on this machine");
+      }
+      machine.runServers(nodes, Instant.ofEpochSecond(startTime)).writeTo(outputDirectory);
+    }
+  }
+
+  @Command(
+      name = "generate",
+      description =
+          "Runs some of the client processes with their faults, audits the outbox, and logs both under --data-dir.")
+  void generateLoad(
+      @Option(
+              names = "--data-dir",
+              paramLabel = "D",
+              required = true,
+              description = DATA_DIRECTORY_HELP)
+          Path dataDirectory,
+      @Option(
+              names = "--clients",
+              paramLabel = "FIRST[-LAST]",
+              required = true,
+              description = "This machine's client numbers, from 1.")
+          String clients,
+      @Option(
+              names = "--start-time",
+              paramLabel = "T",
+              required = true,
+              description = START_TIME_HELP)
+          long startTime,
+      @Option(names = "--output", paramLabel = "D", required = true, description = SUMMARY_HELP)
+          Path outputDirectory)
+      throws IOException {
+    List<Integer> clientIndexes = parseClientIndexes(clients);
+    try (var machine = new MachineRun(dataDirectory, console.getOut())) {
+      machine
+          .runClients(clientIndexes, List.of(), Instant.ofEpochSecond(startTime))
+          .writeTo(outputDirectory);
+    }
+  }
+
+  @Command(
+      name = "check",
+      description =
+          "Checks the logs that generate left on this machine, and adds the result to its summary.")
+  int checkLogs(
+      @Option(
+              names = "--data-dir",
+              paramLabel = "D",
+              required = true,
+              description = DATA_DIRECTORY_HELP)
+          Path dataDirectory,
+      @Option(
+              names = "--clock-error-ms",
+              paramLabel = "MS",
+              defaultValue = "100",
+              description =
+                  "The largest difference between two load machines' clocks when generate started.")
+          long clockErrorMillis,
+      @Option(names = "--output", paramLabel = "D", required = true, description = SUMMARY_HELP)
+          Path outputDirectory)
+      throws IOException {
+    Limits.checkRange("--clock-error-ms", clockErrorMillis, 0, 60_000);
+    MachineSummary summary =
+        MachineSummary.readFile(outputDirectory.resolve(MachineSummary.FILE_NAME))
+            .checkLogs(MachineRun.locateLogs(dataDirectory), clockErrorMillis * 1000);
+    summary.writeTo(outputDirectory);
+    Verdict verdict = Objects.requireNonNull(summary.checkResult()).verdict();
+    verdict.violationExamples().forEach(console.getOut()::println);
+    console.getOut().println(verdict.formatSummary());
+    return verdict.isClean() ? FenceCacheCommand.EXIT_SUCCESS : FenceCacheCommand.EXIT_FAILURE;
+  }
+
+  @Command(
+      name = "merge",
+      description = "Merges the summaries of a run's machines into report.json and report.html.")
+  int mergeSummaries(
+      @Parameters(
+              paramLabel = "DIRECTORY",
+              description = "Searched recursively for " + MachineSummary.FILE_NAME + ".")
+          Path inputDirectory,
+      @Option(
+              names = "--output",
+              paramLabel = "D",
+              required = true,
+              description = "The directory for the reports.")
+          Path outputDirectory)
+      throws IOException {
+    var summaries = new ArrayList<MachineSummary>();
+    try (Stream<Path> paths = Files.walk(inputDirectory)) {
+      for (Path file :
+          paths.filter(path -> path.endsWith(MachineSummary.FILE_NAME)).sorted().toList()) {
+        summaries.add(MachineSummary.readFile(file));
+      }
+    }
+    RunReport report = RunReport.mergeSummaries(summaries);
+    report.writeFiles(outputDirectory);
+    return ReportOutput.printReport(console, report, outputDirectory);
+  }
+
+  private static List<Integer> parseClientIndexes(String range) {
+    Matcher matcher = CLIENT_RANGE.matcher(range);
+    if (!matcher.matches()) {
+      throw new IllegalArgumentException(
+          "--clients=" + range + " must be a number, or a range such as 1-4");
+    }
+    int first = Integer.parseInt(matcher.group(1));
+    int last = matcher.group(2) == null ? first : Integer.parseInt(matcher.group(2));
+    Limits.checkRange("the end of --clients", last, first, Integer.MAX_VALUE);
+    return IntStream.range(first - 1, last).boxed().toList();
+  }
+}

@@ -1,0 +1,120 @@
+package dev.fencecache.workload.check;
+
+import dev.fencecache.workload.format.TrafficStream;
+import dev.fencecache.workload.format.Workload;
+import dev.fencecache.workload.log.FaultLog.ClientOutage;
+import dev.fencecache.workload.log.LogReader;
+import dev.fencecache.workload.log.LogRecord;
+import dev.fencecache.workload.log.LogRecord.Operation;
+import dev.fencecache.workload.log.LogRecord.Row;
+import dev.fencecache.workload.statistics.RunStatistics;
+import dev.fencecache.workload.statistics.ScoredRequest;
+import dev.fencecache.workload.traffic.StreamSchedule;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Checks and scores the log of one client, across its restarts. Not thread-safe. */
+final class ClientLogChecker {
+  private final Workload workload;
+  private final List<TrafficStream> streams;
+  private final int clientIndex;
+  private final WriteHistory history;
+  private final long clockErrorMicros;
+  private final List<ClientOutage> outages;
+  private final Findings findings;
+  private final RunStatistics statistics;
+  private final long[] scoredCountByStream;
+  private ReadJudge judge;
+
+  ClientLogChecker(
+      Workload workload,
+      int clientIndex,
+      WriteHistory history,
+      CheckSettings settings,
+      Findings findings) {
+    this.workload = workload;
+    this.streams = workload.listStreams();
+    this.clientIndex = clientIndex;
+    this.history = history;
+    this.clockErrorMicros = settings.clockErrorMicros();
+    this.outages =
+        settings.faultLog().clientOutages().stream()
+            .filter(outage -> outage.clientIndex() == clientIndex)
+            .toList();
+    this.findings = findings;
+    this.statistics = RunStatistics.createEmpty(workload);
+    this.scoredCountByStream = new long[streams.size()];
+    this.judge = createJudge();
+  }
+
+  RunStatistics checkLog(Path file) {
+    LogReader.readRecords(
+        file,
+        record -> {
+          if (record instanceof Operation operation) {
+            checkOperation(operation);
+          } else {
+            judge = createJudge();
+          }
+        });
+    if (!outages.isEmpty()) {
+      countExcludedRequests();
+    }
+    return statistics;
+  }
+
+  private ReadJudge createJudge() {
+    return new ReadJudge(
+        clientIndex, history, workload.timeoutMicros(), clockErrorMicros, findings);
+  }
+
+  private void checkOperation(Operation operation) {
+    int violationCount = 0;
+    long stalenessMicros = 0;
+    for (Row row : operation.rows()) {
+      if (operation.write()) {
+        judge.recordWrite(operation, row);
+      } else {
+        ReadJudge.Judgement judgement = judge.judgeAnswer(operation, row);
+        violationCount += judgement.violation() ? 1 : 0;
+        stalenessMicros = Math.max(stalenessMicros, judgement.stalenessMicros());
+      }
+    }
+    (operation.write() ? findings.acknowledgedWriteCount : findings.checkedReadCount)
+        .add(operation.rows().size());
+    if (operation.streamIndex() == LogRecord.NO_STREAM) {
+      return;
+    }
+    TrafficStream stream = streams.get(operation.streamIndex());
+    boolean readAfterWrite = !operation.write() && stream.writes() != null;
+    if (!overlapsOutage(operation)) {
+      scoredCountByStream[operation.streamIndex()] += readAfterWrite ? 0 : 1;
+      String streamName = readAfterWrite ? stream.name() + ":read_after_write" : stream.name();
+      statistics.recordRequest(
+          streamName, new ScoredRequest(workload, operation, violationCount, stalenessMicros));
+    } else if (readAfterWrite) {
+      statistics.recordExcluded(operation.scheduledMicros(), 1);
+    }
+  }
+
+  private boolean overlapsOutage(Operation operation) {
+    for (ClientOutage outage : outages) {
+      if (operation.scheduledMicros() <= outage.endMicros()
+          && outage.startMicros() <= operation.endMicros()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A killed client logs nothing, so its excluded requests are counted from its schedule. */
+  private void countExcludedRequests() {
+    for (int index = 0; index < streams.size(); index++) {
+      var schedule =
+          new StreamSchedule(workload, history.getTable(), streams.get(index), index, clientIndex);
+      statistics.recordExcluded(
+          streams.get(index).startMicros(),
+          schedule.skipUntil(Long.MAX_VALUE) - scoredCountByStream[index]);
+    }
+  }
+}

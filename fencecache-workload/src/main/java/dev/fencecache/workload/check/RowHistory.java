@@ -1,0 +1,206 @@
+package dev.fencecache.workload.check;
+
+import dev.fencecache.workload.check.OutboxMatcher.AuditedWrite;
+import dev.fencecache.workload.log.LogRecord;
+import dev.fencecache.workload.traffic.Values;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The writes of one row. It is built in steps that do not overlap, each of which may use many
+ * threads: add attempts and outbox records, {@link #indexAttempts}, record receipts and
+ * observations, {@link #orderCommits}, and then judge reads.
+ */
+final class RowHistory {
+  private static final Comparator<WriteRecord> FINGERPRINT_ORDER =
+      Comparator.<WriteRecord>comparingLong(write -> write.fingerprint)
+          .thenComparingLong(write -> write.scheduledMicros);
+
+  /** An answer whose bytes fit several writes, as happens with very short values. */
+  private record AmbiguousAnswer(long fingerprint, int historyIndex, long version) {}
+
+  private final WriteRecord initialState;
+  private final List<WriteRecord> attempts = new ArrayList<>(1);
+  private List<AuditedWrite> outboxRecords = new ArrayList<>(1);
+  private @Nullable Map<AmbiguousAnswer, Long> ambiguousAnswerTimes;
+  private CommitSequence commits = CommitSequence.EMPTY;
+
+  RowHistory(long initialFingerprint) {
+    initialState = new WriteRecord(initialFingerprint, WriteRecord.BEFORE_RUN);
+    initialState.commitMicros = WriteRecord.BEFORE_RUN;
+  }
+
+  synchronized void addAttempt(long fingerprint, long scheduledMicros) {
+    attempts.add(new WriteRecord(fingerprint, scheduledMicros));
+  }
+
+  synchronized void addOutboxRecord(long position, long observedMicros) {
+    outboxRecords.add(new AuditedWrite(position, observedMicros));
+  }
+
+  void indexAttempts() {
+    attempts.sort(FINGERPRINT_ORDER);
+  }
+
+  /** Records a receipt. Returns false if no such write was scheduled. */
+  synchronized boolean recordReceipt(
+      LogRecord.Operation operation, LogRecord.Row row, int historyIndex) {
+    List<WriteRecord> candidates = findAttempts(row.fingerprint());
+    int first =
+        BinarySearch.countBelow(
+            candidates.size(), i -> candidates.get(i).scheduledMicros, operation.scheduledMicros());
+    for (WriteRecord write : candidates.subList(first, candidates.size())) {
+      if (write.scheduledMicros == operation.scheduledMicros() && !write.acknowledged) {
+        write.recordAcknowledgement(historyIndex, row.version(), operation.endMicros());
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Records that a read returned the value {@code fingerprint} at {@code timeMicros}. */
+  void recordAnswer(long fingerprint, int historyIndex, long version, long timeMicros) {
+    List<WriteRecord> candidates = findAttempts(fingerprint);
+    if (candidates.size() == 1 && fingerprint != initialState.fingerprint) {
+      candidates.getFirst().recordObservation(historyIndex, version, timeMicros);
+    } else if (!candidates.isEmpty()) {
+      synchronized (this) {
+        if (ambiguousAnswerTimes == null) {
+          ambiguousAnswerTimes = new HashMap<>();
+        }
+        ambiguousAnswerTimes.merge(
+            new AmbiguousAnswer(fingerprint, historyIndex, version), timeMicros, Math::min);
+      }
+    }
+  }
+
+  /** Fixes the order and the commit times of the writes that are known to have committed. */
+  void orderCommits(int id, CheckSettings settings, long auditedThrough, Findings findings) {
+    attributeAmbiguousAnswers(settings);
+    var ordered = new ArrayList<WriteRecord>();
+    if (settings.exactPositions()) {
+      ordered.addAll(
+          new OutboxMatcher(
+                  id,
+                  attempts,
+                  outboxRecords,
+                  auditedThrough,
+                  settings.clockErrorMicros(),
+                  findings)
+              .findCommits());
+    } else {
+      attempts.stream().filter(WriteRecord::hasVersion).forEach(ordered::add);
+    }
+    ordered.sort(WriteRecord.COMMIT_ORDER);
+    // The audit of exact positions has a record of each delete of unknown outcome that committed.
+    long unorderedDeleteMicros = WriteRecord.NEVER;
+    if (!settings.exactPositions() || !settings.auditComplete()) {
+      for (WriteRecord delete : findAttempts(Values.ABSENT)) {
+        if (!delete.hasVersion()) {
+          unorderedDeleteMicros = Math.min(unorderedDeleteMicros, delete.scheduledMicros);
+        }
+      }
+    }
+    if (settings.auditComplete() && !ordered.isEmpty() && !outboxRecords.isEmpty()) {
+      // Whatever the positions mean, every write had committed when the last record was observed.
+      WriteRecord last = ordered.getLast();
+      last.recordObservation(
+          last.historyIndex, last.version, outboxRecords.getLast().observedMicros());
+    }
+    ordered.addFirst(initialState);
+    commits = new CommitSequence(ordered, unorderedDeleteMicros);
+    outboxRecords = List.of();
+  }
+
+  CommitSequence getCommits() {
+    return commits;
+  }
+
+  /**
+   * Returns the commit that wrote the value {@code fingerprint}, or null if none did. The claimed
+   * version only decides between writes of equal bytes.
+   */
+  @Nullable WriteRecord findCommitOfValue(long fingerprint, int historyIndex, long version) {
+    WriteRecord claimed = commits.findVersion(historyIndex, version);
+    if (claimed != null && claimed.fingerprint == fingerprint) {
+      return claimed;
+    }
+    if (fingerprint == initialState.fingerprint) {
+      return initialState;
+    }
+    for (WriteRecord write : findAttempts(fingerprint).reversed()) {
+      if (write.index != WriteRecord.UNORDERED) {
+        return write;
+      }
+    }
+    return null;
+  }
+
+  /** Attributes each such answer to the write with its version, or else to the latest possible. */
+  private void attributeAmbiguousAnswers(CheckSettings settings) {
+    if (ambiguousAnswerTimes == null) {
+      return;
+    }
+    var versionedWrites = new HashMap<AmbiguousAnswer, WriteRecord>();
+    long firstVersion =
+        settings.exactPositions() && !outboxRecords.isEmpty()
+            ? outboxRecords.getFirst().position()
+            : Long.MAX_VALUE;
+    for (WriteRecord write : attempts) {
+      if (write.hasVersion()) {
+        versionedWrites.put(
+            new AmbiguousAnswer(write.fingerprint, write.historyIndex, write.version), write);
+        firstVersion = Math.min(firstVersion, write.version);
+      }
+    }
+    for (var entry :
+        ambiguousAnswerTimes.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList()) {
+      AmbiguousAnswer answer = entry.getKey();
+      WriteRecord write = versionedWrites.get(answer);
+      if (write == null
+          && !(answer.fingerprint() == initialState.fingerprint
+              && answer.version() < firstVersion)) {
+        write =
+            findLastUnversioned(
+                answer.fingerprint(), findCommitBound(answer, entry.getValue(), settings));
+      }
+      if (write != null) {
+        write.recordObservation(answer.historyIndex(), answer.version(), entry.getValue());
+      }
+    }
+    ambiguousAnswerTimes = null;
+  }
+
+  private long findCommitBound(AmbiguousAnswer answer, long readMicros, CheckSettings settings) {
+    int index =
+        BinarySearch.countBelow(
+            outboxRecords.size(), i -> outboxRecords.get(i).position(), answer.version());
+    boolean audited = settings.exactPositions() && index < outboxRecords.size();
+    return settings.clockErrorMicros()
+        + (audited ? Math.min(readMicros, outboxRecords.get(index).observedMicros()) : readMicros);
+  }
+
+  private @Nullable WriteRecord findLastUnversioned(long fingerprint, long maxScheduledMicros) {
+    List<WriteRecord> candidates = findAttempts(fingerprint);
+    int count =
+        BinarySearch.countBelow(
+            candidates.size(), i -> candidates.get(i).scheduledMicros, maxScheduledMicros + 1);
+    return candidates.subList(0, count).reversed().stream()
+        .filter(write -> !write.hasVersion())
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the attempts to write {@code fingerprint}, by scheduled time. */
+  private List<WriteRecord> findAttempts(long fingerprint) {
+    IntToLongFunction fingerprints = index -> attempts.get(index).fingerprint;
+    int start = BinarySearch.countBelow(attempts.size(), fingerprints, fingerprint);
+    return attempts.subList(
+        start, BinarySearch.countBelow(attempts.size(), fingerprints, fingerprint + 1));
+  }
+}

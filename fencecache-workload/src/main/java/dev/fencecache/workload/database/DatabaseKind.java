@@ -1,0 +1,59 @@
+package dev.fencecache.workload.database;
+
+import dev.fencecache.launcher.Lifetime;
+import dev.fencecache.launcher.LocalCluster;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.workload.format.EnumNames;
+import dev.fencecache.workload.format.Fault;
+import dev.fencecache.workload.format.InvalidWorkloadException;
+import dev.fencecache.workload.format.TrafficStream;
+import dev.fencecache.workload.format.Workload;
+import dev.fencecache.workload.generator.TransactionWriter;
+import java.util.Optional;
+
+/** The values of {@code --database}. */
+public enum DatabaseKind {
+  BUILTIN;
+
+  /** Returns the database's part in the runner's process. */
+  public WorkloadDatabase createDatabase(Workload workload) {
+    return switch (this) {
+      case BUILTIN ->
+          (directory, topology, settings) ->
+              LocalCluster.create(directory, topology, settings, Lifetime.OWNED);
+    };
+  }
+
+  /** Returns a load generator's writer for {@code sql_share}, if the database has SQL. */
+  public Optional<TransactionWriter> createSqlWriter(Workload workload, Deployment deployment) {
+    return switch (this) {
+      case BUILTIN -> Optional.empty();
+    };
+  }
+
+  /** Returns whether a write's version is the position of its outbox record. */
+  public boolean hasExactPositions() {
+    return this == BUILTIN;
+  }
+
+  /** Throws {@link InvalidWorkloadException} if {@code workload} needs another database. */
+  public void checkSupport(Workload workload) {
+    if (this != BUILTIN) {
+      return;
+    }
+    if (workload.listFaults().stream().anyMatch(fault -> fault.kind() == Fault.Kind.PROMOTE)) {
+      throw new InvalidWorkloadException("a fault of type promote requires --database postgres");
+    }
+    for (TrafficStream stream : workload.listStreams()) {
+      if (stream.writes() != null && stream.writes().sqlShare() > 0) {
+        throw new InvalidWorkloadException(
+            "sql_share of stream '" + stream.name() + "' requires --database postgres");
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return EnumNames.formatName(this);
+  }
+}

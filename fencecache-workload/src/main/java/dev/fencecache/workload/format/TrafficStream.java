@@ -1,0 +1,47 @@
+package dev.fencecache.workload.format;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Poisson stream of requests, active from {@code startMicros} until {@code endMicros}.
+ *
+ * @param writes null for a read stream
+ */
+public record TrafficStream(
+    String name,
+    long startMicros,
+    long endMicros,
+    double keysPerSecond,
+    SizeHistogram batchSize,
+    KeySelection keys,
+    @Nullable WriteOptions writes) {
+
+  /** How ranks are drawn. */
+  public enum Distribution {
+    ZIPF,
+    UNIFORM,
+    SEQUENTIAL
+  }
+
+  /** How keys are drawn. */
+  public record KeySelection(
+      Distribution distribution,
+      double zipfExponent,
+      int keyCount,
+      double offset,
+      double driftStep,
+      long driftIntervalMicros,
+      double missingShare) {}
+
+  /**
+   * The fields that only write streams have.
+   *
+   * @param valueSize null to keep each row's initial size
+   */
+  public record WriteOptions(
+      double deleteShare,
+      double sqlShare,
+      @Nullable SizeHistogram valueSize,
+      double readAfterWriteShare,
+      long readAfterWriteDelayMicros) {}
+}

@@ -1,0 +1,165 @@
+package dev.fencecache.workload.generator;
+
+import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.workload.format.TrafficStream;
+import dev.fencecache.workload.format.Workload;
+import dev.fencecache.workload.log.Outcome;
+import dev.fencecache.workload.log.RunClock;
+import dev.fencecache.workload.log.SharedRing;
+import dev.fencecache.workload.traffic.Request;
+import dev.fencecache.workload.traffic.StreamSchedule;
+import dev.fencecache.workload.traffic.Table;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Sends one client's schedule in an open loop: no request waits for an earlier one. */
+public final class LoadGenerator {
+  /** Counters for live progress. Reports use the checked logs instead. */
+  public static final String READS_METRIC = "generator_reads_total";
+
+  public static final String ON_TIME_READS_METRIC = "generator_on_time_reads_total";
+  public static final String WRITES_METRIC = "generator_writes_total";
+  public static final String ERRORS_METRIC = "generator_errors_total";
+
+  // A wake-up costs several times as much CPU as a request, so the requests that fall due within
+  // this interval are sent together. The wait counts toward their latency.
+  private static final long MIN_WAKE_INTERVAL_MICROS = 500;
+  private static final long MAX_WAKE_INTERVAL_MICROS = 20_000;
+
+  private final Workload workload;
+  private final Table table;
+  private final List<TrafficStream> streams;
+  private final int clientIndex;
+  private final SystemClient client;
+  private final TransactionWriter sqlWriter;
+  private final RunClock clock;
+  private final SharedRing ring;
+  private final RequestRecorder recorder;
+  private final PriorityQueue<StreamSchedule> schedules =
+      new PriorityQueue<>(Comparator.comparingLong(StreamSchedule::getNextMicros));
+
+  public LoadGenerator(
+      Workload workload,
+      int clientIndex,
+      SystemClient client,
+      TransactionWriter sqlWriter,
+      RunClock clock,
+      SharedRing ring,
+      Metrics metrics) {
+    this.workload = workload;
+    this.table = new Table(workload);
+    this.streams = workload.listStreams();
+    this.clientIndex = clientIndex;
+    this.client = client;
+    this.sqlWriter = sqlWriter;
+    this.clock = clock;
+    this.ring = ring;
+    this.recorder = new RequestRecorder(workload, clock, ring, metrics);
+  }
+
+  /**
+   * Prepares the schedule and returns the time from which it is sent: the start of the run, or the
+   * present for a restarted client.
+   */
+  public long prepareSchedule(boolean restarted) {
+    var streamSchedules = new ArrayList<StreamSchedule>();
+    long firstMicros = restarted ? clock.readMicros() : 0;
+    for (int index = 0; index < streams.size(); index++) {
+      if (streams.get(index).endMicros() > firstMicros) {
+        var schedule = new StreamSchedule(workload, table, streams.get(index), index, clientIndex);
+        schedule.skipUntil(firstMicros);
+        streamSchedules.add(schedule);
+      }
+    }
+    // Skipping through a long phase takes time, which is part of the restart.
+    firstMicros = restarted ? clock.readMicros() : 0;
+    for (StreamSchedule schedule : streamSchedules) {
+      schedule.skipUntil(firstMicros);
+      enqueueSchedule(schedule);
+    }
+    return firstMicros;
+  }
+
+  /** Returns when the run has ended and every request has a result or has timed out. */
+  public void sendRequests() {
+    while (true) {
+      long wakeMicros = clock.readMicros();
+      while (!schedules.isEmpty() && schedules.element().getNextMicros() <= wakeMicros) {
+        sendNextRequest(schedules.remove());
+      }
+      boolean pending = recorder.expireRequests(wakeMicros);
+      if (!pending && wakeMicros >= workload.getEndMicros()) {
+        return;
+      }
+      long nextMicros = schedules.isEmpty() ? Long.MAX_VALUE : schedules.element().getNextMicros();
+      clock.sleepUntil(
+          Math.clamp(
+              nextMicros,
+              wakeMicros + MIN_WAKE_INTERVAL_MICROS,
+              wakeMicros + MAX_WAKE_INTERVAL_MICROS));
+    }
+  }
+
+  private void sendNextRequest(StreamSchedule schedule) {
+    // A paused client does not send the requests of its pause afterwards.
+    if (schedule.skipUntil(ring.getResumeMicros()) == 0) {
+      sendRequest(schedule.takeRequest(), clock.readMicros());
+    }
+    enqueueSchedule(schedule);
+  }
+
+  private void enqueueSchedule(StreamSchedule schedule) {
+    if (schedule.hasRequest()) {
+      schedules.add(schedule);
+    }
+  }
+
+  private void sendRequest(Request request, long startMicros) {
+    RequestRecorder.PendingRequest pending = recorder.startRequest(request, startMicros);
+    if (startMicros - request.scheduledMicros() >= workload.timeoutMicros()) {
+      pending.onResult(Outcome.TIMEOUT, List.of());
+      return;
+    }
+    switch (request) {
+      case Request.Read read -> client.readKeys(read, pending);
+      case Request.Commit commit ->
+          (commit.plainSql() ? sqlWriter : client)
+              .commitTransaction(
+                  commit,
+                  (outcome, rows) -> {
+                    long endMicros = pending.finishRequest(outcome, rows);
+                    if (outcome == Outcome.OK && !commit.plainSql()) {
+                      scheduleReadsAfterWrite(commit, endMicros);
+                    }
+                  });
+    }
+  }
+
+  private void scheduleReadsAfterWrite(Request.Commit commit, long acknowledgedMicros) {
+    long delayMicros =
+        Objects.requireNonNull(streams.get(commit.streamIndex()).writes())
+            .readAfterWriteDelayMicros();
+    long scheduledMicros = acknowledgedMicros + delayMicros;
+    for (Request.RowWrite row : commit.rows()) {
+      if (row.readAfterWrite() && scheduledMicros < workload.getEndMicros()) {
+        var read =
+            new Request.Read(
+                commit.streamIndex(), commit.sessionIndex(), scheduledMicros, new int[] {row.id()});
+        // The checker orders a read after a write only if its start time is strictly later.
+        Runnable sender =
+            () -> sendRequest(read, Math.max(scheduledMicros + 1, clock.readMicros()));
+        if (delayMicros == 0) {
+          sender.run();
+        } else {
+          CompletableFuture.delayedExecutor(delayMicros, TimeUnit.MICROSECONDS, Runnable::run)
+              .execute(sender);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package dev.fencecache.workload.monitor;
+
+import dev.fencecache.workload.format.Workload;
+import dev.fencecache.workload.log.RunClock;
+import dev.fencecache.workload.monitor.ResourceStatistics.LagKind;
+import dev.fencecache.workload.monitor.ResourceStatistics.PhaseResources;
+import dev.fencecache.workload.monitor.ResourceStatistics.PositionSample;
+import dev.fencecache.workload.process.ProcessSupervisor;
+import java.util.Comparator;
+import java.util.List;
+
+/** Samples the processes of this machine once a second. */
+public final class Monitor {
+  // Sampling a hundred processes at one instant would itself delay requests, so the samples of a
+  // second are spread over its last part.
+  private static final long SAMPLING_WINDOW_MICROS = 300_000;
+  private static final long MAX_SAMPLE_SPACING_MICROS = 3_000;
+
+  private final Workload workload;
+  private final RunClock clock;
+  private final List<ProcessTracker> trackers;
+
+  public Monitor(Workload workload, List<ProcessSupervisor> supervisors, RunClock clock) {
+    this.workload = workload;
+    this.clock = clock;
+    this.trackers =
+        supervisors.stream().map(supervisor -> new ProcessTracker(supervisor, clock)).toList();
+  }
+
+  /** Samples until the end of the run. */
+  public ResourceStatistics monitorRun(ProgressPrinter progress) {
+    var statistics = ResourceStatistics.createEmpty(workload);
+    requestSamples(0);
+    trackers.forEach(ProcessTracker::recordInitialSample);
+    for (int index = 0; index < statistics.seconds().size(); index++) {
+      requestSamples(Math.min(workload.getEndMicros(), (index + 1) * 1_000_000L));
+      PhaseResources phase =
+          statistics.phases().get(workload.findPhaseIndex(index * 1_000_000L + 500_000));
+      var increases = ValueTable.createEmpty();
+      for (ProcessTracker tracker : trackers) {
+        tracker.recordSample(index, phase, statistics, increases);
+      }
+      phase.counters().mergeAll(increases, Double::sum);
+      ResourceStatistics.Second second = statistics.seconds().get(index);
+      for (LagKind kind : LagKind.values()) {
+        trackers.stream()
+            .flatMap(tracker -> tracker.findPosition().stream())
+            .filter(sample -> sample.kind() == kind)
+            .min(Comparator.comparingLong(PositionSample::position))
+            .ifPresent(second.positions()::add);
+      }
+      progress.recordSecond(index, second.totals(), increases);
+    }
+    return statistics;
+  }
+
+  private void requestSamples(long endMicros) {
+    long spacingMicros =
+        Math.min(MAX_SAMPLE_SPACING_MICROS, SAMPLING_WINDOW_MICROS / trackers.size());
+    for (int index = 0; index < trackers.size(); index++) {
+      clock.sleepUntil(endMicros - (trackers.size() - index + 2) * spacingMicros);
+      trackers.get(index).requestSample();
+    }
+  }
+}

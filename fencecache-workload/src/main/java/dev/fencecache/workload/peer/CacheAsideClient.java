@@ -1,0 +1,247 @@
+package dev.fencecache.workload.peer;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.SlotAssignment;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.workload.database.DatabaseClient;
+import dev.fencecache.workload.database.RequestFailedException;
+import dev.fencecache.workload.format.Workload;
+import dev.fencecache.workload.generator.ResultHandler;
+import dev.fencecache.workload.generator.SystemClient;
+import dev.fencecache.workload.log.LogRecord.Row;
+import dev.fencecache.workload.log.Outcome;
+import dev.fencecache.workload.peer.CacheProtocol.Lookup;
+import dev.fencecache.workload.traffic.KeyFormat;
+import dev.fencecache.workload.traffic.Request;
+import dev.fencecache.workload.traffic.Values;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A conventional cache-aside application. Keys are sharded by rendezvous hashing and "not found" is
+ * cached. Concurrent misses of one process share a read of a random replica, which falls back to
+ * the primary. A cache server that is down counts as a miss. A write commits, deletes its keys and
+ * only then returns. Its state is confined to the event loop.
+ */
+final class CacheAsideClient implements SystemClient {
+  private static final LogPosition NO_FLOOR = new LogPosition(LogPosition.NO_HISTORY, 0);
+  private static final long MIN_LEASE_WAIT_NANOS = 500_000;
+  private static final long MAX_LEASE_WAIT_NANOS = 16_000_000;
+  private static final int ENTRY_HEADER_BYTES = 2 * Long.BYTES;
+
+  private final NettyRuntime runtime;
+  private final DatabaseClient database;
+  private final List<Member> replicas;
+  private final CacheProtocol protocol;
+  private final KeyFormat keyFormat;
+  private final Duration timeout;
+  private final SlotAssignment assignment;
+  private final List<PipelinedConnection> servers;
+  private final Map<Key, CompletableFuture<byte[]>> loads = new HashMap<>();
+  private final Counter hitCounter;
+  private final Counter missCounter;
+
+  CacheAsideClient(
+      NettyRuntime runtime,
+      DatabaseClient database,
+      CacheProtocol protocol,
+      List<Member> cacheServers,
+      Workload workload) {
+    this.runtime = runtime;
+    this.database = database;
+    this.replicas = database.getReplicas();
+    this.protocol = protocol;
+    this.keyFormat = new KeyFormat(workload.keyspace().keyFormat());
+    this.timeout = workload.getTimeout();
+    this.assignment = new SlotAssignment(new ClusterView(0, cacheServers, 1, List.of()));
+    this.servers =
+        runtime.call(
+            () ->
+                cacheServers.stream()
+                    .map(
+                        server ->
+                            new PipelinedConnection(
+                                runtime,
+                                new InetSocketAddress(server.host(), server.port()),
+                                protocol::parsePayloadLength))
+                    .toList());
+    hitCounter = runtime.getMetrics().getCounter("reads_total", "result", "hit");
+    missCounter = runtime.getMetrics().getCounter("reads_total", "result", "miss");
+  }
+
+  @Override
+  public void readKeys(Request.Read read, ResultHandler handler) {
+    long deadlineNanos = runtime.readNanos() + timeout.toNanos();
+    runtime.execute(
+        () -> {
+          var collector = new AnswerCollector(read.ids().length, handler);
+          for (int id : read.ids()) {
+            var _ =
+                readEntry(Key.of(keyFormat.formatKey(id)), MIN_LEASE_WAIT_NANOS, deadlineNanos)
+                    .thenApply(entry -> decodeEntry(id, entry))
+                    .whenComplete(collector::addAnswer);
+          }
+        });
+  }
+
+  @Override
+  public void commitTransaction(Request.Commit commit, ResultHandler handler) {
+    List<Write> writes =
+        commit.rows().stream()
+            .map(
+                row ->
+                    new Write(
+                        Key.of(keyFormat.formatKey(row.id())),
+                        row.createValue(),
+                        Write.ANY_VERSION))
+            .toList();
+    var _ =
+        database
+            .commitWrites(writes, timeout)
+            .whenComplete(
+                (receipt, error) -> {
+                  // A failed commit may have taken effect, so its keys are deleted too.
+                  var _ = deleteKeys(writes).thenRun(() -> reportCommit(commit, receipt, handler));
+                });
+  }
+
+  private static void reportCommit(
+      Request.Commit commit, @Nullable Receipt receipt, ResultHandler handler) {
+    if (receipt == null) {
+      handler.onResult(Outcome.OUTCOME_UNKNOWN, List.of());
+    } else {
+      handler.onResult(
+          Outcome.OK,
+          Row.fromReceipt(commit, receipt.historyId(), index -> receipt.versions()[index]));
+    }
+  }
+
+  private CompletableFuture<?> deleteKeys(List<Write> writes) {
+    // Later reads of this process must not share a load that began before the commit.
+    writes.forEach(write -> loads.keySet().remove(write.key()));
+    return CompletableFuture.allOf(
+        writes.stream()
+            .map(write -> protocol.deleteKey(findServer(write.key()), write.key()))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<byte[]> readEntry(Key key, long leaseWaitNanos, long deadlineNanos) {
+    return protocol
+        .lookUpKey(findServer(key), key)
+        .thenCompose(
+            lookup ->
+                switch (lookup) {
+                  case Lookup.Hit(byte[] entry) -> {
+                    hitCounter.increment();
+                    yield CompletableFuture.completedFuture(entry);
+                  }
+                  case Lookup.Miss miss -> loadEntry(key, miss);
+                  case Lookup.Leased() -> retryLookup(key, leaseWaitNanos, deadlineNanos);
+                });
+  }
+
+  private CompletableFuture<byte[]> retryLookup(Key key, long waitNanos, long deadlineNanos) {
+    if (runtime.readNanos() + waitNanos - deadlineNanos > 0) {
+      return CompletableFuture.failedFuture(new TimeoutException("the lease was not released"));
+    }
+    var nextWait = new CompletableFuture<Long>();
+    runtime.schedule(
+        waitNanos, () -> nextWait.complete(Math.min(MAX_LEASE_WAIT_NANOS, 2 * waitNanos)));
+    return nextWait.thenCompose(nextWaitNanos -> readEntry(key, nextWaitNanos, deadlineNanos));
+  }
+
+  private CompletableFuture<byte[]> loadEntry(Key key, Lookup.Miss miss) {
+    missCounter.increment();
+    CompletableFuture<byte[]> shared = loads.get(key);
+    // A lease's holder must read after the grant, or it could fill a value that a write replaced.
+    if (shared != null && !miss.holdsLease()) {
+      return shared;
+    }
+    CompletableFuture<byte[]> load =
+        replicas.isEmpty()
+            ? readOrigin(database.getPrimary(), key)
+            : readOrigin(replicas.get(runtime.getRandom().nextInt(replicas.size())), key)
+                .exceptionallyCompose(error -> readOrigin(database.getPrimary(), key));
+    loads.put(key, load);
+    return load.whenComplete(
+        (entry, error) -> {
+          loads.remove(key, load);
+          miss.filler().accept(entry);
+        });
+  }
+
+  private CompletableFuture<byte[]> readOrigin(Member origin, Key key) {
+    return database
+        .readKeys(origin, List.of(key), NO_FLOOR, timeout.dividedBy(2))
+        .thenApply(
+            reply -> encodeEntry(Objects.requireNonNull(reply.answers().getFirst()).answer()));
+  }
+
+  private PipelinedConnection findServer(Key key) {
+    return servers.get(assignment.getPreferenceList(key.getSlot())[0]);
+  }
+
+  private static byte[] encodeEntry(Answer answer) {
+    byte[] value = Objects.requireNonNullElse(answer.value(), new byte[0]);
+    return ByteBuffer.allocate(ENTRY_HEADER_BYTES + value.length)
+        .putLong(answer.historyId())
+        .putLong(answer.version())
+        .put(value)
+        .array();
+  }
+
+  private static Row decodeEntry(int id, byte[] entry) {
+    ByteBuffer buffer = ByteBuffer.wrap(entry);
+    long historyId = buffer.getLong();
+    long version = buffer.getLong();
+    return new Row(
+        id,
+        Values.computeFingerprint(id, version == Answer.NO_VERSION ? null : buffer),
+        historyId,
+        version);
+  }
+
+  /** Reports a request once each of its keys has an answer or an error. */
+  private static final class AnswerCollector {
+    private final List<Row> rows = new ArrayList<>();
+    private final ResultHandler handler;
+    private int remainingCount;
+    private Outcome outcome = Outcome.OK;
+
+    AnswerCollector(int keyCount, ResultHandler handler) {
+      this.remainingCount = keyCount;
+      this.handler = handler;
+    }
+
+    void addAnswer(Row row, @Nullable Throwable error) {
+      if (error == null) {
+        rows.add(row);
+      } else {
+        outcome =
+            RequestFailedException.extractError(error).code() == ErrorCode.OVERLOADED
+                ? Outcome.OVERLOADED
+                : Outcome.UNAVAILABLE;
+      }
+      if (--remainingCount == 0) {
+        handler.onResult(outcome, rows);
+      }
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package dev.fencecache.workload.plan;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.launcher.config.ByteSize;
+import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.FileOperations;
+import dev.fencecache.server.admin.Json;
+import dev.fencecache.workload.format.TrafficStream;
+import dev.fencecache.workload.format.Workload;
+import dev.fencecache.workload.system.MemoryBudget;
+import dev.fencecache.workload.traffic.Table;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+
+/**
+ * A run's options with the sizes derived from them. It is stored beside the cluster's configuration
+ * file, where every part of the run reads it.
+ */
+public record RunPlan(RunOptions options, long tableBytes, MemoryBudget memory) {
+  public static final String FILE_NAME = "plan.json";
+
+  private static final long STORE_BASE_HEAP_BYTES = 2L << 30;
+  private static final long STORE_BYTES_PER_ROW = 400;
+
+  public static RunPlan createPlan(RunOptions options) {
+    Workload workload = options.parseWorkload();
+    long tableBytes = new Table(workload).computeByteCount();
+    long cacheBytes = (long) (tableBytes * workload.topology().cacheMemoryRatio());
+    return new RunPlan(
+        options, tableBytes, options.system().createSystem().divideMemory(workload, cacheBytes));
+  }
+
+  public static RunPlan readFrom(Path dataDirectory) throws IOException {
+    return Json.parse(Files.readAllBytes(dataDirectory.resolve(FILE_NAME)), RunPlan.class);
+  }
+
+  public void writeTo(Path dataDirectory) {
+    FileOperations.replaceFile(dataDirectory.resolve(FILE_NAME), Json.formatIndented(this));
+  }
+
+  /** Returns {@code settings} with the workload's budgets, and with fault injection enabled. */
+  public ClusterConfig.Builder configureCluster(ClusterConfig.Builder settings) {
+    Workload workload = options.parseWorkload();
+    settings
+        .primaryReadsPerS(toCapacity(workload.topology().primaryReadsPerSecond()))
+        .replicaReadsPerS(toCapacity(workload.topology().replicaReadsPerSecond()))
+        .cacheMemory(new ByteSize(Math.max(1, memory.serverBytes())))
+        .storeHeap(ByteSize.ofMebibytes(estimateStoreHeapBytes(workload) >> 20))
+        .faultInjection(true);
+    ObjectNode fields = Json.parseKnownKeys(Json.formatCompact(settings), ObjectNode.class);
+    try {
+      for (var setting : options.clusterSettings().entrySet()) {
+        fields.set(
+            setting.getKey(),
+            Json.parse(setting.getValue().getBytes(StandardCharsets.UTF_8), JsonNode.class));
+      }
+      return Json.parse(Json.formatCompact(fields), ClusterConfig.Builder.class);
+    } catch (IOException e) {
+      throw new IllegalArgumentException(
+          "--set " + options.clusterSettings() + " is invalid: " + e.getMessage(), e);
+    }
+  }
+
+  /** Throws unless {@code config} has the workload's numbers of replicas and cache nodes. */
+  public void checkMembers(ClusterConfig config) {
+    Workload.Topology topology = options.parseWorkload().topology();
+    int replicaCount = config.getMembers(Role.REPLICA).size();
+    int cacheCount = config.getMembers(Role.CACHE).size();
+    if (replicaCount != topology.replicaCount() || cacheCount != topology.cacheCount()) {
+      throw new IllegalArgumentException(
+          "the cluster has %d replicas and %d cache nodes, but the workload has replica_count=%d and cache_count=%d"
+              .formatted(replicaCount, cacheCount, topology.replicaCount(), topology.cacheCount()));
+    }
+  }
+
+  /** Allows for the rows that writes create or enlarge. */
+  private long estimateStoreHeapBytes(Workload workload) {
+    double dataBytes = (double) tableBytes;
+    double largestGrowthBytes = 0;
+    for (TrafficStream stream : workload.listStreams()) {
+      TrafficStream.WriteOptions writes = stream.writes();
+      if (writes != null && (writes.valueSize() != null || stream.keys().missingShare() > 0)) {
+        double rowCount =
+            Math.min(
+                2.0 * workload.keyspace().rowCount(),
+                stream.keysPerSecond() * workload.getEndMicros() / 1e6);
+        double meanSize =
+            Objects.requireNonNullElse(writes.valueSize(), workload.keyspace().valueSize())
+                .computeMean();
+        largestGrowthBytes = Math.max(largestGrowthBytes, rowCount * meanSize);
+      }
+    }
+    return STORE_BASE_HEAP_BYTES
+        + STORE_BYTES_PER_ROW * workload.keyspace().rowCount()
+        + (long) (1.4 * (dataBytes + largestGrowthBytes));
+  }
+
+  private static int toCapacity(double readsPerSecond) {
+    return Math.clamp(Math.round(readsPerSecond), 1, Integer.MAX_VALUE);
+  }
+}

@@ -1,0 +1,108 @@
+package dev.fencecache.workload.process;
+
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.workload.format.Fault;
+import dev.fencecache.workload.format.Selector;
+import dev.fencecache.workload.format.TargetRole;
+import dev.fencecache.workload.log.FaultLog;
+import dev.fencecache.workload.log.FaultLog.AppliedFault;
+import dev.fencecache.workload.log.RunClock;
+import dev.fencecache.workload.process.ProcessSupervisor.Effect;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Applies the workload's faults to the processes of this machine, and undoes them. */
+public final class FaultSchedule {
+  // Every machine must learn who the primary is before any machine applies the fault to it.
+  private static final long RESOLUTION_LEAD_MICROS = 300_000;
+  private static final long RESOLUTION_RETRY_MICROS = 100_000;
+
+  private final TargetResolver resolver;
+  private final Map<String, ProcessSupervisor> supervisors;
+  private final RunClock clock;
+  private final List<AppliedFault> appliedFaults = new CopyOnWriteArrayList<>();
+  private final List<LogPosition> survivingPositions = new CopyOnWriteArrayList<>();
+
+  public FaultSchedule(
+      TargetResolver resolver, List<ProcessSupervisor> supervisors, RunClock clock) {
+    this.resolver = resolver;
+    this.supervisors =
+        supervisors.stream()
+            .collect(
+                Collectors.toMap(
+                    supervisor -> supervisor.getProcess().getId(), Function.identity()));
+    this.clock = clock;
+  }
+
+  /** Starts the schedule. The future completes when the last fault is undone. */
+  public CompletableFuture<?> startSchedule() {
+    List<Fault> faults = resolver.workload().listFaults();
+    return CompletableFuture.allOf(
+        IntStream.range(0, faults.size())
+            .mapToObj(
+                index ->
+                    CompletableFuture.runAsync(
+                        () -> runFault(index, faults.get(index)), Thread::startVirtualThread))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  public FaultLog createLog(List<FaultLog.ClientOutage> clientOutages) {
+    return new FaultLog(List.copyOf(appliedFaults), clientOutages, List.copyOf(survivingPositions));
+  }
+
+  private void runFault(int faultIndex, Fault fault) {
+    long endMicros = Math.min(fault.endMicros(), resolver.workload().getEndMicros());
+    clock.sleepUntil(fault.startMicros() - RESOLUTION_LEAD_MICROS);
+    List<String> targetIds = resolveBefore(fault.target(), endMicros);
+    List<String> peerIds =
+        fault.peer() == null ? List.of() : resolveBefore(fault.peer(), endMicros);
+    appliedFaults.add(new AppliedFault(faultIndex, targetIds, peerIds));
+    clock.sleepUntil(fault.startMicros());
+    if (fault.kind() == Fault.Kind.PROMOTE) {
+      findLocal(targetIds)
+          .forEach(supervisor -> survivingPositions.add(supervisor.getProcess().promoteReplica()));
+      return;
+    }
+    // The throttle limits the pipeline as a whole, so it applies to the origins that feed it.
+    List<ProcessSupervisor> targets =
+        findLocal(
+            fault.kind() == Fault.Kind.INVALIDATION_THROTTLE
+                ? resolver.listOrigins().stream().map(MemberConfig::id).toList()
+                : targetIds);
+    List<ProcessSupervisor> peers = findLocal(fault.oneWay() ? List.of() : peerIds);
+    var targetEffect = new Effect(faultIndex, fault, peerIds);
+    var peerEffect = new Effect(faultIndex, fault, targetIds);
+    targets.forEach(supervisor -> supervisor.addEffect(targetEffect));
+    peers.forEach(supervisor -> supervisor.addEffect(peerEffect));
+    clock.sleepUntil(endMicros);
+    Stream.concat(
+            targets.stream().map(supervisor -> supervisor.removeEffect(targetEffect)),
+            peers.stream().map(supervisor -> supervisor.removeEffect(peerEffect)))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+
+  /** During an election, a fault on the primary waits for the winner until {@code endMicros}. */
+  private List<String> resolveBefore(Selector selector, long endMicros) {
+    List<String> ids = resolver.resolveSelector(selector);
+    while (ids.isEmpty()
+        && selector.role() == TargetRole.PRIMARY
+        && clock.readMicros() < endMicros) {
+      clock.sleepUntil(clock.readMicros() + RESOLUTION_RETRY_MICROS);
+      ids = resolver.resolveSelector(selector);
+    }
+    return ids;
+  }
+
+  private List<ProcessSupervisor> findLocal(List<String> ids) {
+    return ids.stream().map(supervisors::get).filter(Objects::nonNull).toList();
+  }
+}

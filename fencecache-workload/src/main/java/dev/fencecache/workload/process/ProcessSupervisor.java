@@ -1,0 +1,128 @@
+package dev.fencecache.workload.process;
+
+import dev.fencecache.core.runtime.InjectedFaults;
+import dev.fencecache.workload.format.Fault;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
+
+/**
+ * Keeps one process in the state that the faults in force on it require. Changes run in order on a
+ * thread of its own, so a slow process delays no other. Thread-safe.
+ */
+public final class ProcessSupervisor {
+  /** One fault's effect on this process, with the peers that it may not reach. */
+  record Effect(int faultIndex, Fault fault, List<String> blockedPeerIds) {}
+
+  private final ManagedProcess process;
+  private final List<Effect> effects = new ArrayList<>();
+  private final List<String> problems = new CopyOnWriteArrayList<>();
+  private CompletableFuture<?> lastChange = CompletableFuture.completedFuture(null);
+  private InjectedFaults injectedFaults = InjectedFaults.NONE;
+  private volatile boolean killed;
+  private volatile boolean paused;
+
+  public ProcessSupervisor(ManagedProcess process) {
+    this.process = process;
+  }
+
+  public ManagedProcess getProcess() {
+    return process;
+  }
+
+  public boolean isKilled() {
+    return killed;
+  }
+
+  public boolean isPaused() {
+    return paused;
+  }
+
+  /** Waits for all changes, and returns the failed changes and the exits that no fault caused. */
+  public List<String> collectProblems() {
+    enqueueChange(this::checkAlive).join();
+    return List.copyOf(problems);
+  }
+
+  void addEffect(Effect effect) {
+    var _ =
+        enqueueChange(
+            () -> {
+              effects.add(effect);
+              if (effect.fault().kind() == Fault.Kind.KILL) {
+                checkAlive();
+                killed = true;
+                paused = false;
+                process.killProcess(effect.fault().wipe());
+              }
+              applyEffects();
+            });
+  }
+
+  CompletableFuture<?> removeEffect(Effect effect) {
+    return enqueueChange(
+        () -> {
+          effects.remove(effect);
+          applyEffects();
+        });
+  }
+
+  private synchronized CompletableFuture<?> enqueueChange(Runnable change) {
+    lastChange =
+        lastChange.thenRunAsync(
+            () -> {
+              try {
+                change.run();
+              } catch (RuntimeException e) {
+                problems.add("a fault could not be applied to " + process.getId() + ": " + e);
+              }
+            },
+            task -> Thread.ofPlatform().daemon().start(task));
+    return lastChange;
+  }
+
+  private void checkAlive() {
+    if (!killed && !process.isAlive()) {
+      problems.add(process.getId() + " exited although no fault killed it; see its log");
+    }
+  }
+
+  private void applyEffects() {
+    InjectedFaults combined = combineEffects();
+    if (!combined.equals(injectedFaults)) {
+      injectedFaults = combined;
+      process.setFaults(combined);
+    }
+    if (killed && streamAmounts(Fault.Kind.KILL).findAny().isEmpty()) {
+      process.restartProcess();
+      killed = false;
+    }
+    boolean mustPause = !killed && streamAmounts(Fault.Kind.PAUSE).findAny().isPresent();
+    if (mustPause != paused) {
+      paused = mustPause;
+      process.setPaused(mustPause);
+    }
+  }
+
+  private InjectedFaults combineEffects() {
+    return new InjectedFaults(
+        effects.stream()
+            .flatMap(effect -> effect.blockedPeerIds().stream())
+            .filter(id -> !id.equals(process.getId()))
+            .collect(Collectors.toSet()),
+        Math.round(streamAmounts(Fault.Kind.NETWORK_DELAY).sum()),
+        Math.round(streamAmounts(Fault.Kind.CLOCK_STEP).sum()),
+        Math.round(streamAmounts(Fault.Kind.REPLICA_LAG).max().orElse(0)),
+        streamAmounts(Fault.Kind.INVALIDATION_THROTTLE).min().orElse(InjectedFaults.UNTHROTTLED));
+  }
+
+  private DoubleStream streamAmounts(Fault.Kind kind) {
+    return effects.stream()
+        .map(Effect::fault)
+        .filter(fault -> fault.kind() == kind)
+        .mapToDouble(Fault::amount);
+  }
+}

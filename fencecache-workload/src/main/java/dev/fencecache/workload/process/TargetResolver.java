@@ -1,0 +1,68 @@
+package dev.fencecache.workload.process;
+
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.launcher.AdminClient;
+import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.server.admin.NodeStatus;
+import dev.fencecache.workload.format.Selector;
+import dev.fencecache.workload.format.Workload;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Resolves selectors to process ids. Every machine of a run arrives at the same ids. */
+public record TargetResolver(Workload workload, ClusterConfig config, AdminClient adminClient) {
+  private static final Duration STATUS_TIMEOUT = Duration.ofMillis(200);
+
+  public static String formatClientId(int clientIndex) {
+    return ManagedProcess.CLIENT_ROLE + "-" + (clientIndex + 1);
+  }
+
+  /** Returns the selected ids; none for the primary while there is no primary. */
+  List<String> resolveSelector(Selector selector) {
+    List<String> ids =
+        switch (selector.role()) {
+          case PRIMARY -> findPrimary();
+          case PRIMARY_GROUP -> listMemberIds(Role.PRIMARY_GROUP);
+          case REPLICA -> listMemberIds(Role.REPLICA);
+          case INVALIDATOR -> listMemberIds(Role.RELAY);
+          case CACHE -> listCacheIds();
+          case CLIENT ->
+              IntStream.range(0, workload.topology().clientCount())
+                  .mapToObj(TargetResolver::formatClientId)
+                  .toList();
+        };
+    return selector.selectProcesses(ids, workload.seed());
+  }
+
+  List<MemberConfig> listOrigins() {
+    return Stream.of(Role.PRIMARY_GROUP, Role.REPLICA)
+        .flatMap(role -> config.getMembers(role).stream())
+        .toList();
+  }
+
+  /** The cache servers of a peer system are not members, and have the conventional ids. */
+  private List<String> listCacheIds() {
+    return config.getMembers(Role.CACHE).isEmpty()
+        ? IntStream.rangeClosed(1, workload.topology().cacheCount())
+            .mapToObj(number -> MemberConfig.formatId(Role.CACHE, number))
+            .toList()
+        : listMemberIds(Role.CACHE);
+  }
+
+  private List<String> listMemberIds(Role role) {
+    return config.getMembers(role).stream().map(MemberConfig::id).toList();
+  }
+
+  private List<String> findPrimary() {
+    return adminClient.fetchStatuses(listOrigins(), STATUS_TIMEOUT).values().stream()
+        .filter(status -> status.getMetric("is_primary") == 1)
+        .max(Comparator.comparingDouble(status -> status.getMetric("applied_position")))
+        .map(NodeStatus::id)
+        .stream()
+        .toList();
+  }
+}

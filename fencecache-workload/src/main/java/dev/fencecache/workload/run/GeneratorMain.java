@@ -1,0 +1,116 @@
+package dev.fencecache.workload.run;
+
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.runtime.InjectedFaults;
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.launcher.ClusterDirectory;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.server.admin.NodeState;
+import dev.fencecache.server.admin.NodeStatus;
+import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.workload.format.Workload;
+import dev.fencecache.workload.generator.LoadGenerator;
+import dev.fencecache.workload.generator.SystemClient;
+import dev.fencecache.workload.generator.TransactionWriter;
+import dev.fencecache.workload.log.RunClock;
+import dev.fencecache.workload.log.SharedRing;
+import dev.fencecache.workload.plan.RunPlan;
+import dev.fencecache.workload.process.ManagedProcess;
+import dev.fencecache.workload.process.TargetResolver;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The entry point of a client process. It exits when its standard input closes. */
+public final class GeneratorMain {
+  private final NettyRuntime runtime;
+  private final CompletableFuture<RunClock> clock = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> faultsReceived = new CompletableFuture<>();
+
+  private GeneratorMain(NettyRuntime runtime) {
+    this.runtime = runtime;
+  }
+
+  static List<String> createArguments(
+      Path dataDirectory, int clientIndex, Path ringFile, boolean restarted) {
+    return List.of(
+        dataDirectory.toString(),
+        Integer.toString(clientIndex),
+        ringFile.toString(),
+        Boolean.toString(restarted));
+  }
+
+  public static void main(String[] arguments) throws IOException {
+    Thread.setDefaultUncaughtExceptionHandler(
+        (thread, error) -> {
+          error.printStackTrace(System.err);
+          Runtime.getRuntime().halt(1);
+        });
+    var directory = new ClusterDirectory(Path.of(arguments[0]));
+    int clientIndex = Integer.parseInt(arguments[1]);
+    Deployment deployment = Deployment.load(directory.getConfigFile());
+    var process =
+        new GeneratorMain(
+            new NettyRuntime(
+                TargetResolver.formatClientId(clientIndex),
+                deployment.createTransportSettings(Permission.COMMIT)));
+    Thread.ofPlatform()
+        .name("runner-input")
+        .start(
+            () -> {
+              GeneratorProtocol.readLines(System.in, process::handleLine);
+              System.exit(0);
+            });
+    process.generateLoad(
+        RunPlan.readFrom(directory.root()),
+        deployment,
+        clientIndex,
+        new SharedRing(Path.of(arguments[2])),
+        Boolean.parseBoolean(arguments[3]));
+  }
+
+  private void generateLoad(
+      RunPlan plan, Deployment deployment, int clientIndex, SharedRing ring, boolean restarted) {
+    Workload workload = plan.options().parseWorkload();
+    faultsReceived.join();
+    SystemClient client =
+        plan.options()
+            .system()
+            .createSystem()
+            .connectClient(workload, plan.memory(), deployment, runtime, clientIndex);
+    TransactionWriter sqlWriter =
+        plan.options().database().createSqlWriter(workload, deployment).orElse(client);
+    GeneratorProtocol.writeLine(System.out, GeneratorProtocol.READY, "");
+    var generator =
+        new LoadGenerator(
+            workload, clientIndex, client, sqlWriter, clock.join(), ring, runtime.getMetrics());
+    GeneratorProtocol.writeLine(
+        System.out, GeneratorProtocol.START, Long.toString(generator.prepareSchedule(restarted)));
+    generator.sendRequests();
+    GeneratorProtocol.writeLine(System.out, GeneratorProtocol.FINISHED, "");
+  }
+
+  private void handleLine(String keyword, String argument) {
+    switch (keyword) {
+      case GeneratorProtocol.FAULTS -> {
+        runtime.setFaults(GeneratorProtocol.parseJson(argument, InjectedFaults.class));
+        faultsReceived.complete(true);
+      }
+      case GeneratorProtocol.START -> clock.complete(new RunClock(Long.parseLong(argument)));
+      case GeneratorProtocol.SAMPLE -> {
+        // A sample has only the process's figures, so the member's role and address are arbitrary.
+        var member = new Member(runtime.getNodeId(), Role.GATEWAY, "", 0);
+        NodeStatus status =
+            NodeStatus.capture(member, NodeState.SERVING, Duration.ZERO, runtime.getMetrics());
+        GeneratorProtocol.writeLine(
+            System.out,
+            GeneratorProtocol.SAMPLE,
+            GeneratorProtocol.formatJson(ManagedProcess.Sample.fromStatus(status)));
+      }
+      default -> throw new IllegalArgumentException("unknown keyword=" + keyword);
+    }
+  }
+}

@@ -1,0 +1,136 @@
+package dev.fencecache.workload.run;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.launcher.ClusterDirectory;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.process.Polling;
+import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.workload.check.CheckSettings;
+import dev.fencecache.workload.database.DatabaseClient;
+import dev.fencecache.workload.database.FinalStateReader;
+import dev.fencecache.workload.database.OutboxAudit;
+import dev.fencecache.workload.format.Workload;
+import dev.fencecache.workload.log.FaultLog;
+import dev.fencecache.workload.log.LogFileWriter;
+import dev.fencecache.workload.log.RunClock;
+import dev.fencecache.workload.log.RunLogs;
+import dev.fencecache.workload.plan.RunPlan;
+import dev.fencecache.workload.traffic.Table;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client processes of one machine, with the audit and the final reads that their check needs.
+ */
+final class LoadGroup implements AutoCloseable {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration FINISH_TIMEOUT = Duration.ofSeconds(60);
+
+  private final RunPlan plan;
+  private final Workload workload;
+  private final ClusterView view;
+  private final List<Integer> clientIndexes;
+  private final RunLogs logs;
+  private final NettyRuntime runtime;
+  private final DatabaseClient database;
+  private final LogFileWriter auditLog;
+  private final List<GeneratorProcess> generators = new ArrayList<>();
+  private @Nullable OutboxAudit audit;
+
+  LoadGroup(RunPlan plan, Deployment deployment, List<Integer> clientIndexes, RunLogs logs)
+      throws IOException {
+    this.plan = plan;
+    this.workload = plan.options().parseWorkload();
+    this.view = deployment.config().toView();
+    this.clientIndexes = clientIndexes;
+    this.logs = logs;
+    Files.createDirectories(logs.directory());
+    this.auditLog = new LogFileWriter(logs.getAuditLog());
+    this.runtime = new NettyRuntime("audit", deployment.createTransportSettings(Permission.ADMIN));
+    this.database = new DatabaseClient(runtime, view);
+  }
+
+  /** Starts the client processes, and returns them once all are connected. */
+  List<GeneratorProcess> startGenerators(ClusterDirectory directory) throws IOException {
+    for (int clientIndex : clientIndexes) {
+      generators.add(new GeneratorProcess(directory, clientIndex, plan.memory(), logs));
+    }
+    generators.forEach(generator -> generator.waitUntilReady(START_TIMEOUT));
+    return generators;
+  }
+
+  void startLoad(RunClock clock) {
+    audit =
+        new OutboxAudit(
+            runtime,
+            view,
+            new Table(workload),
+            clock,
+            auditLog,
+            database.probePrimary(START_TIMEOUT).join());
+    generators.forEach(generator -> generator.startLoad(clock));
+  }
+
+  /** Waits for the last requests of the run. */
+  void waitForGenerators(List<String> problems) {
+    Polling.waitUntil(
+        FINISH_TIMEOUT.plus(workload.getTimeout()),
+        () -> generators.stream().allMatch(GeneratorProcess::isFinished));
+    generators.stream()
+        .filter(generator -> !generator.isFinished())
+        .forEach(generator -> problems.add(generator.getId() + " did not finish its schedule"));
+  }
+
+  List<FaultLog.ClientOutage> listOutages() {
+    return generators.stream().flatMap(generator -> generator.listOutages().stream()).toList();
+  }
+
+  /** Stops the clients, completes the audit and reads the written rows back. */
+  CheckSettings finishLogs(
+      RunClock clock, FaultLog faultLog, List<String> problems, List<String> warnings)
+      throws IOException {
+    closeGenerators();
+    boolean auditComplete = false;
+    try (var finalStateLog = new LogFileWriter(logs.getFinalStateLog())) {
+      LogPosition endPosition = database.probePrimary(FINISH_TIMEOUT).join();
+      auditComplete = Objects.requireNonNull(audit).finishAt(endPosition, FINISH_TIMEOUT);
+      if (!auditComplete) {
+        warnings.add(
+            "the audit of the outbox has a gap, so some commit times come from clients alone");
+      }
+      int unreadCount =
+          new FinalStateReader(workload, database, clock, finalStateLog)
+              .readWrittenRows(clientIndexes, endPosition);
+      if (unreadCount > 0) {
+        warnings.add(unreadCount + " written rows could not be read back in time after the run");
+      }
+    } catch (CompletionException e) {
+      problems.add("the database did not answer after the run: " + e.getCause());
+    }
+    return new CheckSettings(
+        clientIndexes, faultLog, plan.options().database().hasExactPositions(), auditComplete, 0);
+  }
+
+  @Override
+  public void close() throws IOException {
+    closeGenerators();
+    runtime.close();
+    auditLog.close();
+  }
+
+  private void closeGenerators() {
+    generators.stream()
+        .map(generator -> CompletableFuture.runAsync(generator::close, Thread::startVirtualThread))
+        .toList()
+        .forEach(CompletableFuture::join);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.fencecache.workload.run;
+
+import dev.fencecache.launcher.ClusterDirectory;
+import dev.fencecache.launcher.LocalCluster;
+import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.FileOperations;
+import dev.fencecache.workload.database.WorkloadDatabase;
+import dev.fencecache.workload.format.Workload;
+import dev.fencecache.workload.log.RunLogs;
+import dev.fencecache.workload.plan.RunOptions;
+import dev.fencecache.workload.plan.RunPlan;
+import dev.fencecache.workload.process.ManagedProcess;
+import dev.fencecache.workload.report.MachineSummary;
+import dev.fencecache.workload.report.RunReport;
+import dev.fencecache.workload.system.SystemKind;
+import dev.fencecache.workload.system.SystemUnderTest;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A whole run on one machine: a fresh cluster, the table, the phases, the check and the reports.
+ */
+public final class LocalRun {
+  private LocalRun() {}
+
+  /**
+   * Runs the workload and writes its reports to {@code outputDirectory}. The nodes' data and the
+   * request logs are kept there only if fencecache fails the run.
+   */
+  public static RunReport runWorkload(RunOptions options, Path outputDirectory, PrintWriter output)
+      throws IOException {
+    RunPlan plan = RunPlan.createPlan(options);
+    ClusterConfig.Builder settings = plan.configureCluster(ClusterConfig.builder());
+    Path dataDirectory = outputDirectory.resolve("cluster");
+    if (Files.exists(dataDirectory) && !Files.exists(dataDirectory.resolve(RunPlan.FILE_NAME))) {
+      throw new IllegalArgumentException(
+          dataDirectory + " exists and is not from an earlier run; choose another --output");
+    }
+    Files.createDirectories(outputDirectory);
+    try (var lockFile =
+        FileChannel.open(
+            outputDirectory.resolve(".run.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      if (lockFile.tryLock() == null) {
+        throw new IllegalArgumentException("another run is using --output=" + outputDirectory);
+      }
+      RunReport.deleteFiles(outputDirectory);
+      FileOperations.deleteRecursively(dataDirectory);
+      plan.writeTo(dataDirectory);
+      MachineSummary summary = runCluster(plan, settings, dataDirectory, output);
+      output.printf("Checking every answer%n").flush();
+      RunLogs logs = MachineRun.locateLogs(dataDirectory);
+      summary = summary.checkLogs(logs, 0);
+      summary.writeTo(outputDirectory);
+      RunReport report = RunReport.mergeSummaries(List.of(summary));
+      report.writeFiles(outputDirectory);
+      if (report.isPassed() || options.system() != SystemKind.FENCECACHE) {
+        FileOperations.deleteRecursively(logs.directory());
+        FileOperations.deleteRecursively(new ClusterDirectory(dataDirectory).getNodeDirectory(""));
+      }
+      return report;
+    }
+  }
+
+  private static MachineSummary runCluster(
+      RunPlan plan, ClusterConfig.Builder settings, Path dataDirectory, PrintWriter output)
+      throws IOException {
+    Workload workload = plan.options().parseWorkload();
+    SystemUnderTest system = plan.options().system().createSystem();
+    var servers = new ArrayList<ManagedProcess>();
+    try (WorkloadDatabase database = plan.options().database().createDatabase(workload);
+        LocalCluster cluster =
+            database.createCluster(dataDirectory, system.createTopology(workload), settings);
+        var machine = new MachineRun(dataDirectory, output)) {
+      servers.addAll(system.startServers(workload, plan.memory(), cluster.getDirectory()));
+      output.printf("Starting %d nodes%n", cluster.getNodeIds().size() + servers.size()).flush();
+      cluster.startAll(Duration.ofMinutes(5));
+      machine.loadTable(database::loadTable);
+      servers.addAll(0, machine.listNodes(cluster).stream().map(database::wrapNode).toList());
+      return machine.runClients(
+          IntStream.range(0, workload.topology().clientCount()).boxed().toList(), servers, null);
+    } finally {
+      system.stopServers();
+    }
+  }
+}

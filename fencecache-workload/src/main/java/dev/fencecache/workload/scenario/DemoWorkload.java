@@ -1,0 +1,27 @@
+package dev.fencecache.workload.scenario;
+
+import dev.fencecache.workload.database.DatabaseKind;
+import dev.fencecache.workload.format.Overrides;
+import dev.fencecache.workload.plan.RunOptions;
+import dev.fencecache.workload.system.SystemKind;
+import java.util.Map;
+
+/** A one-minute flash sale through the four failures, alone and together. */
+public final class DemoWorkload {
+  private static final int LARGE_MACHINE_PROCESSOR_COUNT = 8;
+
+  private DemoWorkload() {}
+
+  /** Returns the demo sized for {@code processorCount}: 2,000 to 16,000 keys read per second. */
+  public static RunOptions createOptions(int processorCount) {
+    double scale = Math.clamp(processorCount, 2, 16) / 400.0;
+    boolean large = processorCount >= LARGE_MACHINE_PROCESSOR_COUNT;
+    var overrides = new Overrides(scale, null, null, large ? 8 : 4, large ? 2 : 1, null);
+    return new RunOptions(
+        Templates.readTemplate("demo.json"),
+        overrides,
+        SystemKind.FENCECACHE,
+        DatabaseKind.BUILTIN,
+        Map.of());
+  }
+}

@@ -1,0 +1,51 @@
+package dev.fencecache.workload.system;
+
+import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.Topology;
+import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.workload.format.Workload;
+import dev.fencecache.workload.generator.SystemClient;
+import dev.fencecache.workload.traffic.KeyFormat;
+import java.time.Duration;
+
+/** fencecache with its default settings, sized by the workload's topology. */
+final class FenceCacheSystem implements SystemUnderTest {
+  private static final int MIN_RELAY_COUNT = 3;
+  private static final int MAX_CACHE_NODES_PER_RELAY = 32;
+  private static final Duration CONNECT_TIMEOUT = Duration.ofHours(1);
+
+  @Override
+  public Topology createTopology(Workload workload) {
+    int cacheCount = workload.topology().cacheCount();
+    int relayCount = Math.max(MIN_RELAY_COUNT, Math.ceilDiv(cacheCount, MAX_CACHE_NODES_PER_RELAY));
+    return new Topology(
+        Topology.PRIMARY_GROUP_SIZE, workload.topology().replicaCount(), relayCount, cacheCount, 0);
+  }
+
+  @Override
+  public MemoryBudget divideMemory(Workload workload, long totalBytes) {
+    return new MemoryBudget(totalBytes / workload.topology().cacheCount(), 0);
+  }
+
+  @Override
+  public SystemClient connectClient(
+      Workload workload,
+      MemoryBudget memory,
+      Deployment deployment,
+      NettyRuntime runtime,
+      int clientIndex) {
+    // A client that restarts during an outage keeps waiting; the runner bounds its lifetime.
+    FenceCacheClient client =
+        FenceCacheClient.builder()
+            .seeds(deployment.config().toView())
+            .runtime(runtime)
+            .timeout(workload.getTimeout())
+            .connectTimeout(CONNECT_TIMEOUT)
+            .build();
+    return new FenceCacheSystemClient(
+        client,
+        new KeyFormat(workload.keyspace().keyFormat()),
+        workload.topology().countSessions(clientIndex));
+  }
+}

@@ -1,0 +1,185 @@
+package dev.fencecache.workload.traffic;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.fencecache.workload.format.SizeHistogram;
+import dev.fencecache.workload.format.TrafficStream;
+import dev.fencecache.workload.format.TrafficStream.Distribution;
+import dev.fencecache.workload.format.TrafficStream.KeySelection;
+import dev.fencecache.workload.format.TrafficStream.WriteOptions;
+import dev.fencecache.workload.format.Workload;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+
+/**
+ * One client's share of one stream. It depends on the workload alone, so a checker on any machine
+ * can reproduce every write that the client may have sent. Not thread-safe.
+ */
+public final class StreamSchedule {
+  private final TrafficStream stream;
+  private final int streamIndex;
+  private final int clientIndex;
+  private final Workload.Topology topology;
+  private final Table table;
+  private final SplittableRandom random;
+  private final DiscreteSampler rankSampler;
+  // Sequential ranks count across all clients. Each client therefore draws the arrivals of all
+  // clients from one shared seed, and keeps its own.
+  private final boolean sharesArrivals;
+  private final SplittableRandom arrivalRandom;
+  private final double meanGapMicros;
+
+  private double arrivalMicros;
+  private int batchSize;
+  private int sessionIndex;
+  private long precedingKeyCount;
+
+  public StreamSchedule(
+      Workload workload, Table table, TrafficStream stream, int streamIndex, int clientIndex) {
+    this.stream = stream;
+    this.streamIndex = streamIndex;
+    this.clientIndex = clientIndex;
+    this.topology = workload.topology();
+    this.table = table;
+    KeySelection keys = stream.keys();
+    sharesArrivals = keys.distribution() == Distribution.SEQUENTIAL;
+    random = createRandom(workload.seed(), streamIndex, clientIndex);
+    arrivalRandom =
+        sharesArrivals ? createRandom(workload.seed(), streamIndex, -1) : random.split();
+    rankSampler =
+        switch (keys.distribution()) {
+          case ZIPF ->
+              RejectionInversionZipfSampler.of(
+                  random::nextLong, keys.keyCount(), keys.zipfExponent());
+          case UNIFORM -> () -> 1 + random.nextInt(keys.keyCount());
+          case SEQUENTIAL -> () -> 1 + (int) (precedingKeyCount++ % keys.keyCount());
+        };
+    double share =
+        sharesArrivals ? 1 : (double) topology.countSessions(clientIndex) / topology.sessionCount();
+    meanGapMicros = 1e6 * stream.batchSize().computeMean() / (stream.keysPerSecond() * share);
+    arrivalMicros = stream.startMicros();
+    drawArrival();
+  }
+
+  /** Returns every transaction that the given clients schedule, as a parallel stream. */
+  public static Stream<Request.Commit> streamCommits(
+      Workload workload, List<Integer> clientIndexes) {
+    var table = new Table(workload);
+    List<TrafficStream> streams = workload.listStreams();
+    var schedules = new ArrayList<StreamSchedule>();
+    for (int clientIndex : clientIndexes) {
+      for (int index = 0; index < streams.size(); index++) {
+        if (streams.get(index).writes() != null) {
+          schedules.add(
+              new StreamSchedule(workload, table, streams.get(index), index, clientIndex));
+        }
+      }
+    }
+    return schedules.parallelStream()
+        .mapMulti(
+            (schedule, consumer) -> {
+              while (schedule.hasRequest()) {
+                consumer.accept((Request.Commit) schedule.takeRequest());
+              }
+            });
+  }
+
+  /** Discards the requests scheduled before {@code timeMicros}, and returns their count. */
+  public long skipUntil(long timeMicros) {
+    long skippedCount = 0;
+    for (; hasRequest() && getNextMicros() < timeMicros; skippedCount++) {
+      if (stream.writes() == null) {
+        // No one reproduces the keys of reads, so they need not be drawn.
+        precedingKeyCount += batchSize;
+        drawArrival();
+      } else {
+        takeRequest();
+      }
+    }
+    return skippedCount;
+  }
+
+  public boolean hasRequest() {
+    return arrivalMicros < stream.endMicros();
+  }
+
+  /** Returns the scheduled start of the next request. Requires {@link #hasRequest}. */
+  public long getNextMicros() {
+    return (long) arrivalMicros;
+  }
+
+  /** Requires {@link #hasRequest}. */
+  public Request takeRequest() {
+    int[] ids = new int[batchSize];
+    for (int index = 0; index < ids.length; index++) {
+      ids[index] = drawId();
+    }
+    WriteOptions writes = stream.writes();
+    Request request =
+        writes == null
+            ? new Request.Read(streamIndex, sessionIndex, getNextMicros(), ids)
+            : drawCommit(ids, writes);
+    drawArrival();
+    return request;
+  }
+
+  private void drawArrival() {
+    while (true) {
+      arrivalMicros += arrivalRandom.nextExponential() * meanGapMicros;
+      if (!hasRequest()) {
+        return;
+      }
+      batchSize = stream.batchSize().findValue(arrivalRandom.nextDouble());
+      if (!sharesArrivals) {
+        sessionIndex = arrivalRandom.nextInt(topology.countSessions(clientIndex));
+        return;
+      }
+      int globalSessionIndex = arrivalRandom.nextInt(topology.sessionCount());
+      if (globalSessionIndex % topology.clientCount() == clientIndex) {
+        sessionIndex = globalSessionIndex / topology.clientCount();
+        return;
+      }
+      precedingKeyCount += batchSize;
+    }
+  }
+
+  private int drawId() {
+    KeySelection keys = stream.keys();
+    int rowCount = table.getRowCount();
+    long driftCount = (getNextMicros() - stream.startMicros()) / keys.driftIntervalMicros();
+    long firstRow = Math.round((keys.offset() + driftCount * keys.driftStep()) * rowCount);
+    // The samplers number ranks from 1.
+    int row = Math.floorMod(firstRow + rankSampler.sample() - 1, rowCount);
+    int id = sharesArrivals ? row : table.findId(row);
+    return drawBoolean(keys.missingShare()) ? id + rowCount : id;
+  }
+
+  private Request.Commit drawCommit(int[] ids, WriteOptions writes) {
+    var rows = new ArrayList<Request.RowWrite>(ids.length);
+    SizeHistogram valueSize = writes.valueSize();
+    for (int id : ids.length == 1 ? ids : IntStream.of(ids).distinct().toArray()) {
+      int size =
+          valueSize == null ? table.computeSize(id) : valueSize.findValue(random.nextDouble());
+      long fingerprint =
+          drawBoolean(writes.deleteShare())
+              ? Values.ABSENT
+              : Values.createFingerprint(random.nextLong(), size);
+      rows.add(new Request.RowWrite(id, fingerprint, drawBoolean(writes.readAfterWriteShare())));
+    }
+    return new Request.Commit(
+        streamIndex, sessionIndex, getNextMicros(), rows, drawBoolean(writes.sqlShare()));
+  }
+
+  private boolean drawBoolean(double probability) {
+    return probability > 0 && random.nextDouble() < probability;
+  }
+
+  private static SplittableRandom createRandom(long seed, int streamIndex, int clientIndex) {
+    return new SplittableRandom(
+        Hashing.komihash5_0().hashLongLongLongToLong(seed, streamIndex, clientIndex));
+  }
+}
