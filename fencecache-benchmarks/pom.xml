@@ -19,5 +19,9 @@
       <groupId>dev.fencecache</groupId>
       <artifactId>fencecache-launcher</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -53,6 +53,7 @@ import picocli.CommandLine.Command;
       InitCommand.class,
       ConfigCommand.class,
       MemberCommand.class,
+      BenchCommand.class,
       CanaryCommand.class,
       DemoCommand.class,
       RunCommand.class,

@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param replicaReadsPerS the read capacity of each replica
  * @param cacheMemory the memory that each cache node reserves for entries and fences
  * @param storeHeap the maximum heap of each process of the built-in store, which holds every row
+ * @param storeMinLog a primary group member takes no snapshot until its log has grown by this much
  * @param authentication whether connections must present a credential
  * @param jvmOptions further JVM options by role; they follow and so override the built-in ones
  */
@@ -40,6 +41,7 @@ public record ClusterConfig(
     int replicaReadsPerS,
     ByteSize cacheMemory,
     ByteSize storeHeap,
+    ByteSize storeMinLog,
     boolean authentication,
     boolean tls,
     boolean faultInjection,
@@ -54,6 +56,7 @@ public record ClusterConfig(
     Limits.checkRange("replica_reads_per_s", replicaReadsPerS, 1, Integer.MAX_VALUE);
     Limits.checkRange("cache_memory", cacheMemory.byteCount(), 2048, EntryStore.MAX_MEMORY_BYTES);
     Limits.checkRange("store_heap", storeHeap.byteCount(), 128L << 20, 1L << 43);
+    Limits.checkRange("store_min_log", storeMinLog.byteCount(), 1L << 20, 1L << 43);
     for (String prefix : uncachedPrefixes) {
       Limits.checkRange(
           "uncached_prefixes entry length", prefix.getBytes(UTF_8).length, 1, Limits.MAX_KEY_BYTES);
@@ -173,6 +176,9 @@ public record ClusterConfig(
     @JsonSetter(nulls = Nulls.FAIL)
     private ByteSize storeHeap = ByteSize.ofMebibytes(4096);
 
+    @JsonSetter(nulls = Nulls.FAIL)
+    private ByteSize storeMinLog = ByteSize.ofMebibytes(512);
+
     private @Nullable Boolean authentication;
     private @Nullable Boolean tls;
     private boolean faultInjection;
@@ -220,6 +226,11 @@ public record ClusterConfig(
       return this;
     }
 
+    public Builder storeMinLog(ByteSize value) {
+      storeMinLog = value;
+      return this;
+    }
+
     /** The default is true if TLS is enabled or any member listens beyond loopback. */
     public Builder authentication(boolean value) {
       authentication = value;
@@ -263,6 +274,7 @@ public record ClusterConfig(
           replicaReadsPerS,
           cacheMemory,
           storeHeap,
+          storeMinLog,
           Objects.requireNonNullElse(authentication, beyondLoopback || tlsEnabled),
           tlsEnabled,
           faultInjection,

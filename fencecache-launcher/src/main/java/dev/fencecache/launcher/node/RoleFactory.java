@@ -40,7 +40,8 @@ final class RoleFactory {
             environment.runtime(),
             view,
             settings,
-            RaftSettings.inDirectory(environment.dataDirectory()),
+            RaftSettings.inDirectory(
+                environment.dataDirectory(), environment.getConfig().storeMinLog().byteCount()),
             NodeMain::haltProcess);
   }
 }

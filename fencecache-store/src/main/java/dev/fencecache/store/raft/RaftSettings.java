@@ -22,8 +22,8 @@ public record RaftSettings(
     Limits.checkRange("snapshot_bytes_per_second", snapshotBytesPerSecond, 1, Long.MAX_VALUE);
   }
 
-  /** Returns the default settings. */
-  public static RaftSettings inDirectory(Path directory) {
-    return new RaftSettings(directory, Duration.ofMillis(300), 512 * MIB, 24 * MIB);
+  /** Returns settings with the default timing. */
+  public static RaftSettings inDirectory(Path directory, long minLogBytes) {
+    return new RaftSettings(directory, Duration.ofMillis(300), minLogBytes, 24 * MIB);
   }
 }

@@ -1,0 +1,13 @@
+package dev.fencecache.cli;
+
+import dev.fencecache.cli.store.BenchStoreCommand;
+import picocli.CommandLine.Command;
+
+/** Groups the benchmarks. */
+@Command(
+    name = "bench",
+    description = "Run a benchmark.",
+    subcommands = {
+      BenchStoreCommand.class,
+    })
+final class BenchCommand {}
