@@ -1,0 +1,65 @@
+package dev.fencecache.gateway;
+
+import dev.fencecache.client.engine.ClientEngine;
+import dev.fencecache.client.engine.ReadCallback;
+import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.client.engine.ResultCallback;
+import dev.fencecache.client.engine.SessionState;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.gateway.command.ClusterClient;
+
+/** One session of the Java client's engine, which all connections of a gateway share. */
+public final class EngineClient implements ClusterClient {
+  private final ClientEngine engine;
+  private final SessionState session;
+
+  /** Opens a session of {@code engine}, which must run on the gateway's event loop. */
+  public EngineClient(ClientEngine engine) {
+    this.engine = engine;
+    this.session = engine.openSession();
+  }
+
+  @Override
+  public void read(Key key, ReadRequirement requirement, ReadCallback callback) {
+    engine.read(session, key, requirement, callback);
+  }
+
+  @Override
+  public void commit(Transaction transaction, ResultCallback<Receipt> callback) {
+    engine.commit(session, transaction, callback);
+  }
+
+  @Override
+  public void probe(ResultCallback<LogPosition> callback) {
+    engine.probe(callback);
+  }
+
+  @Override
+  public void verifyToken(String token, ResultCallback<LogPosition> callback) {
+    engine.verifyToken(token, callback);
+  }
+
+  @Override
+  public long getHistoryId() {
+    return engine.getHistoryId();
+  }
+
+  @Override
+  public String formatToken(LogPosition floor) {
+    return ClientEngine.formatToken(floor);
+  }
+
+  @Override
+  public boolean recheck(Key key, Answer answer) {
+    return engine.recheck(session, key, answer);
+  }
+
+  @Override
+  public long recheckStaleness(Answer answer) {
+    return engine.recheckStaleness(answer);
+  }
+}

@@ -1,0 +1,103 @@
+package dev.fencecache.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.fencecache.gateway.command.ClusterClient;
+import dev.fencecache.gateway.connection.ConnectionRegistry;
+import dev.fencecache.gateway.http.HttpConnection;
+import dev.fencecache.gateway.resp.RespConnection;
+import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.transport.TlsContexts;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import java.net.InetSocketAddress;
+
+/**
+ * RESP and HTTP listeners in front of a client. They share the client's event loop, so a near-cache
+ * hit involves one thread.
+ */
+public final class Gateway {
+  private static final int STALL_CHECKS_PER_TIMEOUT = 10;
+
+  private final GatewaySettings settings;
+  private final ConnectionRegistry registry;
+  private final Channel respListener;
+  private final Channel httpListener;
+
+  /**
+   * Starts to listen. Blocks, so call it off the event loop. Closing the runtime stops the gateway.
+   */
+  public Gateway(NettyRuntime runtime, ClusterClient client, GatewaySettings settings) {
+    this.settings = settings;
+    registry =
+        new ConnectionRegistry(
+            client, settings.accessPolicy(), settings.limits(), runtime.getMetrics());
+    respListener = runtime.bindServer(settings.respAddress(), this::acceptRespChannel);
+    httpListener = runtime.bindServer(settings.httpAddress(), this::acceptHttpChannel);
+    runtime.execute(
+        () ->
+            runtime.scheduleRepeating(
+                settings.limits().stallTimeout().toNanos() / STALL_CHECKS_PER_TIMEOUT,
+                () -> registry.closeStalledConnections(runtime.readNanos())));
+  }
+
+  public InetSocketAddress getRespAddress() {
+    return (InetSocketAddress) respListener.localAddress();
+  }
+
+  public InetSocketAddress getHttpAddress() {
+    return (InetSocketAddress) httpListener.localAddress();
+  }
+
+  /**
+   * Stops accepting connections and requests, and runs {@code listener} once those already accepted
+   * are answered; a client would re-send a commit whose reply it did not get. Call it on the event
+   * loop.
+   */
+  public void drain(Runnable listener) {
+    var _ = respListener.close();
+    var _ = httpListener.close();
+    registry.drain(listener);
+  }
+
+  private void acceptRespChannel(Channel channel) {
+    if (tryAccept(channel, "-OVERLOADED %s\r\n")) {
+      RespConnection.initializeChannel(registry, channel, settings.redisWriteMode());
+    }
+  }
+
+  private void acceptHttpChannel(Channel channel) {
+    String refusalFormat =
+        """
+        HTTP/1.1 503 Service Unavailable\r
+        Retry-After: 1\r
+        Connection: close\r
+        \r
+        {"error":"OVERLOADED","message":"%s"}
+        """;
+    if (tryAccept(channel, refusalFormat)) {
+      HttpConnection.initializeChannel(registry, channel);
+    }
+  }
+
+  /** Sets up TLS or closes the channel. A refused connection is not worth a TLS handshake. */
+  private boolean tryAccept(Channel channel, String refusalFormat) {
+    TlsContexts tls = settings.tls();
+    if (!registry.tryAccept()) {
+      String reason =
+          "the gateway is at max_connection_count="
+              + settings.limits().maxConnectionCount()
+              + " or draining";
+      channel
+          .writeAndFlush(
+              Unpooled.copiedBuffer(tls == null ? refusalFormat.formatted(reason) : "", UTF_8))
+          .addListener(ChannelFutureListener.CLOSE);
+      return false;
+    }
+    if (tls != null) {
+      channel.pipeline().addLast(tls.createServerHandler(channel.alloc()));
+    }
+    return true;
+  }
+}

@@ -1,0 +1,155 @@
+package dev.fencecache.gateway.command;
+
+import dev.fencecache.core.data.Limits;
+import java.util.ArrayDeque;
+
+/**
+ * Runs one connection's commands so that they take effect, and are answered, in the order sent.
+ * Reads run concurrently. A commit starts after every earlier reply is written, and nothing starts
+ * until it ends. Confined to the event loop.
+ */
+public final class CommandQueue {
+  private static final int MAX_COMMAND_COUNT = 256;
+  private static final int MAX_BYTES = 2 * Limits.MAX_VALUE_BYTES;
+
+  /** The connection that receives the replies. */
+  public interface Output {
+    boolean isWritable();
+
+    /** Called after each run of the queue, which can write replies and change its size. */
+    void onProgress();
+  }
+
+  private final ClusterClient client;
+  private final ConnectionFloor floor;
+  private final Output output;
+  private final ArrayDeque<Command> started = new ArrayDeque<>();
+  private final ArrayDeque<Command> waiting = new ArrayDeque<>();
+  private long byteCount;
+  private long replyCount;
+  private int startedKeyCount;
+  private boolean advancing;
+  private boolean advanceRequested;
+
+  public CommandQueue(ClusterClient client, Output output) {
+    this.client = client;
+    this.floor = new ConnectionFloor(client);
+    this.output = output;
+  }
+
+  public void add(Command command) {
+    byteCount += command.getByteCount();
+    waiting.add(command);
+    advance();
+  }
+
+  /** Writes the replies that are ready and starts the commands that can start. */
+  public void advance() {
+    advanceRequested = true;
+    if (advancing) {
+      return;
+    }
+    advancing = true;
+    try {
+      while (advanceRequested) {
+        advanceRequested = false;
+        writeReplies();
+        advanceRequested |= startNextCommand();
+      }
+    } finally {
+      advancing = false;
+    }
+    output.onProgress();
+  }
+
+  /** Returns whether the connection may parse another command. */
+  public boolean hasCapacity() {
+    return started.size() + waiting.size() < MAX_COMMAND_COUNT && !exceedsByteLimit();
+  }
+
+  public boolean isEmpty() {
+    return started.isEmpty() && waiting.isEmpty();
+  }
+
+  public long getByteCount() {
+    return byteCount;
+  }
+
+  public long getReplyCount() {
+    return replyCount;
+  }
+
+  /** Returns the token for everything that the connection has written and read. */
+  public String exportToken() {
+    return client.formatToken(floor.getHighestPosition());
+  }
+
+  /** Discards every command. A commit that has not started never does. */
+  public void clear() {
+    started.forEach(Command::cancel);
+    started.clear();
+    waiting.clear();
+    byteCount = 0;
+  }
+
+  ClusterClient getClient() {
+    return client;
+  }
+
+  ConnectionFloor getFloor() {
+    return floor;
+  }
+
+  boolean isFirst(Command command) {
+    return command.equals(started.peekFirst());
+  }
+
+  boolean exceedsByteLimit() {
+    return byteCount > MAX_BYTES;
+  }
+
+  void addBytes(long difference) {
+    byteCount += difference;
+  }
+
+  private void writeReplies() {
+    while (!started.isEmpty() && output.isWritable()) {
+      Command command = started.getFirst();
+      if (!command.tryWriteReply() || started.pollFirst() == null) {
+        return;
+      }
+      replyCount++;
+      byteCount -= command.getByteCount();
+      if (command instanceof ReadCommand read) {
+        startedKeyCount -= read.getKeyCount();
+      }
+    }
+  }
+
+  private boolean startNextCommand() {
+    Command command = waiting.peekFirst();
+    if (command == null
+        || startedKeyCount >= Limits.MAX_READ_KEY_COUNT
+        || started.peekLast() instanceof CommitCommand) {
+      return false;
+    }
+    if (command instanceof CommitCommand) {
+      return started.isEmpty() && startCommits();
+    }
+    started.add(waiting.removeFirst());
+    if (command instanceof ReadCommand read) {
+      startedKeyCount += read.getKeyCount();
+      read.start();
+    }
+    return true;
+  }
+
+  private boolean startCommits() {
+    var group = new CommitGroup(this);
+    while (waiting.peekFirst() instanceof CommitCommand commit && group.tryAdd(commit)) {
+      started.add(waiting.removeFirst());
+    }
+    group.start();
+    return true;
+  }
+}

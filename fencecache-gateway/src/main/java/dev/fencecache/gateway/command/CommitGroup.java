@@ -1,0 +1,111 @@
+package dev.fencecache.gateway.command;
+
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.RequestRejectedException;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.Write;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Consecutive commits of one connection, sent as one transaction. That keeps their order at the
+ * cost of one log flush instead of one each. A commit with a condition or a request id is a group
+ * by itself.
+ */
+final class CommitGroup {
+  private final CommandQueue queue;
+  private final List<CommitCommand> commands = new ArrayList<>();
+  private final List<Write> writes = new ArrayList<>();
+  private final Set<Key> keys = new HashSet<>();
+  private long byteCount;
+
+  CommitGroup(CommandQueue queue) {
+    this.queue = queue;
+  }
+
+  boolean tryAdd(CommitCommand command) {
+    List<Write> newWrites = command.getTransaction().writes();
+    if (!commands.isEmpty()
+        && (!commands.getFirst().isGroupable()
+            || !command.isGroupable()
+            || writes.size() + newWrites.size() > Limits.MAX_TRANSACTION_ROW_COUNT
+            || byteCount + command.getByteCount() > Limits.MAX_VALUE_BYTES
+            || newWrites.stream().anyMatch(write -> keys.contains(write.key())))) {
+      return false;
+    }
+    commands.add(command);
+    writes.addAll(newWrites);
+    newWrites.forEach(write -> keys.add(write.key()));
+    byteCount += command.getByteCount();
+    return true;
+  }
+
+  void start() {
+    if (queue.getFloor().isOutdated()) {
+      // The writes can depend on versions that no longer exist, so the caller must learn that
+      // first.
+      queue
+          .getFloor()
+          .sendOpeningProbe(Callbacks.of(opened -> commitTogether(), this::handleFailure));
+    } else {
+      commitTogether();
+    }
+  }
+
+  private void commitTogether() {
+    var transaction = new Transaction(commands.getFirst().getTransaction().requestId(), writes);
+    queue
+        .getClient()
+        .commit(
+            transaction,
+            Callbacks.of(receipt -> recordReceipt(commands, receipt), this::handleFailure));
+  }
+
+  private void handleFailure(FenceCacheException error) {
+    if (commands.size() > 1 && error instanceof RequestRejectedException) {
+      // Nothing changed, and the cause can be any one command.
+      commitSeparately(0);
+      return;
+    }
+    commands.forEach(command -> command.setError(error));
+    queue.advance();
+  }
+
+  private void commitSeparately(int index) {
+    if (index == commands.size() || queue.isEmpty()) {
+      return;
+    }
+    CommitCommand command = commands.get(index);
+    queue
+        .getClient()
+        .commit(
+            command.getTransaction(),
+            Callbacks.of(
+                receipt -> {
+                  recordReceipt(List.of(command), receipt);
+                  commitSeparately(index + 1);
+                },
+                error -> {
+                  command.setError(error);
+                  queue.advance();
+                  commitSeparately(index + 1);
+                }));
+  }
+
+  private void recordReceipt(List<CommitCommand> committed, Receipt receipt) {
+    queue.getFloor().observePosition(receipt.historyId(), receipt.position());
+    int start = 0;
+    for (CommitCommand command : committed) {
+      int end = start + command.getTransaction().writes().size();
+      command.setVersions(Arrays.copyOfRange(receipt.versions(), start, end));
+      start = end;
+    }
+    queue.advance();
+  }
+}

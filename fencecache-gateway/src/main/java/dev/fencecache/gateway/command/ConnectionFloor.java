@@ -1,0 +1,98 @@
+package dev.fencecache.gateway.command;
+
+import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.client.engine.ResultCallback;
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.HistoryChangedException;
+import dev.fencecache.core.data.LogPosition;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A connection's opening probe, and the highest position that it has observed since. The probe
+ * covers whatever the caller wrote or read before it connected, through any gateway.
+ */
+final class ConnectionFloor implements ResultCallback<LogPosition> {
+  private final ClusterClient client;
+  private final List<ResultCallback<ReadRequirement>> waiters = new ArrayList<>();
+  private @Nullable ReadRequirement requirement;
+  private long historyId = LogPosition.NO_HISTORY;
+  private long highestPosition;
+
+  ConnectionFloor(ClusterClient client) {
+    this.client = client;
+  }
+
+  /** Returns the requirement of a plain read, or null until the opening probe has succeeded. */
+  @Nullable ReadRequirement findRequirement() {
+    return requirement;
+  }
+
+  /**
+   * Yields the requirement from a new opening probe. If the connection has used another history,
+   * its first waiter fails with a {@link HistoryChangedException}.
+   */
+  void sendOpeningProbe(ResultCallback<ReadRequirement> callback) {
+    requirement = null;
+    waiters.add(callback);
+    if (waiters.size() == 1) {
+      client.probe(this);
+    }
+  }
+
+  /** Returns whether the connection has used a history that the client has left. */
+  boolean isOutdated() {
+    return historyId != LogPosition.NO_HISTORY && historyId != client.getHistoryId();
+  }
+
+  void observePosition(long observedHistoryId, long position) {
+    if (historyId == LogPosition.NO_HISTORY) {
+      historyId = observedHistoryId;
+    }
+    if (observedHistoryId == historyId) {
+      highestPosition = Math.max(highestPosition, position);
+    } else {
+      requirement = null;
+    }
+  }
+
+  LogPosition getHighestPosition() {
+    return new LogPosition(historyId, highestPosition);
+  }
+
+  @Override
+  public void onResult(LogPosition probe) {
+    boolean changeUnreported =
+        historyId != LogPosition.NO_HISTORY && historyId != probe.historyId();
+    highestPosition = Math.max(changeUnreported ? 0 : highestPosition, probe.position());
+    historyId = probe.historyId();
+    var opened =
+        new ReadRequirement(
+            ReadRequirement.MAX_STALENESS_NANOS, /* primaryOnly= */ false, 0, probe);
+    requirement = opened;
+    for (ResultCallback<ReadRequirement> waiter : takeWaiters()) {
+      if (changeUnreported) {
+        changeUnreported = false;
+        waiter.onFailure(
+            new HistoryChangedException(
+                "the database started history_id="
+                    + historyId
+                    + "; versions that this connection wrote or read may no longer exist"));
+      } else {
+        waiter.onResult(opened);
+      }
+    }
+  }
+
+  @Override
+  public void onFailure(FenceCacheException error) {
+    takeWaiters().forEach(waiter -> waiter.onFailure(error));
+  }
+
+  private List<ResultCallback<ReadRequirement>> takeWaiters() {
+    List<ResultCallback<ReadRequirement>> taken = List.copyOf(waiters);
+    waiters.clear();
+    return taken;
+  }
+}

@@ -1,0 +1,271 @@
+package dev.fencecache.gateway.command;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.FreshnessUnprovenException;
+import dev.fencecache.client.exception.RequestRejectedException;
+import dev.fencecache.client.exception.UnavailableException;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.LogPosition;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads keys at or above the connection's opening probe and the request's token.
+ *
+ * <p>An answer can wait behind earlier commands, its own slower keys or a full socket. The client
+ * therefore checks it again when the reply is written, and a key that fails is read again. The same
+ * happens to an answer that was discarded because the connection held too many bytes.
+ */
+public final class ReadCommand extends Command {
+  /** The approximate heap size of a key's objects, beyond its bytes. */
+  private static final int KEY_OVERHEAD_BYTES = 128;
+
+  private static final int MAX_ATTEMPT_COUNT = 8;
+
+  private final CommandQueue queue;
+  private final KeyRead[] reads;
+  private final ReadParameters parameters;
+  private final long maxValueBytes;
+  private final Consumer<ReadCommand> replyWriter;
+  private final long keyBytes;
+  private ReadRequirement requirement = ReadRequirement.DEFAULT;
+  private @Nullable FenceCacheException failure;
+  private long valueBytes;
+  private int pendingStepCount;
+  private int attemptCount;
+  private boolean historyChanged;
+
+  // Whether each answer met the session floor at a time when every earlier reply had been written.
+  // Later rises of that floor come from overlapping calls and need no new read.
+  private boolean ordered;
+
+  /**
+   * Creates a read. With no keys, it only waits for the connection's opening probe.
+   *
+   * @param maxValueBytes the limit on the total size of the values in the reply
+   */
+  public ReadCommand(
+      CommandQueue queue,
+      List<Key> keys,
+      ReadParameters parameters,
+      long maxValueBytes,
+      Consumer<ReadCommand> replyWriter) {
+    Limits.checkRange("read_key_count", keys.size(), 0, Limits.MAX_READ_KEY_COUNT);
+    this.queue = queue;
+    this.parameters = parameters;
+    this.maxValueBytes = maxValueBytes;
+    this.replyWriter = replyWriter;
+    reads = new KeyRead[keys.size()];
+    for (int index = 0; index < reads.length; index++) {
+      reads[index] = new KeyRead(this, keys.get(index));
+    }
+    keyBytes = countRequestBytes(keys, parameters);
+  }
+
+  /** Returns the approximate heap size of a read before it has any answer. */
+  public static long countRequestBytes(List<Key> keys, ReadParameters parameters) {
+    String token = parameters.token();
+    long byteCount = token == null ? 0 : token.length();
+    for (int index = 0; index < keys.size(); index++) {
+      byteCount += KEY_OVERHEAD_BYTES + keys.get(index).getBytes().length;
+    }
+    return byteCount;
+  }
+
+  /** Returns the connection's token, which covers this read while its reply is written. */
+  public String exportToken() {
+    return queue.exportToken();
+  }
+
+  public int getKeyCount() {
+    return reads.length;
+  }
+
+  public KeyRead getRead(int index) {
+    return reads[index];
+  }
+
+  /** Returns the error of the request, or else that of its first failed key. */
+  public @Nullable FenceCacheException findFirstError() {
+    FenceCacheException error = failure;
+    for (int index = 0; error == null && index < reads.length; index++) {
+      error = reads[index].getError();
+    }
+    return error;
+  }
+
+  void start() {
+    pendingStepCount = 1;
+    ReadRequirement opened = historyChanged ? null : queue.getFloor().findRequirement();
+    historyChanged = false;
+    if (opened == null) {
+      queue.getFloor().sendOpeningProbe(Callbacks.of(this::applyParameters, this::failStep));
+    } else {
+      applyParameters(opened);
+    }
+  }
+
+  @Override
+  boolean tryWriteReply() {
+    if (pendingStepCount > 0) {
+      return false;
+    }
+    if (failure == null && (historyChanged || !recheckAnswers())) {
+      retryRead();
+      return false;
+    }
+    if (failure == null) {
+      recordPositions();
+    }
+    replyWriter.accept(this);
+    return true;
+  }
+
+  @Override
+  long getByteCount() {
+    return keyBytes + valueBytes;
+  }
+
+  @Override
+  void cancel() {
+    failRequest(new UnavailableException("the connection is closed"));
+  }
+
+  /** Returns whether a key may keep an answer whose value has {@code byteCount} bytes. */
+  boolean tryReserve(int byteCount) {
+    if (valueBytes + byteCount > maxValueBytes) {
+      failRequest(
+          new RequestRejectedException(
+              ErrorCode.INVALID_REQUEST,
+              "the values exceed max_reply_bytes=" + maxValueBytes + "; read fewer keys at once"));
+    }
+    if (failure != null || (queue.exceedsByteLimit() && !queue.isFirst(this))) {
+      return false;
+    }
+    addValueBytes(byteCount);
+    return true;
+  }
+
+  void recordHistoryChange() {
+    historyChanged = true;
+  }
+
+  void completeStep() {
+    pendingStepCount--;
+    queue.advance();
+  }
+
+  private void applyParameters(ReadRequirement opened) {
+    LogPosition opening = requireNonNull(opened.minimum());
+    String token = parameters.token();
+    if (token != null) {
+      queue
+          .getClient()
+          .verifyToken(token, Callbacks.of(floor -> applyToken(opening, floor), this::failStep));
+    } else {
+      readKeys(parameters.equals(ReadParameters.DEFAULT) ? opened : createRequirement(opening));
+    }
+  }
+
+  private void applyToken(LogPosition opening, LogPosition tokenFloor) {
+    if (tokenFloor.historyId() == opening.historyId()) {
+      readKeys(
+          createRequirement(tokenFloor.position() > opening.position() ? tokenFloor : opening));
+    } else {
+      // The token is of the current history, so the opening probe is not.
+      recordHistoryChange();
+      completeStep();
+    }
+  }
+
+  private ReadRequirement createRequirement(LogPosition minimum) {
+    return new ReadRequirement(
+        parameters.maxStalenessNanos(), parameters.primaryOnly(), 0, minimum);
+  }
+
+  /** Reads the keys that have no result, and completes the caller's own step. */
+  private void readKeys(ReadRequirement newRequirement) {
+    requirement = newRequirement;
+    ordered = queue.isFirst(this);
+    for (KeyRead read : reads) {
+      if (failure == null && read.needsRead()) {
+        pendingStepCount++;
+        queue.getClient().read(read.getKey(), requirement, read);
+      }
+    }
+    completeStep();
+  }
+
+  /** Discards the answers that are no longer acceptable; returns whether each key has a result. */
+  private boolean recheckAnswers() {
+    ClusterClient client = queue.getClient();
+    boolean complete = true;
+    for (KeyRead read : reads) {
+      if (read.hasAnswer()) {
+        long ageNanos = client.recheckStaleness(read.getAnswer());
+        read.setAgeNanos(ageNanos);
+        boolean meetsRequest =
+            ordered
+                || (ageNanos <= parameters.maxStalenessNanos()
+                    && client.recheck(read.getKey(), read.getAnswer()));
+        if (ageNanos < 0 || !meetsRequest) {
+          addValueBytes(-read.discardAnswer());
+        }
+      }
+      complete &= !read.needsRead();
+    }
+    return complete;
+  }
+
+  private void retryRead() {
+    pendingStepCount = 1;
+    if (++attemptCount == MAX_ATTEMPT_COUNT) {
+      failStep(
+          new FreshnessUnprovenException(
+              "answers expired before the reply in attempt_count=" + attemptCount + " attempts"));
+    } else if (historyChanged) {
+      discardAnswers();
+      start();
+    } else {
+      readKeys(requirement);
+    }
+  }
+
+  private void recordPositions() {
+    LogPosition minimum = requireNonNull(requirement.minimum());
+    long position = minimum.position();
+    for (KeyRead read : reads) {
+      if (read.hasAnswer()) {
+        position = Math.max(position, read.getAnswer().validFrom());
+      }
+    }
+    queue.getFloor().observePosition(minimum.historyId(), position);
+  }
+
+  private void failStep(FenceCacheException error) {
+    failRequest(error);
+    completeStep();
+  }
+
+  private void failRequest(FenceCacheException error) {
+    failure = error;
+    discardAnswers();
+  }
+
+  private void discardAnswers() {
+    for (KeyRead read : reads) {
+      addValueBytes(-read.discardAnswer());
+    }
+  }
+
+  private void addValueBytes(int difference) {
+    valueBytes += difference;
+    queue.addBytes(difference);
+  }
+}

@@ -1,0 +1,122 @@
+package dev.fencecache.gateway.connection;
+
+import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.gateway.command.ClusterClient;
+import dev.fencecache.transport.AccessPolicy;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's open connections, and the limits that they share. Confined to the event loop. */
+public final class ConnectionRegistry {
+  private final ClusterClient client;
+  private final AccessPolicy accessPolicy;
+  private final ConnectionLimits limits;
+  private final Metrics metrics;
+  private final Set<GatewayConnection> connections = new LinkedHashSet<>();
+  private final Counter requestCounter;
+  private final Counter acceptedCounter;
+  private long bufferedBytes;
+  private @Nullable Runnable drainListener;
+
+  public ConnectionRegistry(
+      ClusterClient client, AccessPolicy accessPolicy, ConnectionLimits limits, Metrics metrics) {
+    this.client = client;
+    this.accessPolicy = accessPolicy;
+    this.limits = limits;
+    this.metrics = metrics;
+    requestCounter = metrics.getCounter("gateway_requests_total");
+    acceptedCounter = metrics.getCounter("gateway_connections_total");
+    metrics.registerGauge("gateway_connections", connections::size);
+    metrics.registerGauge("gateway_buffered_bytes", () -> (double) bufferedBytes);
+  }
+
+  public AccessPolicy getAccessPolicy() {
+    return accessPolicy;
+  }
+
+  public ConnectionLimits getLimits() {
+    return limits;
+  }
+
+  public Metrics getMetrics() {
+    return metrics;
+  }
+
+  public int getConnectionCount() {
+    return connections.size();
+  }
+
+  public long getAcceptedCount() {
+    return acceptedCounter.getCount();
+  }
+
+  public long getRequestCount() {
+    return requestCounter.getCount();
+  }
+
+  /** Returns whether another connection may open, and counts a refusal. */
+  public boolean tryAccept() {
+    if (connections.size() >= limits.maxConnectionCount()) {
+      countDisconnect("connection_limit");
+      return false;
+    }
+    return drainListener == null;
+  }
+
+  /** Closes each connection that has stalled for the timeout, as sampled by successive calls. */
+  public void closeStalledConnections(long nowNanos) {
+    for (GatewayConnection connection : List.copyOf(connections)) {
+      if (connection.measureStallNanos(nowNanos) >= limits.stallTimeout().toNanos()) {
+        connection.abort("stalled");
+      }
+    }
+  }
+
+  /** Closes each connection once its accepted requests are answered, then runs {@code listener}. */
+  public void drain(Runnable listener) {
+    drainListener = listener;
+    List.copyOf(connections).forEach(GatewayConnection::closeAfterReplies);
+    completeDrainIfEmpty();
+  }
+
+  ClusterClient getClient() {
+    return client;
+  }
+
+  void add(GatewayConnection connection) {
+    acceptedCounter.increment();
+    connections.add(connection);
+  }
+
+  void remove(GatewayConnection connection) {
+    if (connections.remove(connection)) {
+      bufferedBytes -= connection.getReportedBytes();
+      completeDrainIfEmpty();
+    }
+  }
+
+  /** Records a connection's activity. Above the limit, closes those that buffer the most. */
+  void recordActivity(long requestCount, long byteDifference) {
+    requestCounter.add(requestCount);
+    bufferedBytes += byteDifference;
+    while (bufferedBytes > limits.maxBufferedBytes()) {
+      Collections.max(connections, Comparator.comparingLong(GatewayConnection::getReportedBytes))
+          .abort("buffer_limit");
+    }
+  }
+
+  void countDisconnect(String reason) {
+    metrics.getCounter("gateway_disconnects_total", "reason", reason).increment();
+  }
+
+  private void completeDrainIfEmpty() {
+    if (drainListener != null && connections.isEmpty()) {
+      drainListener.run();
+    }
+  }
+}

@@ -1,0 +1,279 @@
+package dev.fencecache.gateway.connection;
+
+import dev.fencecache.gateway.command.CommandQueue;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What RESP and HTTP connections share: the command queue, flow control, buffer accounting and
+ * closing. A reply is encoded only while the socket accepts data, so that its last freshness check
+ * is recent. Confined to the event loop.
+ *
+ * <p>States: {@code OPEN} parses requests. {@code FINISHING} answers those already parsed. {@code
+ * LINGERING} has sent everything and discards input, because closing a socket with unread input
+ * would reset it and could destroy the last replies. Each state can become {@code CLOSED}.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
+    implements CommandQueue.Output {
+  private static final Logger LOGGER = LoggerFactory.getLogger(GatewayConnection.class);
+  private static final long LINGER_MILLIS = 1000;
+
+  /** After this many requests, a connection yields the event loop to the others. */
+  private static final int MAX_REQUESTS_PER_RUN = 512;
+
+  private enum State {
+    OPEN,
+    FINISHING,
+    LINGERING,
+    CLOSED
+  }
+
+  protected final ConnectionRegistry registry;
+  protected final Channel channel;
+  protected final CommandQueue queue;
+  private State state = State.OPEN;
+  private boolean inputEnded;
+  private boolean runPending;
+  private long reportedBytes;
+  private long reportedReplyCount;
+  private long stallStartNanos;
+  private long replyCountAtStallStart = -1;
+
+  @SuppressWarnings("this-escape") // The queue only stores the reference.
+  protected GatewayConnection(ConnectionRegistry registry, Channel channel) {
+    this.registry = registry;
+    this.channel = channel;
+    this.queue = new CommandQueue(registry.getClient(), this);
+  }
+
+  /** Takes ownership of an inbound message. */
+  protected abstract void bufferInput(Object message);
+
+  /** Moves one buffered request to the queue; returns false if none is complete. */
+  protected abstract boolean parseRequest();
+
+  /** Passes any reply bytes that the subclass has accumulated to the channel. */
+  protected void writeBufferedOutput() {}
+
+  protected abstract boolean canQueueRequest();
+
+  protected abstract long getInputBytes();
+
+  protected abstract void releaseInput();
+
+  /** Returns whether to read on although complete requests are waiting for the queue. */
+  protected abstract boolean shouldReadAhead();
+
+  protected abstract boolean isAuthenticated();
+
+  /** Returns whether the connection may stay open indefinitely between requests. */
+  protected abstract boolean mayIdle();
+
+  @Override
+  public final void handlerAdded(ChannelHandlerContext context) {
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    registry.add(this);
+  }
+
+  @Override
+  public final void channelRead(ChannelHandlerContext context, Object message) {
+    if (state == State.OPEN) {
+      bufferInput(message);
+    } else {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  @Override
+  public final void channelReadComplete(ChannelHandlerContext context) {
+    serveRequests();
+  }
+
+  @Override
+  public final void channelWritabilityChanged(ChannelHandlerContext context) {
+    if (channel.isWritable()) {
+      channel.eventLoop().execute(this::serveRequests);
+    }
+  }
+
+  @Override
+  public final void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputEnded = true;
+      serveRequests();
+    }
+  }
+
+  @Override
+  public final void channelInactive(ChannelHandlerContext context) {
+    releaseResources();
+  }
+
+  @Override
+  public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    handleException(cause);
+  }
+
+  @Override
+  public final boolean isWritable() {
+    return channel.isWritable();
+  }
+
+  /** Defers the flush, so that the replies of one event loop iteration share a system call. */
+  @Override
+  public final void onProgress() {
+    if (!runPending) {
+      runPending = true;
+      channel.eventLoop().execute(this::serveRequests);
+    }
+  }
+
+  /** Parses no further request, and closes the connection after the replies to earlier ones. */
+  public final void closeAfterReplies() {
+    if (state == State.OPEN) {
+      state = State.FINISHING;
+      onProgress();
+    }
+  }
+
+  protected final void closeAfterProtocolError() {
+    registry.countDisconnect("protocol_error");
+    closeAfterReplies();
+  }
+
+  /** Returns whether the connection still accepts requests. */
+  protected final boolean isOpen() {
+    return state == State.OPEN;
+  }
+
+  protected final void writeMessage(Object message) {
+    channel.write(message, channel.voidPromise());
+  }
+
+  /** Closes the connection at once, and counts {@code reason}. */
+  final void abort(String reason) {
+    if (state != State.CLOSED) {
+      registry.countDisconnect(reason);
+      releaseResources();
+      // Closing from the first handler skips the TLS shutdown, which would wait for the peer.
+      channel.pipeline().firstContext().close();
+    }
+  }
+
+  final long getReportedBytes() {
+    return reportedBytes;
+  }
+
+  final long measureStallNanos(long nowNanos) {
+    boolean idle = mayIdle() && state == State.OPEN && reportedBytes == 0;
+    boolean progressed = idle || queue.getReplyCount() != replyCountAtStallStart;
+    if (replyCountAtStallStart < 0 || (progressed && isAuthenticated())) {
+      replyCountAtStallStart = queue.getReplyCount();
+      stallStartNanos = nowNanos;
+    }
+    return nowNanos - stallStartNanos;
+  }
+
+  private void serveRequests() {
+    if (state == State.LINGERING || state == State.CLOSED) {
+      return;
+    }
+    runPending = true;
+    try {
+      queue.advance();
+      boolean needsInput = parseRequests();
+      writeBufferedOutput();
+      channel.flush();
+      if (state == State.OPEN && needsInput && inputEnded) {
+        state = State.FINISHING;
+      }
+      channel.config().setAutoRead(state != State.OPEN || needsInput || shouldReadAhead());
+      if (state == State.FINISHING && queue.isEmpty()) {
+        endOutput();
+      }
+      reportActivity();
+    } catch (RuntimeException e) {
+      handleException(e);
+    } finally {
+      runPending = false;
+    }
+  }
+
+  /** Returns whether parsing stopped for lack of input. */
+  private boolean parseRequests() {
+    for (int count = 0; state == State.OPEN && canQueueRequest() && isWritable(); count++) {
+      if (count == MAX_REQUESTS_PER_RUN) {
+        channel.eventLoop().schedule(this::serveRequests, 0, TimeUnit.NANOSECONDS);
+        return false;
+      }
+      if (!parseRequest()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void reportActivity() {
+    if (state == State.CLOSED) {
+      return;
+    }
+    // A writable channel holds less than its high watermark, which is not counted.
+    long outputBytes = channel.isActive() ? channel.bytesBeforeWritable() : 0;
+    long byteDifference = getInputBytes() + queue.getByteCount() + outputBytes - reportedBytes;
+    long requestCount = queue.getReplyCount() - reportedReplyCount;
+    reportedBytes += byteDifference;
+    reportedReplyCount += requestCount;
+    registry.recordActivity(requestCount, byteDifference);
+  }
+
+  private void endOutput() {
+    state = State.LINGERING;
+    releaseInput();
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> shutDownOutput());
+  }
+
+  private void shutDownOutput() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls != null) {
+      tls.closeOutbound();
+    }
+    if (!inputEnded && channel instanceof DuplexChannel socket) {
+      socket.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+      socket.shutdownOutput();
+      channel.eventLoop().schedule(() -> channel.close(), LINGER_MILLIS, TimeUnit.MILLISECONDS);
+    } else {
+      channel.close();
+    }
+  }
+
+  private void handleException(Throwable cause) {
+    if (cause instanceof IOException || cause instanceof DecoderException) {
+      abort("transport_error");
+    } else {
+      LOGGER.error("Closing the connection of peer={}", channel.remoteAddress(), cause);
+      abort("internal_error");
+    }
+  }
+
+  private void releaseResources() {
+    state = State.CLOSED;
+    queue.clear();
+    releaseInput();
+    writeBufferedOutput();
+    registry.remove(this);
+  }
+}

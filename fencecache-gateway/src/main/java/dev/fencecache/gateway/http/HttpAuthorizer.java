@@ -1,0 +1,67 @@
+package dev.fencecache.gateway.http;
+
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.gateway.command.Arguments;
+import dev.fencecache.transport.AccessPolicy;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Decides who may use the HTTP listener: holders of a bearer credential, and no web page. Browsers
+ * attach no bearer credential by themselves, but a page can reach an anonymous loopback listener,
+ * directly or by pointing its own host name at it (DNS rebinding).
+ */
+final class HttpAuthorizer {
+  private static final String BEARER_PREFIX = "Bearer ";
+  private static final Pattern LOOPBACK_HOST =
+      Pattern.compile(
+          "(localhost|127(\\.[0-9]{1,3}){3}|\\[::1])(:[0-9]{1,5})?", Pattern.CASE_INSENSITIVE);
+
+  private HttpAuthorizer() {}
+
+  /** Throws {@link HttpError} unless the sender of {@code request} may use its method. */
+  static void authorizeRequest(HttpRequest request, AccessPolicy policy) {
+    HttpHeaders headers = request.headers();
+    // A browser sends "none" for an address that its user typed.
+    if (headers.contains(HttpHeaderNames.ORIGIN)
+        || !headers.get("sec-fetch-site", "none").equals("none")) {
+      throw forbid("requests from web pages are refused (Origin or Sec-Fetch-Site is set)");
+    }
+    String credential = findCredential(headers);
+    Set<Permission> permissions = policy.findPermissions(credential);
+    if (!permissions.contains(Permission.READ)) {
+      throw new HttpError(
+          HttpResponseStatus.UNAUTHORIZED,
+          "NOAUTH",
+          "Authorization must be 'Bearer' and a read or commit credential",
+          Map.of("WWW-Authenticate", "Bearer"));
+    }
+    String host = String.join(",", headers.getAll(HttpHeaderNames.HOST));
+    if (credential.equals(AccessPolicy.ANONYMOUS) && !LOOPBACK_HOST.matcher(host).matches()) {
+      throw forbid(
+          "Host=" + Arguments.quoteText(host) + " is not loopback, so a credential is required");
+    }
+    boolean commits =
+        request.method().equals(HttpMethod.PUT) || request.method().equals(HttpMethod.DELETE);
+    if (commits && !permissions.contains(Permission.COMMIT)) {
+      throw forbid("method=" + request.method() + " needs the commit credential");
+    }
+  }
+
+  private static String findCredential(HttpHeaders headers) {
+    String authorization = headers.get(HttpHeaderNames.AUTHORIZATION, "");
+    return authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())
+        ? authorization.substring(BEARER_PREFIX.length()).strip()
+        : AccessPolicy.ANONYMOUS;
+  }
+
+  private static HttpError forbid(String message) {
+    return new HttpError(HttpResponseStatus.FORBIDDEN, "NOPERM", message);
+  }
+}

@@ -1,0 +1,250 @@
+package dev.fencecache.gateway.http;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.gateway.command.Command;
+import dev.fencecache.gateway.command.ErrorKind;
+import dev.fencecache.gateway.connection.ConnectionRegistry;
+import dev.fencecache.gateway.connection.GatewayConnection;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.util.ReferenceCountUtil;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves HTTP/1.1 on one channel. It authorizes a request before it accepts the body, and passes
+ * every response, interim ones and refusals included, through the queue to keep their order.
+ */
+public final class HttpConnection extends GatewayConnection {
+  private static final int MAX_REQUEST_LINE_BYTES = 4096;
+  private static final int MAX_HEADER_BYTES = 8192;
+  private static final int MAX_BATCH_BODY_BYTES = 2 << 20;
+
+  /** The approximate heap size of a decoded object or header, beyond its text. */
+  private static final int OBJECT_OVERHEAD_BYTES = 128;
+
+  private final HttpRouter router;
+  private final ArrayDeque<HttpObject> input = new ArrayDeque<>();
+  private long inputBytes;
+  private @Nullable HttpRequest currentRequest;
+  private ByteArrayOutputStream currentBody = new ByteArrayOutputStream(0);
+
+  private HttpConnection(ConnectionRegistry registry, Channel channel) {
+    super(registry, channel);
+    router = new HttpRouter(queue, registry.getLimits().getMaxReplyBytes());
+  }
+
+  public static void initializeChannel(ConnectionRegistry registry, Channel channel) {
+    HttpDecoderConfig decoderConfig =
+        new HttpDecoderConfig()
+            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
+            .setMaxHeaderSize(MAX_HEADER_BYTES);
+    channel
+        .pipeline()
+        .addLast(
+            new HttpRequestDecoder(decoderConfig),
+            new HttpResponseEncoder(),
+            new HttpConnection(registry, channel));
+  }
+
+  @Override
+  protected void bufferInput(Object message) {
+    var object = (HttpObject) message;
+    input.add(object);
+    inputBytes += countBytes(object);
+  }
+
+  @Override
+  protected boolean parseRequest() {
+    HttpObject object = input.poll();
+    if (object == null) {
+      return false;
+    }
+    inputBytes -= countBytes(object);
+    try {
+      checkDecoding(object);
+      if (object instanceof HttpRequest request) {
+        startRequest(request);
+      }
+      if (object instanceof HttpContent content) {
+        appendContent(requireNonNull(currentRequest), content);
+      }
+    } catch (HttpError error) {
+      // The rest of the request is unread, so the connection cannot be reused.
+      boolean omitBody = currentRequest != null && currentRequest.method().equals(HttpMethod.HEAD);
+      queue.add(
+          Command.ofReply(
+              0, () -> writeResponse(error.toResponse(), omitBody, /* keepAlive= */ false)));
+      closeAfterProtocolError();
+    } finally {
+      ReferenceCountUtil.release(object);
+    }
+    return true;
+  }
+
+  /** Pipelining is rare in HTTP, and one request at a time bounds the headers that are retained. */
+  @Override
+  protected boolean canQueueRequest() {
+    return queue.isEmpty();
+  }
+
+  @Override
+  protected long getInputBytes() {
+    // The body's array doubles as it grows.
+    return inputBytes
+        + (currentRequest == null ? 0 : countBytes(currentRequest))
+        + 2L * currentBody.size();
+  }
+
+  @Override
+  protected void releaseInput() {
+    input.forEach(ReferenceCountUtil::release);
+    input.clear();
+    inputBytes = 0;
+    clearCurrentRequest();
+  }
+
+  @Override
+  protected boolean shouldReadAhead() {
+    return input.isEmpty();
+  }
+
+  /** Returns true, because a request that fails authentication closes the connection. */
+  @Override
+  protected boolean isAuthenticated() {
+    return true;
+  }
+
+  /** Returns false, because an incomplete header in the decoder looks like an idle connection. */
+  @Override
+  protected boolean mayIdle() {
+    return false;
+  }
+
+  private void startRequest(HttpRequest request) {
+    currentRequest = request;
+    HttpAuthorizer.authorizeRequest(request, registry.getAccessPolicy());
+    checkBodySize(request, HttpUtil.getContentLength(request, 0L));
+    if (request.headers().contains(HttpHeaderNames.CONTENT_ENCODING)
+        || request.headers().contains(HttpHeaderNames.CONTENT_RANGE)) {
+      throw reject(
+          HttpResponseStatus.BAD_REQUEST, "Content-Encoding and Content-Range are unsupported");
+    }
+    if (HttpUtil.is100ContinueExpected(request)) {
+      queue.add(
+          Command.ofReply(
+              0,
+              () ->
+                  writeMessage(
+                      new DefaultFullHttpResponse(
+                          HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE))));
+    }
+  }
+
+  private void appendContent(HttpRequest request, HttpContent content) {
+    checkBodySize(request, (long) currentBody.size() + content.content().readableBytes());
+    currentBody.writeBytes(ByteBufUtil.getBytes(content.content()));
+    if (content instanceof LastHttpContent) {
+      byte[] body = currentBody.toByteArray();
+      clearCurrentRequest();
+      enqueueRequest(request, body);
+    }
+  }
+
+  private void enqueueRequest(HttpRequest request, byte[] body) {
+    boolean keepAlive = HttpUtil.isKeepAlive(request);
+    boolean omitBody = request.method().equals(HttpMethod.HEAD);
+    Consumer<FullHttpResponse> responder = response -> writeResponse(response, omitBody, keepAlive);
+    try {
+      queue.add(router.routeRequest(request, body, responder));
+    } catch (HttpError error) {
+      queue.add(Command.ofReply(0, () -> responder.accept(error.toResponse())));
+    }
+    if (!keepAlive) {
+      closeAfterReplies();
+    }
+  }
+
+  private void writeResponse(FullHttpResponse response, boolean omitBody, boolean keepAlive) {
+    response
+        .headers()
+        .set(
+            "Connection",
+            keepAlive && isOpen() ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+    if (omitBody) {
+      response.content().skipBytes(response.content().readableBytes());
+    }
+    writeMessage(response);
+  }
+
+  private void clearCurrentRequest() {
+    currentRequest = null;
+    currentBody = new ByteArrayOutputStream(0);
+  }
+
+  private static void checkDecoding(HttpObject object) {
+    Throwable cause = object.decoderResult().cause();
+    if (cause instanceof TooLongHttpLineException) {
+      throw reject(
+          HttpResponseStatus.REQUEST_URI_TOO_LONG,
+          "request_line_bytes exceeds the limit of " + MAX_REQUEST_LINE_BYTES);
+    }
+    if (cause instanceof TooLongFrameException) {
+      throw reject(
+          HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
+          "header_bytes exceeds the limit of " + MAX_HEADER_BYTES);
+    }
+    if (cause != null) {
+      throw reject(HttpResponseStatus.BAD_REQUEST, "the request is not valid HTTP/1.1");
+    }
+  }
+
+  private static void checkBodySize(HttpRequest request, long byteCount) {
+    boolean isValue = request.method().equals(HttpMethod.PUT);
+    int limit = isValue ? Limits.MAX_VALUE_BYTES : MAX_BATCH_BODY_BYTES;
+    if (byteCount > limit) {
+      throw reject(
+          HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE,
+          (isValue ? "value_bytes=" : "body_bytes=")
+              + byteCount
+              + " exceeds the limit of "
+              + limit);
+    }
+  }
+
+  private static HttpError reject(HttpResponseStatus status, String message) {
+    return new HttpError(status, ErrorKind.REJECTED.name(), message);
+  }
+
+  private static long countBytes(HttpObject object) {
+    return switch (object) {
+      case HttpRequest request ->
+          MAX_REQUEST_LINE_BYTES
+              + MAX_HEADER_BYTES
+              + (long) request.headers().size() * OBJECT_OVERHEAD_BYTES;
+      case HttpContent content -> OBJECT_OVERHEAD_BYTES + content.content().readableBytes();
+      default -> OBJECT_OVERHEAD_BYTES;
+    };
+  }
+}

@@ -1,0 +1,169 @@
+package dev.fencecache.gateway.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.gateway.command.Arguments;
+import dev.fencecache.gateway.command.Command;
+import dev.fencecache.gateway.command.CommandQueue;
+import dev.fencecache.gateway.command.CommitCommand;
+import dev.fencecache.gateway.command.ErrorKind;
+import dev.fencecache.gateway.command.ReadCommand;
+import dev.fencecache.gateway.command.ReadParameters;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderValues;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/** Translates one connection's authorized HTTP requests into commands. */
+final class HttpRouter {
+  private static final String KEY_PATH_PREFIX = "/v1/keys/";
+  private static final String BATCH_PATH = "/v1/batch-get";
+  private static final String TOKEN_HEADER = "Fencecache-Token";
+
+  private final CommandQueue queue;
+  private final long maxReplyBytes;
+
+  HttpRouter(CommandQueue queue, long maxReplyBytes) {
+    this.queue = queue;
+    this.maxReplyBytes = maxReplyBytes;
+  }
+
+  /**
+   * Returns the command that passes the request's response to {@code responder}, or throws {@link
+   * HttpError}.
+   */
+  Command routeRequest(HttpRequest request, byte[] body, Consumer<FullHttpResponse> responder) {
+    try {
+      // ISO-8859-1 maps each percent-encoded byte to one character, so binary keys survive.
+      var uri = new QueryStringDecoder(request.uri(), ISO_8859_1);
+      if (uri.rawPath().startsWith(KEY_PATH_PREFIX)) {
+        return routeRowRequest(request, uri, body, responder);
+      }
+      if (!uri.rawPath().equals(BATCH_PATH)) {
+        throw new HttpError(
+            HttpResponseStatus.NOT_FOUND,
+            "NOROUTE",
+            "the path must be " + KEY_PATH_PREFIX + "{key} or " + BATCH_PATH);
+      }
+      if (!request.method().equals(HttpMethod.POST)) {
+        throw rejectMethod("POST");
+      }
+      return new ReadCommand(
+          queue,
+          JsonBodies.parseKeys(body),
+          parseReadParameters(request, uri),
+          maxReplyBytes,
+          read -> responder.accept(createBatchResponse(read)));
+    } catch (IllegalArgumentException e) {
+      throw new HttpError(
+          HttpResponseStatus.BAD_REQUEST,
+          ErrorKind.REJECTED.name(),
+          String.valueOf(e.getMessage()));
+    }
+  }
+
+  private Command routeRowRequest(
+      HttpRequest request,
+      QueryStringDecoder uri,
+      byte[] body,
+      Consumer<FullHttpResponse> responder) {
+    Key key = Key.wrap(uri.path().substring(KEY_PATH_PREFIX.length()).getBytes(ISO_8859_1));
+    return switch (request.method().name()) {
+      case "GET", "HEAD" ->
+          new ReadCommand(
+              queue,
+              List.of(key),
+              parseReadParameters(request, uri),
+              maxReplyBytes,
+              read -> responder.accept(createRowResponse(read, request.headers())));
+      case "PUT", "DELETE" -> {
+        // An unescaped '?' or '#' in a key would otherwise write another row.
+        if (uri.rawPath().length() != request.uri().length()) {
+          throw new IllegalArgumentException("a write takes no query; percent-encode the key");
+        }
+        byte[] value = request.method().equals(HttpMethod.PUT) ? body : null;
+        String requestId = request.headers().get("Idempotency-Key");
+        yield new CommitCommand(
+            List.of(new Write(key, value, Preconditions.parseExpectedVersion(request.headers()))),
+            requestId == null ? null : Arguments.parseRequestId(requestId.getBytes(ISO_8859_1)),
+            commit -> responder.accept(createCommitResponse(commit)));
+      }
+      default -> throw rejectMethod("GET, HEAD, PUT, DELETE");
+    };
+  }
+
+  private static ReadParameters parseReadParameters(HttpRequest request, QueryStringDecoder uri) {
+    long maxStalenessNanos = ReadParameters.DEFAULT.maxStalenessNanos();
+    boolean primaryOnly = false;
+    for (Map.Entry<String, List<String>> parameter : uri.parameters().entrySet()) {
+      String name = parameter.getKey();
+      String value = String.join(",", parameter.getValue());
+      if (name.equals("max_staleness_ms")) {
+        maxStalenessNanos = Arguments.parseStalenessNanos(name, value);
+      } else if (name.equals("primary") && (value.equals("true") || value.equals("false"))) {
+        primaryOnly = Boolean.parseBoolean(value);
+      } else {
+        throw new IllegalArgumentException(
+            "query parameter "
+                + Arguments.quoteText(name + "=" + value)
+                + " must be max_staleness_ms=N, primary=true or primary=false");
+      }
+    }
+    return new ReadParameters(maxStalenessNanos, primaryOnly, request.headers().get(TOKEN_HEADER));
+  }
+
+  private FullHttpResponse createRowResponse(ReadCommand read, HttpHeaders requestHeaders) {
+    FenceCacheException error = read.findFirstError();
+    return error == null
+        ? addToken(HttpResponses.createForRow(read.getRead(0), requestHeaders))
+        : HttpResponses.createError(error);
+  }
+
+  /** Reports errors by key, unless no key has an answer. */
+  private FullHttpResponse createBatchResponse(ReadCommand read) {
+    FenceCacheException error = read.findFirstError();
+    if (error != null
+        && IntStream.range(0, read.getKeyCount())
+            .noneMatch(index -> read.getRead(index).hasAnswer())) {
+      return HttpResponses.createError(error);
+    }
+    return addToken(
+        HttpResponses.create(
+            HttpResponseStatus.OK,
+            HttpHeaderValues.APPLICATION_JSON,
+            JsonBodies.formatResults(read)));
+  }
+
+  private FullHttpResponse createCommitResponse(CommitCommand commit) {
+    FenceCacheException error = commit.getError();
+    if (error != null) {
+      return HttpResponses.createError(error);
+    }
+    FullHttpResponse response = HttpResponses.createEmpty(HttpResponseStatus.NO_CONTENT);
+    response.headers().set("ETag", Preconditions.formatEntityTag(commit.getVersions()[0]));
+    return addToken(response);
+  }
+
+  private FullHttpResponse addToken(FullHttpResponse response) {
+    response.headers().set(TOKEN_HEADER, queue.exportToken());
+    return response;
+  }
+
+  private static HttpError rejectMethod(String allowedMethods) {
+    return new HttpError(
+        HttpResponseStatus.METHOD_NOT_ALLOWED,
+        "NOROUTE",
+        "the method must be one of: " + allowedMethods,
+        Map.of("Allow", allowedMethods));
+  }
+}

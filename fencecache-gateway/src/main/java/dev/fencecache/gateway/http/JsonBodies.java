@@ -1,0 +1,119 @@
+package dev.fencecache.gateway.http;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.OverloadedException;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.gateway.command.ErrorKind;
+import dev.fencecache.gateway.command.KeyRead;
+import dev.fencecache.gateway.command.ReadCommand;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON bodies of batch reads and errors. */
+final class JsonBodies {
+  private static final JsonFactory FACTORY =
+      JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
+  private static final String BATCH_SYNTAX =
+      "the body must be JSON of the form {\"keys\": [\"key\", ...]}";
+
+  private interface FieldWriter {
+    void writeFields(JsonGenerator json) throws IOException;
+  }
+
+  private JsonBodies() {}
+
+  /** Parses a batch read, or throws {@link IllegalArgumentException}. */
+  static List<Key> parseKeys(byte[] body) {
+    try (JsonParser json = FACTORY.createParser(body)) {
+      checkSyntax(
+          json.nextToken() == JsonToken.START_OBJECT
+              && "keys".equals(json.nextFieldName())
+              && json.nextToken() == JsonToken.START_ARRAY);
+      var keys = new ArrayList<Key>();
+      while (json.nextToken() == JsonToken.VALUE_STRING) {
+        keys.add(Key.of(json.getText()));
+        Limits.checkRange("read_key_count", keys.size(), 0, Limits.MAX_READ_KEY_COUNT);
+      }
+      checkSyntax(
+          json.currentToken() == JsonToken.END_ARRAY
+              && json.nextToken() == JsonToken.END_OBJECT
+              && json.nextToken() == null);
+      return keys;
+    } catch (IOException e) {
+      throw new IllegalArgumentException(BATCH_SYNTAX, e);
+    }
+  }
+
+  static ByteBuf formatError(String code, @Nullable String message) {
+    return formatObject(json -> writeError(json, code, message));
+  }
+
+  static ByteBuf formatResults(ReadCommand command) {
+    return formatObject(
+        json -> {
+          json.writeArrayFieldStart("results");
+          for (int index = 0; index < command.getKeyCount(); index++) {
+            json.writeStartObject();
+            writeResult(json, command.getRead(index));
+            json.writeEndObject();
+          }
+          json.writeEndArray();
+        });
+  }
+
+  private static void writeResult(JsonGenerator json, KeyRead read) throws IOException {
+    json.writeStringField("key", read.getKey().toString());
+    FenceCacheException error = read.getError();
+    if (error != null) {
+      writeError(json, ErrorKind.of(error).name(), error.getMessage());
+      if (error instanceof OverloadedException overload) {
+        json.writeNumberField("retry_after_ms", overload.getRetryAfter().toMillis());
+      }
+      return;
+    }
+    byte[] value = read.getAnswer().value();
+    json.writeBooleanField("found", value != null);
+    if (value != null) {
+      json.writeBinaryField("value_base64", value);
+      json.writeNumberField("version", read.getAnswer().version());
+    }
+    json.writeNumberField("age_ms", read.getAgeMillis());
+  }
+
+  private static void writeError(JsonGenerator json, String code, @Nullable String message)
+      throws IOException {
+    json.writeStringField("error", code);
+    json.writeStringField("message", message);
+  }
+
+  private static ByteBuf formatObject(FieldWriter fieldWriter) {
+    ByteBuf body = Unpooled.buffer();
+    try (OutputStream output = new ByteBufOutputStream(body);
+        JsonGenerator json = FACTORY.createGenerator(output)) {
+      json.writeStartObject();
+      fieldWriter.writeFields(json);
+      json.writeEndObject();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return body.writeByte('\n');
+  }
+
+  private static void checkSyntax(boolean valid) {
+    if (!valid) {
+      throw new IllegalArgumentException(BATCH_SYNTAX);
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package dev.fencecache.gateway.http;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.gateway.command.Arguments;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Maps {@code ETag}, {@code If-Match} and {@code If-None-Match} to row versions. */
+final class Preconditions {
+  private static final Pattern ENTITY_TAG = Pattern.compile("(W/)?\"([^\"]*)\"");
+
+  private Preconditions() {}
+
+  static String formatEntityTag(long version) {
+    return "\"" + version + "\"";
+  }
+
+  /**
+   * Returns a write's {@link Write#expectedVersion}, or throws {@link IllegalArgumentException}.
+   */
+  static long parseExpectedVersion(HttpHeaders headers) {
+    String ifMatch = findHeader(headers, HttpHeaderNames.IF_MATCH);
+    String ifNoneMatch = findHeader(headers, HttpHeaderNames.IF_NONE_MATCH);
+    if (ifNoneMatch != null) {
+      if (ifMatch != null || !ifNoneMatch.equals("*")) {
+        throw new IllegalArgumentException("If-None-Match of a write must be *, without If-Match");
+      }
+      return Answer.NO_VERSION;
+    }
+    if (ifMatch == null) {
+      return Write.ANY_VERSION;
+    }
+    Matcher tag = ENTITY_TAG.matcher(ifMatch);
+    if (!tag.matches() || tag.group(1) != null) {
+      throw new IllegalArgumentException(
+          "If-Match="
+              + Arguments.quoteText(ifMatch)
+              + " of a write must be one version in double quotes");
+    }
+    return Arguments.parseNumber("If-Match", tag.group(2), Long.MAX_VALUE);
+  }
+
+  /** Returns the status of a read that found {@code version}: 200, 304 or 412. */
+  static HttpResponseStatus evaluateRead(HttpHeaders headers, long version) {
+    String ifMatch = findHeader(headers, HttpHeaderNames.IF_MATCH);
+    if (ifMatch != null && !containsVersion(ifMatch, version, /* acceptWeak= */ false)) {
+      return HttpResponseStatus.PRECONDITION_FAILED;
+    }
+    String ifNoneMatch = findHeader(headers, HttpHeaderNames.IF_NONE_MATCH);
+    return ifNoneMatch != null && containsVersion(ifNoneMatch, version, /* acceptWeak= */ true)
+        ? HttpResponseStatus.NOT_MODIFIED
+        : HttpResponseStatus.OK;
+  }
+
+  private static boolean containsVersion(String tags, long version, boolean acceptWeak) {
+    String expected = Long.toString(version);
+    return tags.equals("*")
+        || ENTITY_TAG
+            .matcher(tags)
+            .results()
+            .anyMatch(tag -> (acceptWeak || tag.group(1) == null) && tag.group(2).equals(expected));
+  }
+
+  private static @Nullable String findHeader(HttpHeaders headers, CharSequence name) {
+    return headers.contains(name) ? String.join(",", headers.getAll(name)) : null;
+  }
+}

@@ -1,0 +1,112 @@
+package dev.fencecache.gateway.resp;
+
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.gateway.command.Arguments;
+import dev.fencecache.gateway.command.KeyRead;
+import dev.fencecache.gateway.command.ReadCommand;
+import dev.fencecache.gateway.command.ReadParameters;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Translates the commands that read and commit rows. */
+final class DataCommands {
+  private DataCommands() {}
+
+  /** Returns the request's operation, or null if it is not one of these commands. */
+  static @Nullable Operation translateRequest(RespRequest request) {
+    return switch (request.getName()) {
+      case "GET" -> {
+        request.checkRemainingCount(1, 1);
+        yield createGet(request.takeKey());
+      }
+      case "MGET" ->
+          new Operation.Read(request.takeKeys(), ReadParameters.DEFAULT, DataCommands::writeValues);
+      case "EXISTS" ->
+          new Operation.Read(
+              request.takeKeys(), ReadParameters.DEFAULT, DataCommands::writeRowCount);
+      case "DB.GET" -> translateVersionedGet(request);
+      case "DB.TOKEN" -> {
+        request.checkRemainingCount(0, 0);
+        yield new Operation.Read(
+            List.of(),
+            ReadParameters.DEFAULT,
+            (writer, read) -> writer.writeText(read.exportToken()));
+      }
+      case "DB.PUT" -> translateCommit(request, request.takeKey(), request.takeBytes());
+      case "DB.DELETE" -> translateCommit(request, request.takeKey(), null);
+      default -> null;
+    };
+  }
+
+  static Operation createGet(Key key) {
+    return new Operation.Read(
+        List.of(key),
+        ReadParameters.DEFAULT,
+        (writer, read) -> writer.writeBulkString(read.getRead(0).getAnswer().value()));
+  }
+
+  private static Operation translateVersionedGet(RespRequest request) {
+    Key key = request.takeKey();
+    long maxStalenessNanos = ReadParameters.DEFAULT.maxStalenessNanos();
+    boolean primaryOnly = false;
+    String token = null;
+    while (request.hasArgument()) {
+      String option = request.takeKeyword();
+      switch (option) {
+        case "MAXSTALE" ->
+            maxStalenessNanos = Arguments.parseStalenessNanos(option, request.takeText());
+        case "TOKEN" -> token = request.takeText();
+        case "PRIMARY" -> primaryOnly = true;
+        default -> throw request.rejectOption(option);
+      }
+    }
+    return new Operation.Read(
+        List.of(key),
+        new ReadParameters(maxStalenessNanos, primaryOnly, token),
+        DataCommands::writeVersionedValue);
+  }
+
+  private static Operation translateCommit(RespRequest request, Key key, byte @Nullable [] value) {
+    long expectedVersion = Write.ANY_VERSION;
+    RequestId requestId = null;
+    while (request.hasArgument()) {
+      String option = request.takeKeyword();
+      switch (option) {
+        case "IFVERSION" ->
+            expectedVersion = Arguments.parseNumber(option, request.takeText(), Long.MAX_VALUE);
+        case "ID" -> requestId = Arguments.parseRequestId(request.takeBytes());
+        default -> throw request.rejectOption(option);
+      }
+    }
+    return new Operation.Commit(
+        List.of(new Write(key, value, expectedVersion)),
+        requestId,
+        (writer, versions) -> writer.writeInteger(versions[0]));
+  }
+
+  private static void writeValues(RespWriter writer, ReadCommand read) {
+    writer.writeArrayHeader(read.getKeyCount());
+    for (int index = 0; index < read.getKeyCount(); index++) {
+      writer.writeBulkString(read.getRead(index).getAnswer().value());
+    }
+  }
+
+  private static void writeRowCount(RespWriter writer, ReadCommand read) {
+    writer.writeInteger(
+        IntStream.range(0, read.getKeyCount())
+            .filter(index -> read.getRead(index).getAnswer().value() != null)
+            .count());
+  }
+
+  private static void writeVersionedValue(RespWriter writer, ReadCommand command) {
+    KeyRead read = command.getRead(0);
+    writer.writeArrayHeader(4);
+    writer.writeBulkString(read.getAnswer().value());
+    writer.writeInteger(read.getAnswer().version());
+    writer.writeInteger(read.getAgeMillis());
+    writer.writeText(command.exportToken());
+  }
+}

@@ -1,0 +1,85 @@
+package dev.fencecache.gateway.resp;
+
+import dev.fencecache.core.data.Limits;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * The operations between {@code MULTI} and {@code EXEC}: either commits, which become one
+ * transaction, or anything else, which runs as a pipeline. After an error it runs nothing.
+ */
+final class MultiBlock {
+  private static final int OPERATION_OVERHEAD_BYTES = 64;
+  private static final long MAX_BYTES = 20L << 20;
+
+  private final List<Operation> operations = new ArrayList<>();
+  private long byteCount;
+  private boolean aborted;
+
+  /** Adds {@code operation}, or throws {@link IllegalArgumentException}. */
+  void add(Operation operation) {
+    if (aborted) {
+      return;
+    }
+    if (!operations.isEmpty() && hasCommits() != (operation instanceof Operation.Commit)) {
+      throw new IllegalArgumentException("MULTI cannot mix commits with other commands");
+    }
+    long newByteCount = byteCount + OPERATION_OVERHEAD_BYTES + operation.countBytes();
+    Limits.checkRange(
+        "multi_command_count", operations.size() + 1L, 1, Limits.MAX_TRANSACTION_ROW_COUNT);
+    Limits.checkRange("multi_bytes", newByteCount, 0, MAX_BYTES);
+    operations.add(operation);
+    byteCount = newByteCount;
+  }
+
+  void abort() {
+    aborted = true;
+    operations.clear();
+    byteCount = 0;
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  /** Returns the operations whose replies together are the reply to {@code EXEC}. */
+  List<Operation> finish() {
+    if (aborted) {
+      return List.of(
+          new Operation.Refusal("EXECABORT Transaction discarded because of previous errors."));
+    }
+    if (hasCommits()) {
+      return List.of(mergeCommits());
+    }
+    int replyCount = operations.size();
+    operations.addFirst(Operation.Reply.of(writer -> writer.writeArrayHeader(replyCount)));
+    return operations;
+  }
+
+  private boolean hasCommits() {
+    return !operations.isEmpty() && operations.getFirst() instanceof Operation.Commit;
+  }
+
+  /** Returns one commit with all the writes, under the first request id among them. */
+  private Operation mergeCommits() {
+    List<Operation.Commit> commits = operations.stream().map(Operation.Commit.class::cast).toList();
+    return new Operation.Commit(
+        commits.stream().flatMap(commit -> commit.writes().stream()).toList(),
+        commits.stream()
+            .map(Operation.Commit::requestId)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null),
+        (writer, versions) -> {
+          writer.writeArrayHeader(commits.size());
+          int start = 0;
+          for (Operation.Commit commit : commits) {
+            int end = start + commit.writes().size();
+            commit.encoder().accept(writer, Arrays.copyOfRange(versions, start, end));
+            start = end;
+          }
+        });
+  }
+}

@@ -1,0 +1,69 @@
+package dev.fencecache.gateway.resp;
+
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.gateway.command.CommitCommand;
+import dev.fencecache.gateway.command.ReadCommand;
+import dev.fencecache.gateway.command.ReadParameters;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** What a valid RESP command asks for. It runs at once, or at {@code EXEC} after {@code MULTI}. */
+sealed interface Operation {
+  Reply OK = Reply.of(RespWriter::writeOk);
+
+  /** Returns the approximate heap size of the operation's arguments. */
+  long countBytes();
+
+  /** A reply that needs no other node. */
+  record Reply(int byteCount, Consumer<RespWriter> encoder) implements Operation {
+    static Reply of(Consumer<RespWriter> encoder) {
+      return new Reply(0, encoder);
+    }
+
+    static Reply ofInteger(long value) {
+      return of(writer -> writer.writeInteger(value));
+    }
+
+    @Override
+    public long countBytes() {
+      return byteCount;
+    }
+  }
+
+  /** An error reply whose first word is its prefix. It also aborts an open {@code MULTI}. */
+  record Refusal(String message) implements Operation {
+    @Override
+    public long countBytes() {
+      return message.length();
+    }
+  }
+
+  /** A read. {@code encoder} runs only if every key has an answer. */
+  record Read(
+      List<Key> keys, ReadParameters parameters, BiConsumer<RespWriter, ReadCommand> encoder)
+      implements Operation {
+    public Read {
+      Limits.checkRange("read_key_count", keys.size(), 0, Limits.MAX_READ_KEY_COUNT);
+    }
+
+    @Override
+    public long countBytes() {
+      return ReadCommand.countRequestBytes(keys, parameters);
+    }
+  }
+
+  /** A commit. {@code encoder} receives the version of each write. */
+  record Commit(
+      List<Write> writes, @Nullable RequestId requestId, BiConsumer<RespWriter, long[]> encoder)
+      implements Operation {
+    @Override
+    public long countBytes() {
+      return CommitCommand.countRequestBytes(writes);
+    }
+  }
+}

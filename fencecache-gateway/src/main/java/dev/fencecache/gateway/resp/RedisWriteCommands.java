@@ -1,0 +1,138 @@
+package dev.fencecache.gateway.resp;
+
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.metrics.Metrics;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Translates Redis's own write commands by the listener's {@link RedisWriteMode}. A write with an
+ * expiry or a condition is a fill or a lock, and is committed in no mode.
+ */
+final class RedisWriteCommands {
+  private static final Logger LOGGER = LoggerFactory.getLogger(RedisWriteCommands.class);
+  private static final Set<String> NAMES =
+      Set.of(
+          "SET",
+          "SETEX",
+          "PSETEX",
+          "SETNX",
+          "MSET",
+          "MSETNX",
+          "GETSET",
+          "GETDEL",
+          "GETEX",
+          "DEL",
+          "UNLINK",
+          "EXPIRE",
+          "PEXPIRE",
+          "EXPIREAT",
+          "PEXPIREAT",
+          "PERSIST");
+
+  private final RedisWriteMode mode;
+  private final Metrics metrics;
+  private final ConnectionCommands connection;
+
+  RedisWriteCommands(RedisWriteMode mode, Metrics metrics, ConnectionCommands connection) {
+    this.mode = mode;
+    this.metrics = metrics;
+    this.connection = connection;
+  }
+
+  /** Returns the request's operation, or null if it is not one of these commands. */
+  @Nullable Operation translateRequest(RespRequest request) {
+    if (!NAMES.contains(request.getName())) {
+      return null;
+    }
+    return switch (mode) {
+      case REJECT -> rejectWrite(request);
+      case IGNORE -> ignoreWrite(request);
+      case COMMIT -> commitWrite(request);
+    };
+  }
+
+  private Operation rejectWrite(RespRequest request) {
+    Counter rejections =
+        metrics.getCounter("rejected_commands_total", "command", request.getName());
+    rejections.increment();
+    // Some clients hide this error from their caller. Logging at powers of two bounds the log.
+    if (Long.bitCount(rejections.getCount()) == 1) {
+      LOGGER.warn(
+          "Rejected command={} count={} from {}",
+          request.getName(),
+          rejections.getCount(),
+          connection.describeClient());
+    }
+    return new Operation.Refusal(
+        "ERR %s is refused%s (redis_write_mode=%s): writes here change the database, and the cache fills itself. Commit with DB.PUT or DB.DELETE"
+            .formatted(
+                request.quoteName(),
+                mode == RedisWriteMode.REJECT ? "" : " in this form",
+                mode.name().toLowerCase(Locale.ROOT)));
+  }
+
+  private Operation ignoreWrite(RespRequest request) {
+    Key key = request.takeKey();
+    metrics.getCounter("ignored_commands_total", "command", request.getName()).increment();
+    return switch (request.getName()) {
+      case "SET" -> hasOnlyExpiryOptions(request) ? Operation.OK : rejectWrite(request);
+      case "SETEX", "PSETEX", "MSET" -> Operation.OK;
+      case "GETEX" -> DataCommands.createGet(key);
+      case "DEL", "UNLINK", "PERSIST" -> Operation.Reply.ofInteger(0);
+      case "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT" -> Operation.Reply.ofInteger(1);
+      // Acknowledging these would give a lock, or a value for single use, to every caller.
+      default -> rejectWrite(request);
+    };
+  }
+
+  private static boolean hasOnlyExpiryOptions(RespRequest request) {
+    request.takeBytes();
+    while (request.hasArgument()) {
+      switch (request.takeKeyword()) {
+        case "EX", "PX", "EXAT", "PXAT" -> request.takeBytes();
+        case "KEEPTTL" -> {}
+        default -> {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  private Operation commitWrite(RespRequest request) {
+    return switch (request.getName()) {
+      case "SET" -> request.getRemainingCount() > 2 ? rejectWrite(request) : commitValues(request);
+      case "MSET" -> commitValues(request);
+      case "DEL", "UNLINK" -> commitDeletes(request);
+      default -> rejectWrite(request);
+    };
+  }
+
+  private static Operation commitValues(RespRequest request) {
+    var writes = new LinkedHashMap<Key, Write>();
+    do {
+      Key key = request.takeKey();
+      writes.put(key, new Write(key, request.takeBytes(), Write.ANY_VERSION));
+    } while (request.hasArgument());
+    return new Operation.Commit(
+        List.copyOf(writes.values()), null, (writer, versions) -> writer.writeOk());
+  }
+
+  private static Operation commitDeletes(RespRequest request) {
+    List<Write> writes =
+        request.takeKeys().stream()
+            .distinct()
+            .map(key -> new Write(key, null, Write.ANY_VERSION))
+            .toList();
+    return new Operation.Commit(
+        writes, null, (writer, versions) -> writer.writeInteger(writes.size()));
+  }
+}

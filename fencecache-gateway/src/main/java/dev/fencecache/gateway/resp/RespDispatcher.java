@@ -1,0 +1,165 @@
+package dev.fencecache.gateway.resp;
+
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.gateway.command.Command;
+import dev.fencecache.gateway.command.CommandQueue;
+import dev.fencecache.gateway.command.CommitCommand;
+import dev.fencecache.gateway.command.ReadCommand;
+import dev.fencecache.gateway.connection.ConnectionRegistry;
+import org.jspecify.annotations.Nullable;
+
+/** Authorizes one connection's RESP commands and adds them to its queue. */
+final class RespDispatcher {
+  private final ConnectionRegistry registry;
+  private final CommandQueue queue;
+  private final RespWriter writer;
+  private final Runnable quitHandler;
+  private final ConnectionCommands connection;
+  private final RedisWriteCommands redisWrites;
+  private @Nullable MultiBlock multiBlock;
+
+  RespDispatcher(
+      ConnectionRegistry registry,
+      RedisWriteMode mode,
+      CommandQueue queue,
+      RespWriter writer,
+      Runnable quitHandler) {
+    this.registry = registry;
+    this.queue = queue;
+    this.writer = writer;
+    this.quitHandler = quitHandler;
+    connection =
+        new ConnectionCommands(registry.getAccessPolicy(), registry.getAcceptedCount() + 1);
+    redisWrites = new RedisWriteCommands(mode, registry.getMetrics(), connection);
+  }
+
+  boolean isAuthenticated() {
+    return connection.hasPermission(Permission.READ);
+  }
+
+  /** Returns the size of the commands that wait for {@code EXEC}. */
+  long getByteCount() {
+    return multiBlock == null ? 0 : multiBlock.getByteCount();
+  }
+
+  /** Queues the request's reply, or throws {@link IllegalArgumentException} and queues nothing. */
+  void dispatchRequest(RespRequest request) {
+    MultiBlock block = multiBlock;
+    if (request.getName().equals("QUIT")) {
+      enqueueOperation(Operation.OK);
+      quitHandler.run();
+    } else if (block == null) {
+      enqueueOperation(translateRequest(request));
+    } else {
+      dispatchInBlock(request, block);
+    }
+  }
+
+  /** Queues an error reply, and aborts any open {@code MULTI}. */
+  void refuseRequest(String message) {
+    if (multiBlock != null) {
+      multiBlock.abort();
+    }
+    queue.add(Command.ofReply(message.length(), () -> writer.writeError(message)));
+  }
+
+  private void dispatchInBlock(RespRequest request, MultiBlock block) {
+    switch (request.getName()) {
+      case "EXEC" -> {
+        multiBlock = null;
+        block.finish().forEach(this::enqueueOperation);
+      }
+      case "DISCARD" -> {
+        multiBlock = null;
+        enqueueOperation(Operation.OK);
+      }
+      case "MULTI", "AUTH", "HELLO", "CLIENT" ->
+          refuseRequest("ERR " + request.quoteName() + " is not allowed inside MULTI");
+      default -> {
+        Operation operation = translateRequest(request);
+        if (operation instanceof Operation.Refusal refusal) {
+          refuseRequest(refusal.message());
+        } else {
+          block.add(operation);
+          queue.add(Command.ofReply(0, () -> writer.writeSimpleString("QUEUED")));
+        }
+      }
+    }
+  }
+
+  private Operation translateRequest(RespRequest request) {
+    return switch (request.getName()) {
+      case "AUTH" -> connection.handleAuth(request);
+      case "HELLO" -> connection.handleHello(request);
+      default ->
+          isAuthenticated()
+              ? translateAuthenticated(request)
+              : ConnectionCommands.AUTHENTICATION_REQUIRED;
+    };
+  }
+
+  private Operation translateAuthenticated(RespRequest request) {
+    Operation operation = DataCommands.translateRequest(request);
+    if (operation == null) {
+      operation = redisWrites.translateRequest(request);
+    }
+    if (operation instanceof Operation.Commit && !connection.hasPermission(Permission.COMMIT)) {
+      return new Operation.Refusal(
+          "NOPERM " + request.quoteName() + " needs the commit credential");
+    }
+    if (operation != null) {
+      return operation;
+    }
+    return switch (request.getName()) {
+      case "CLIENT" -> connection.handleClient(request);
+      case "MULTI" -> {
+        multiBlock = new MultiBlock();
+        yield Operation.OK;
+      }
+      case "EXEC", "DISCARD" ->
+          new Operation.Refusal("ERR " + request.getName() + " without MULTI");
+      default -> ServerCommands.translateRequest(request, registry);
+    };
+  }
+
+  private void enqueueOperation(Operation operation) {
+    switch (operation) {
+      case Operation.Read read ->
+          queue.add(
+              new ReadCommand(
+                  queue,
+                  read.keys(),
+                  read.parameters(),
+                  registry.getLimits().getMaxReplyBytes(),
+                  command -> writeReadReply(read, command)));
+      case Operation.Commit commit ->
+          queue.add(
+              new CommitCommand(
+                  commit.writes(),
+                  commit.requestId(),
+                  command -> writeCommitReply(commit, command)));
+      case Operation.Reply reply ->
+          queue.add(Command.ofReply(reply.byteCount(), () -> reply.encoder().accept(writer)));
+      case Operation.Refusal refusal -> refuseRequest(refusal.message());
+    }
+  }
+
+  private void writeReadReply(Operation.Read read, ReadCommand command) {
+    FenceCacheException error = command.findFirstError();
+    if (error == null) {
+      read.encoder().accept(writer, command);
+    } else {
+      writer.writeError(error);
+    }
+  }
+
+  private void writeCommitReply(Operation.Commit commit, CommitCommand command) {
+    FenceCacheException error = command.getError();
+    if (error == null) {
+      commit.encoder().accept(writer, command.getVersions());
+    } else {
+      writer.writeError(error);
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.fencecache.gateway.resp;
+
+import dev.fencecache.gateway.connection.ConnectionRegistry;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Serves the commands with which clients and monitoring tools inspect a Redis server. */
+final class ServerCommands {
+  /** The Redis release whose protocol the gateway follows. Clients choose features by it. */
+  static final String REDIS_VERSION = "7.2.0";
+
+  /** The settings that redis-benchmark reads. The gateway itself stores nothing. */
+  private static final Map<String, String> SETTINGS = Map.of("save", "", "appendonly", "no");
+
+  private ServerCommands() {}
+
+  /** Returns the request's operation, which is a refusal if the command is unknown. */
+  static Operation translateRequest(RespRequest request, ConnectionRegistry registry) {
+    return switch (request.getName()) {
+      case "PING" ->
+          request.hasArgument()
+              ? translateEcho(request)
+              : Operation.Reply.of(writer -> writer.writeSimpleString("PONG"));
+      case "ECHO" -> translateEcho(request);
+      case "SELECT" ->
+          request.takeKeyword().equals("0")
+              ? Operation.OK
+              : new Operation.Refusal("ERR DB index is out of range");
+      case "INFO" -> Operation.Reply.of(writer -> writer.writeText(formatInfo(registry)));
+      case "CONFIG" -> translateConfig(request);
+      default -> new Operation.Refusal("ERR unknown command " + request.quoteName());
+    };
+  }
+
+  private static Operation translateEcho(RespRequest request) {
+    request.checkRemainingCount(1, 1);
+    byte[] message = request.takeBytes();
+    return new Operation.Reply(message.length, writer -> writer.writeBulkString(message));
+  }
+
+  private static Operation translateConfig(RespRequest request) {
+    String subcommand = request.takeKeyword();
+    if (!subcommand.equals("GET")) {
+      throw request.rejectOption(subcommand);
+    }
+    String name = request.takeKeyword().toLowerCase(Locale.ROOT);
+    String value = SETTINGS.get(name);
+    List<String> entry = value == null ? List.of() : List.of(name, value);
+    return Operation.Reply.of(
+        writer -> {
+          writer.writeMapHeader(entry.size() / 2);
+          entry.forEach(writer::writeText);
+        });
+  }
+
+  private static String formatInfo(ConnectionRegistry registry) {
+    Runtime runtime = Runtime.getRuntime();
+    return """
+        # Server
+        redis_version:%s
+        server_name:fencecache
+        redis_mode:standalone
+        process_id:%s
+        uptime_in_seconds:%s
+
+        # Clients
+        connected_clients:%s
+        maxclients:%s
+
+        # Memory
+        used_memory:%s
+
+        # Persistence
+        loading:0
+
+        # Stats
+        total_connections_received:%s
+        total_commands_processed:%s
+
+        # Replication
+        role:master
+        """
+        .formatted(
+            REDIS_VERSION,
+            ProcessHandle.current().pid(),
+            TimeUnit.MILLISECONDS.toSeconds(ManagementFactory.getRuntimeMXBean().getUptime()),
+            registry.getConnectionCount(),
+            registry.getLimits().maxConnectionCount(),
+            runtime.totalMemory() - runtime.freeMemory(),
+            registry.getAcceptedCount(),
+            registry.getRequestCount())
+        .replace("\n", "\r\n");
+  }
+}

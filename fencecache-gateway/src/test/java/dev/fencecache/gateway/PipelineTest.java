@@ -1,0 +1,180 @@
+package dev.fencecache.gateway;
+
+import static dev.fencecache.gateway.EmbeddedGateway.joinLines;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.client.exception.FreshnessUnprovenException;
+import dev.fencecache.client.exception.RequestRejectedException;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.gateway.EmbeddedGateway.Caller;
+import dev.fencecache.gateway.resp.RedisWriteMode;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PipelineTest {
+  private final EmbeddedGateway gateway = new EmbeddedGateway(EmbeddedGateway.ANONYMOUS);
+  private final ScriptedClient client = gateway.client;
+  private final Caller caller = gateway.openResp(RedisWriteMode.REJECT);
+
+  @BeforeEach
+  void putFirstVersion() {
+    client.putRow("a", "1");
+  }
+
+  @Test
+  void readsAgainWhenLaterCommandGotOlderVersion() {
+    client.paused = true;
+    caller.sendCommands("GET a", "GET a");
+    client.pendingCalls.removeLast().run();
+    client.putRow("a", "2");
+    assertThat(caller.receiveText()).isEmpty();
+
+    client.resume();
+
+    assertThat(caller.receiveText()).isEqualTo(joinLines("$1", "2", "$1", "2"));
+  }
+
+  @Test
+  void readsAgainWhenAnswerExpiresBehindFullSocket() {
+    client.paused = true;
+    caller.sendCommands("GET a");
+    caller.setWritable(false);
+    client.resume();
+    assertThat(caller.receiveText()).isEmpty();
+    client.putRow("a", "2");
+    client.stalenessFloor = 2;
+
+    caller.setWritable(true);
+
+    assertThat(caller.receiveText()).isEqualTo(joinLines("$1", "2"));
+  }
+
+  @Test
+  void readsAgainWhenAnswerExpiresBehindSlowerKey() {
+    client.paused = true;
+    caller.sendCommands("MGET a b");
+    client.pendingCalls.removeFirst().run();
+    client.putRow("a", "2");
+    client.stalenessFloor = 2;
+
+    client.resume();
+
+    assertThat(caller.receiveText()).isEqualTo(joinLines("*2", "$1", "2", "$-1"));
+  }
+
+  @Test
+  void failsWhenAnswersKeepExpiring() {
+    client.stalenessFloor = 2;
+
+    assertThat(caller.sendCommands("GET a")).startsWith("-UNAVAILABLE");
+  }
+
+  @Test
+  void ordersCommitsAndReadsAsSent() {
+    client.paused = true;
+    caller.sendCommands("GET a", "DB.PUT a 2", "DB.PUT a 3", "GET a");
+
+    while (!client.pendingCalls.isEmpty()) {
+      client.pendingCalls.removeLast().run();
+    }
+
+    assertThat(caller.receiveText()).isEqualTo(joinLines("$1", "1", ":2", ":3", "$1", "3"));
+  }
+
+  @Test
+  void groupsOnlyUnconditionalCommitsWithoutRequestId() {
+    client.paused = true;
+    caller.sendCommands(
+        "GET a",
+        "DB.PUT a 2",
+        "DB.PUT b 2",
+        "DB.PUT c 2 IFVERSION 9",
+        "DB.PUT d 2 ID x",
+        "DB.PUT e 2");
+    client.resume();
+
+    assertThat(caller.receiveText())
+        .endsWith(joinLines(":2", ":2", "-CONFLICT other version", ":3", ":4"));
+  }
+
+  @Test
+  void rejectsOnlyInvalidCommitOfGroup() {
+    client.errorForKey =
+        key ->
+            key.equals(Key.of("b"))
+                ? new RequestRejectedException(ErrorCode.INVALID_REQUEST, "invalid")
+                : null;
+    client.paused = true;
+    caller.sendCommands("GET a", "DB.PUT a 2", "DB.PUT b 2", "DB.PUT c 2", "GET c");
+    client.resume();
+
+    assertThat(caller.receiveText())
+        .endsWith(joinLines(":2", "-REJECTED invalid", ":3", "$1", "2"));
+  }
+
+  @Test
+  void startsEachConnectionFromItsOwnProbe() {
+    caller.sendCommands("GET a");
+    client.putRow("a", "2");
+    gateway.openResp(RedisWriteMode.REJECT).sendCommands("GET a");
+    caller.sendCommands("GET a");
+
+    assertThat(client.requirements)
+        .extracting(requirement -> requirement.minimum().position())
+        .containsExactly(1L, 2L, 1L);
+    assertThat(client.probeCount).isEqualTo(2);
+  }
+
+  @Test
+  void readsNothingUntilOpeningProbeSucceeds() {
+    client.probeError = new FreshnessUnprovenException("no probe");
+    assertThat(caller.sendCommands("GET a", "DB.TOKEN"))
+        .isEqualTo(joinLines("-UNAVAILABLE no probe").repeat(2));
+    client.probeError = null;
+
+    assertThat(caller.sendCommands("GET a")).isEqualTo(joinLines("$1", "1"));
+  }
+
+  @Test
+  void tokenCoversProbeReadsAndCommits() {
+    assertThat(caller.sendCommands("DB.TOKEN")).endsWith(joinLines("1@1"));
+    client.putRow("a", "2");
+
+    assertThat(caller.sendCommands("GET a", "DB.TOKEN")).endsWith(joinLines("1@2"));
+    assertThat(caller.sendCommands("DB.DELETE b", "DB.TOKEN")).endsWith(joinLines("1@3"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EXISTS a", "DB.PUT a 2 IFVERSION 1"})
+  void failsEachConnectionOnceAfterHistoryChange(String command) {
+    Caller other = gateway.openResp(RedisWriteMode.REJECT);
+    caller.sendCommands("GET a");
+    other.sendCommands("GET a");
+    client.historyId = 2;
+
+    assertThat(caller.sendCommands(command)).startsWith("-HISTORYCHANGED");
+    assertThat(other.sendCommands(command)).startsWith("-HISTORYCHANGED");
+    assertThat(client.transactions).isEmpty();
+    assertThat(caller.sendCommands(command, "DB.TOKEN")).startsWith(":").contains("2@");
+  }
+
+  @Test
+  void answersAcceptedCommitBeforeDrainCompletes() {
+    var drained = new AtomicBoolean();
+    client.paused = true;
+    caller.sendCommands("DB.PUT a 2");
+    gateway.registry.drain(() -> drained.set(true));
+    caller.sendCommands("DB.PUT a 3");
+    assertThat(drained).isFalse();
+
+    client.resume();
+
+    assertThat(caller.receiveText()).isEqualTo(joinLines(":2"));
+    assertThat(client.transactions).hasSize(1);
+    assertThat(drained).isTrue();
+  }
+}

@@ -1,0 +1,124 @@
+package dev.fencecache.gateway;
+
+import static dev.fencecache.gateway.EmbeddedGateway.joinLines;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.gateway.EmbeddedGateway.Caller;
+import dev.fencecache.gateway.resp.RedisWriteMode;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ResourceLimitTest {
+  private static final String LARGEST_VALUE = "v".repeat(Limits.MAX_VALUE_BYTES);
+
+  private final EmbeddedGateway gateway = new EmbeddedGateway(EmbeddedGateway.ANONYMOUS);
+  private final ScriptedClient client = gateway.client;
+  private final Caller caller = gateway.openResp(RedisWriteMode.REJECT);
+
+  @Test
+  void skipsOversizedCommandsAndNamesLimit() {
+    assertThat(
+            caller
+                .sendCommands(
+                    "DB.PUT a " + LARGEST_VALUE + "v",
+                    "GET " + "k".repeat(1025),
+                    "MGET" + " k".repeat(1001),
+                    "MGET" + " k".repeat(20_001),
+                    "DB.PUT a " + LARGEST_VALUE)
+                .lines())
+        .containsExactly(
+            "-ERR value_bytes=1048577 exceeds the limit of 1048576",
+            "-ERR key_bytes=1025 must be between 1 and 1024",
+            "-ERR read_key_count=1001 must be between 0 and 1000",
+            "-ERR argument_count=20002 exceeds the limit of 20001",
+            ":1");
+    assertThat(gateway.getBufferedBytes()).isZero();
+  }
+
+  @Test
+  void refusesReplyAboveLimit() {
+    client.putRow("a", LARGEST_VALUE);
+
+    assertThat(caller.sendCommands("MGET a a a a"))
+        .startsWith("-REJECTED the values exceed max_reply_bytes=2097152");
+    assertThat(gateway.getBufferedBytes()).isZero();
+  }
+
+  @Test
+  void boundsAnswersThatWaitBehindSlowCommand() {
+    client.putRow("a", LARGEST_VALUE);
+    client.paused = true;
+    caller.exchange("EXISTS a\r\n".repeat(100));
+    while (client.pendingCalls.size() > 1) {
+      client.pendingCalls.removeLast().run();
+    }
+    assertThat(caller.receiveText()).isEmpty();
+    assertThat(gateway.getBufferedBytes()).isBetween(1e6, 4e6);
+
+    client.resume();
+
+    assertThat(caller.receiveText()).isEqualTo(joinLines(":1").repeat(100));
+  }
+
+  @Test
+  void acceptsLongPipelineFromCallerThatReadsLater() {
+    caller.setWritable(false);
+    caller.exchange("GET a\r\n".repeat(10_000));
+    assertThat(caller.channel().config().isAutoRead()).isTrue();
+
+    caller.setWritable(true);
+
+    assertThat(caller.receiveText()).isEqualTo(joinLines("$-1").repeat(10_000));
+  }
+
+  @Test
+  void stopsReadingWhileQueueIsFull() {
+    client.paused = true;
+    caller.exchange("GET a\r\n".repeat(1000));
+
+    assertThat(client.pendingCalls).hasSize(256);
+    assertThat(caller.channel().config().isAutoRead()).isFalse();
+  }
+
+  @Test
+  void closesOnlyConnectionThatBuffersMost() {
+    Caller largest = gateway.openResp(RedisWriteMode.REJECT);
+    String argument = joinLines("$1048576", LARGEST_VALUE);
+    largest.exchange("*15\r\n" + argument.repeat(14));
+
+    caller.exchange("*15\r\n" + argument.repeat(3));
+
+    assertThat(largest.isOpen()).isFalse();
+    assertThat(caller.isOpen()).isTrue();
+    assertThat(gateway.getBufferedBytes()).isBetween(3e6, 4e6);
+  }
+
+  @Test
+  void closesStalledButNotIdleRespConnections() {
+    Caller stalled = gateway.openResp(RedisWriteMode.REJECT);
+    stalled.exchange("*2\r\n$3\r\nGE");
+    Caller slowHeaders = gateway.openHttp();
+    slowHeaders.exchange("GET /v1/keys/a HTTP/1.1\r\nHo");
+
+    gateway.registry.closeStalledConnections(0);
+    stalled.exchange("T");
+    gateway.registry.closeStalledConnections(EmbeddedGateway.LIMITS.stallTimeout().toNanos());
+
+    assertThat(List.of(caller, stalled, slowHeaders))
+        .extracting(Caller::isOpen)
+        .containsExactly(true, false, false);
+  }
+
+  @Test
+  void closesConnectionThatNeverAuthenticates() {
+    var authenticated = new EmbeddedGateway(EmbeddedGateway.AUTHENTICATED);
+    Caller guest = authenticated.openResp(RedisWriteMode.REJECT);
+    authenticated.registry.closeStalledConnections(0);
+    assertThat(guest.sendCommands("AUTH " + LARGEST_VALUE)).startsWith("-ERR command_bytes");
+
+    authenticated.registry.closeStalledConnections(EmbeddedGateway.LIMITS.stallTimeout().toNanos());
+
+    assertThat(guest.isOpen()).isFalse();
+  }
+}

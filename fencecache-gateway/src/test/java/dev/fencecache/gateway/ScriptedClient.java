@@ -1,0 +1,157 @@
+package dev.fencecache.gateway;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.fencecache.client.engine.ReadCallback;
+import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.client.engine.ResultCallback;
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.HistoryChangedException;
+import dev.fencecache.client.exception.InvalidTokenException;
+import dev.fencecache.client.exception.VersionConflictException;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.gateway.command.ClusterClient;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** A client over an in-memory table. While it is paused, the test completes calls in any order. */
+final class ScriptedClient implements ClusterClient {
+  final List<Transaction> transactions = new ArrayList<>();
+  final List<ReadRequirement> requirements = new ArrayList<>();
+  final List<Runnable> pendingCalls = new ArrayList<>();
+  boolean paused;
+  long historyId = 1;
+  long position;
+  long stalenessFloor;
+  long ageNanos = 1;
+  int probeCount;
+  FenceCacheException probeError;
+  Function<Key, FenceCacheException> errorForKey = key -> null;
+
+  private final Map<Key, Answer> rows = new HashMap<>();
+  private final Map<Key, Long> sessionFloors = new HashMap<>();
+
+  /** Commits a row as another client would. */
+  void putRow(String key, String value) {
+    applyWrite(Key.of(key), value.getBytes(ISO_8859_1), ++position);
+  }
+
+  void resume() {
+    paused = false;
+    while (!pendingCalls.isEmpty()) {
+      pendingCalls.removeFirst().run();
+    }
+  }
+
+  @Override
+  public void read(Key key, ReadRequirement requirement, ReadCallback callback) {
+    requirements.add(requirement);
+    submitCall(
+        () -> {
+          if (errorForKey.apply(key) != null) {
+            callback.onFailure(errorForKey.apply(key));
+          } else if (requirement.minimum().historyId() != historyId) {
+            callback.onFailure(new HistoryChangedException("minimum is outdated"));
+          } else {
+            Answer answer = findRow(key);
+            sessionFloors.merge(key, answer.validFrom(), Math::max);
+            callback.onAnswer(answer, ageNanos);
+          }
+        });
+  }
+
+  @Override
+  public void commit(Transaction transaction, ResultCallback<Receipt> callback) {
+    submitCall(
+        () -> {
+          for (Write write : transaction.writes()) {
+            boolean conflicts =
+                write.expectedVersion() != Write.ANY_VERSION
+                    && write.expectedVersion() != findRow(write.key()).version();
+            FenceCacheException error =
+                conflicts
+                    ? new VersionConflictException("other version")
+                    : errorForKey.apply(write.key());
+            if (error != null) {
+              callback.onFailure(error);
+              return;
+            }
+          }
+          transactions.add(transaction);
+          long[] versions = new long[transaction.writes().size()];
+          Arrays.fill(versions, ++position);
+          transaction.writes().forEach(write -> applyWrite(write.key(), write.value(), position));
+          callback.onResult(new Receipt(historyId, position, true, versions, versions));
+        });
+  }
+
+  @Override
+  public void probe(ResultCallback<LogPosition> callback) {
+    probeCount++;
+    if (probeError == null) {
+      callback.onResult(new LogPosition(historyId, position));
+    } else {
+      callback.onFailure(probeError);
+    }
+  }
+
+  @Override
+  public void verifyToken(String token, ResultCallback<LogPosition> callback) {
+    if (token.matches(historyId + "@[0-9]+")) {
+      callback.onResult(new LogPosition(historyId, Long.parseLong(token.substring(2))));
+    } else {
+      callback.onFailure(new InvalidTokenException("malformed"));
+    }
+  }
+
+  @Override
+  public long getHistoryId() {
+    return historyId;
+  }
+
+  @Override
+  public String formatToken(LogPosition floor) {
+    return floor.historyId() + "@" + floor.position();
+  }
+
+  @Override
+  public boolean recheck(Key key, Answer answer) {
+    return answer.validThrough() >= sessionFloors.get(key) && recheckStaleness(answer) >= 0;
+  }
+
+  @Override
+  public long recheckStaleness(Answer answer) {
+    return answer.historyId() == historyId && answer.validThrough() >= stalenessFloor
+        ? ageNanos
+        : -1;
+  }
+
+  private Answer findRow(Key key) {
+    Answer row = rows.getOrDefault(key, new Answer(historyId, null, Answer.NO_VERSION, 0, 0));
+    return new Answer(historyId, row.value(), row.version(), row.validFrom(), position);
+  }
+
+  private void applyWrite(Key key, byte[] value, long version) {
+    rows.put(
+        key,
+        new Answer(
+            historyId, value, value == null ? Answer.NO_VERSION : version, version, version));
+  }
+
+  private void submitCall(Runnable call) {
+    if (paused) {
+      pendingCalls.add(call);
+    } else {
+      call.run();
+    }
+  }
+}
