@@ -42,6 +42,7 @@ public record ClusterConfig(
     ByteSize cacheMemory,
     ByteSize storeHeap,
     ByteSize storeMinLog,
+    GatewayConfig gateway,
     boolean authentication,
     boolean tls,
     boolean faultInjection,
@@ -179,6 +180,9 @@ public record ClusterConfig(
     @JsonSetter(nulls = Nulls.FAIL)
     private ByteSize storeMinLog = ByteSize.ofMebibytes(512);
 
+    @JsonSetter(nulls = Nulls.FAIL)
+    private GatewayConfig gateway = GatewayConfig.DEFAULTS;
+
     private @Nullable Boolean authentication;
     private @Nullable Boolean tls;
     private boolean faultInjection;
@@ -275,6 +279,7 @@ public record ClusterConfig(
           cacheMemory,
           storeHeap,
           storeMinLog,
+          gateway,
           Objects.requireNonNullElse(authentication, beyondLoopback || tlsEnabled),
           tlsEnabled,
           faultInjection,

@@ -15,8 +15,7 @@ final class RoleFactory {
       case PRIMARY_GROUP, REPLICA -> new OriginServer(environment, openDatabase(environment));
       case RELAY -> new RelayServer(environment);
       case CACHE -> new CacheServer(environment);
-      case GATEWAY ->
-          throw new IllegalArgumentException("role=gateway is not supported by this build");
+      case GATEWAY -> new GatewayServer(environment);
     };
   }
 

@@ -1,0 +1,51 @@
+package dev.fencecache.launcher.config;
+
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.fencecache.gateway.connection.ConnectionLimits;
+import dev.fencecache.gateway.resp.RedisWriteMode;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of every gateway.
+ *
+ * @param redisWriteModes the mode of each gateway's RESP listener, by node id; the default rejects
+ * @param bufferMemory the memory for the requests, answers and replies of all connections
+ */
+public record GatewayConfig(
+    Map<String, RedisWriteMode> redisWriteModes, int maxConnectionCount, ByteSize bufferMemory) {
+  public static final GatewayConfig DEFAULTS = applyDefaults(null, null, null);
+
+  public GatewayConfig {
+    redisWriteModes = Map.copyOf(redisWriteModes);
+    var _ = createLimits(maxConnectionCount, bufferMemory);
+  }
+
+  @JsonCreator
+  static GatewayConfig applyDefaults(
+      @JsonProperty("redis_write_modes") @Nullable Map<String, RedisWriteMode> redisWriteModes,
+      @JsonProperty("max_connection_count") @Nullable Integer maxConnectionCount,
+      @JsonProperty("buffer_memory") @Nullable ByteSize bufferMemory) {
+    return new GatewayConfig(
+        Objects.requireNonNullElse(redisWriteModes, Map.of()),
+        Objects.requireNonNullElse(
+            maxConnectionCount, ConnectionLimits.DEFAULTS.maxConnectionCount()),
+        Objects.requireNonNullElse(
+            bufferMemory, new ByteSize(ConnectionLimits.DEFAULTS.maxBufferedBytes())));
+  }
+
+  public RedisWriteMode findRedisWriteMode(String nodeId) {
+    return redisWriteModes.getOrDefault(nodeId, RedisWriteMode.REJECT);
+  }
+
+  public ConnectionLimits toLimits() {
+    return createLimits(maxConnectionCount, bufferMemory);
+  }
+
+  private static ConnectionLimits createLimits(int maxConnectionCount, ByteSize bufferMemory) {
+    return new ConnectionLimits(
+        maxConnectionCount, bufferMemory.byteCount(), ConnectionLimits.DEFAULTS.stallTimeout());
+  }
+}
