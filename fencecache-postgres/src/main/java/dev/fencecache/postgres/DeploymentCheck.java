@@ -1,0 +1,191 @@
+package dev.fencecache.postgres;
+
+import dev.fencecache.postgres.PostgresSettings.Instance;
+import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.jdbc.Row;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.CachedTable;
+import dev.fencecache.postgres.schema.TableCatalog;
+import dev.fencecache.postgres.schema.TableCheck;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Verifies what the promises need from a PostgreSQL deployment. It changes nothing. */
+public final class DeploymentCheck {
+  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration MAX_CHECKPOINT_AGE = Duration.ofSeconds(30);
+  private static final String SERVER_QUERY =
+      """
+      SELECT (pg_control_system()).system_identifier || '/' || current_database() AS database,
+             pg_postmaster_start_time()::text AS started_at,
+             current_setting('fsync')::boolean AS has_fsync,
+             current_setting('autovacuum')::boolean AS has_autovacuum,
+             current_setting('hot_standby_feedback')::boolean AS has_feedback,
+             (SELECT count(*) FROM pg_stat_replication r
+               WHERE application_name NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal')
+                 AND pid NOT IN (SELECT pid FROM pg_stat_activity WHERE datid IS NOT NULL)
+             ) AS standby_count
+      """;
+  private static final String GROWTH_QUERY =
+      """
+      SELECT extract(epoch FROM now() - checkpoint_at)::bigint AS checkpoint_age_s,
+             (SELECT count(*) FROM fencecache.outbox) AS outbox_row_count,
+             pg_size_pretty(pg_total_relation_size('fencecache.outbox')) AS outbox_size,
+             (SELECT count(*) FROM fencecache.key_version WHERE is_deleted) AS tombstone_count,
+             pg_size_pretty(pg_total_relation_size('fencecache.key_version')) AS version_size
+        FROM fencecache.history
+      """;
+
+  /** Only an {@code ERROR} fails the check. */
+  public enum Severity {
+    OK,
+    WARNING,
+    ERROR
+  }
+
+  /** One line of the report. */
+  public record Finding(Severity severity, String message) {}
+
+  private final List<Finding> findings = new ArrayList<>();
+  private final Set<String> listedStandbyStartTimes = new HashSet<>();
+  private long connectedStandbyCount;
+
+  private DeploymentCheck() {}
+
+  /**
+   * Checks the primary, its standbys and the tables.
+   *
+   * @param tableNames empty for every installed table
+   */
+  public static List<Finding> checkDeployment(
+      JdbcUrl primaryUrl, List<Instance> standbys, List<String> tableNames) {
+    var check = new DeploymentCheck();
+    try (Connection connection = primaryUrl.openConnection(SOCKET_TIMEOUT)) {
+      if (ServerStatus.fetch(connection, primaryUrl).isStandby()) {
+        check.addFinding(Severity.ERROR, "primary=" + primaryUrl + " is a standby");
+      } else {
+        check.checkPrimary(connection, standbys, tableNames);
+      }
+    } catch (SQLException e) {
+      check.addFinding(Severity.ERROR, "primary=" + primaryUrl + ": " + Sql.describeFailure(e));
+    }
+    return check.findings;
+  }
+
+  private void checkPrimary(Connection connection, List<Instance> standbys, List<String> tableNames)
+      throws SQLException {
+    TableCatalog catalog = TableCatalog.load(connection);
+    List<String> installedNames =
+        catalog.getUserTables().stream().map(CachedTable::getSqlName).toList();
+    for (String name : tableNames.isEmpty() ? installedNames : tableNames) {
+      checkTable(connection, catalog, name);
+    }
+    if (catalog.isInstalled()) {
+      checkGrowth(Sql.queryRow(connection, GROWTH_QUERY));
+    } else if (tableNames.isEmpty()) {
+      addFinding(Severity.ERROR, "no table is installed; run \"fencecache postgres install\"");
+    }
+    Row server = Sql.queryRow(connection, SERVER_QUERY);
+    if (!server.isTrue("has_fsync")) {
+      addFinding(Severity.ERROR, "fsync=off: a power loss can undo acknowledged writes");
+    }
+    if (!server.isTrue("has_autovacuum")) {
+      addFinding(
+          Severity.WARNING, "autovacuum=off: the space of deleted outbox rows is not reused");
+    }
+    connectedStandbyCount = server.getLong("standby_count");
+    standbys.forEach(standby -> checkStandby(standby, server.getString("database")));
+    if (connectedStandbyCount > listedStandbyStartTimes.size()) {
+      addFinding(
+          Severity.ERROR,
+          ("standby_count=%d standbys are streaming, but only %d of them are given as replica URLs;"
+                  + " the promotion of another would go unnoticed")
+              .formatted(connectedStandbyCount, listedStandbyStartTimes.size()));
+    }
+  }
+
+  private void checkTable(Connection connection, TableCatalog catalog, String name)
+      throws SQLException {
+    try {
+      CachedTable table = TableCheck.verifyTable(connection, catalog, name);
+      addFinding(
+          Severity.OK,
+          "table=%s is recorded: keys=%s<%s>, columns=%s"
+              .formatted(
+                  name,
+                  table.keyPrefix(),
+                  table.keyColumn(),
+                  table.columnNames().isEmpty() ? "all" : table.columnNames()));
+    } catch (IllegalArgumentException e) {
+      addFinding(Severity.ERROR, String.valueOf(e.getMessage()));
+    }
+  }
+
+  private void checkGrowth(Row growth) {
+    long ageSeconds = growth.getLong("checkpoint_age_s");
+    long rowCount = growth.getLong("outbox_row_count");
+    addFinding(
+        Severity.OK,
+        "outbox: %d rows, %s; versions: %d tombstones, %s"
+            .formatted(
+                rowCount,
+                growth.getString("outbox_size"),
+                growth.getLong("tombstone_count"),
+                growth.getString("version_size")));
+    if (ageSeconds > MAX_CHECKPOINT_AGE.toSeconds()) {
+      addFinding(
+          Severity.WARNING,
+          ("no origin has truncated the outbox for %d s, and it grows by %.1f rows/s;"
+                  + " start the cluster or uninstall")
+              .formatted(ageSeconds, (double) rowCount / (double) ageSeconds));
+    }
+  }
+
+  private void checkStandby(Instance standby, String primaryDatabase) {
+    String label = "standby=" + standby.url();
+    try (Connection connection = standby.url().openConnection(SOCKET_TIMEOUT)) {
+      ServerStatus status = ServerStatus.fetch(connection, standby.url());
+      Row server = Sql.queryRow(connection, SERVER_QUERY);
+      if (!server.getString("database").equals(primaryDatabase)) {
+        addFinding(Severity.ERROR, label + " is not a physical copy of the primary's database");
+        return;
+      } else if (!status.isStandby()) {
+        addFinding(
+            Severity.ERROR, label + " accepts writes: it is the primary or has been promoted");
+        return;
+      }
+      connectedStandbyCount += server.getLong("standby_count");
+      if (Sql.queryRows(connection, "SELECT pid FROM pg_stat_wal_receiver").isEmpty()) {
+        addFinding(Severity.WARNING, label + " is not streaming");
+      } else {
+        listedStandbyStartTimes.add(server.getString("started_at"));
+        addFinding(Severity.OK, label + " is streaming and is watched for promotion");
+      }
+      if (standby.promotable() && !status.isDirect()) {
+        addFinding(
+            Severity.WARNING,
+            label
+                + " is not the server's own address: it must always lead to the same server, and"
+                + " reads stop while that server is down");
+      }
+      if (!server.isTrue("has_feedback")) {
+        addFinding(
+            Severity.WARNING,
+            label + " has hot_standby_feedback=off: reads that it cancels go to the primary");
+      }
+    } catch (SQLException e) {
+      addFinding(
+          standby.promotable() ? Severity.ERROR : Severity.WARNING,
+          label + " is unreachable: " + Sql.describeFailure(e));
+    }
+  }
+
+  private void addFinding(Severity severity, String message) {
+    findings.add(new Finding(severity, message));
+  }
+}

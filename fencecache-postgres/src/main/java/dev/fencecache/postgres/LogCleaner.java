@@ -1,0 +1,99 @@
+package dev.fencecache.postgres;
+
+import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.jdbc.SqlExecutor;
+import dev.fencecache.postgres.schema.CachedTable;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Bounds our tables on the primary: it stores a checkpoint and deletes what precedes it. Confined
+ * to the event loop.
+ */
+final class LogCleaner {
+  private static final Logger LOGGER = LoggerFactory.getLogger(LogCleaner.class);
+  private static final String CHECKPOINT_SQL =
+      wrapStatement(
+          """
+          UPDATE fencecache.history
+             SET checkpoint_position = ?, slot_counts = ?, checkpoint_at = now(),
+                 former_primary_ids = ARRAY(SELECT unnest(former_primary_ids)
+                                            EXCEPT SELECT unnest(?::text[]))
+           WHERE id = ? AND checkpoint_position <= ?
+          """);
+  private static final String TRUNCATE_SQL =
+      wrapStatement("SELECT fencecache.truncate_log(50000, ?::interval) AS has_more");
+  private static final String COLLECT_SQL =
+      wrapStatement("SELECT fencecache.collect_versions(?, 1000) AS has_more");
+
+  private final SqlExecutor executor;
+  private final CatalogCache catalogCache;
+  private final PostgresSettings settings;
+  private @Nullable SlotCounts nextCheckpoint;
+  private boolean isRunning;
+
+  LogCleaner(SqlExecutor executor, CatalogCache catalogCache, PostgresSettings settings) {
+    this.executor = executor;
+    this.catalogCache = catalogCache;
+    this.settings = settings;
+  }
+
+  /**
+   * Truncates to the head that {@code log} had at the previous call, so that relays can resume
+   * after this origin restarts.
+   *
+   * @param rejoinedIds the former primaries that are standbys again
+   */
+  void startCleanup(BatchLog log, List<String> rejoinedIds) {
+    if (isRunning) {
+      return;
+    }
+    SlotCounts checkpoint = nextCheckpoint;
+    nextCheckpoint = log.createCheckpoint();
+    if (checkpoint != null) {
+      isRunning = true;
+      executor.submitTask(
+          connection -> runCleanup(connection, checkpoint, rejoinedIds),
+          _ -> isRunning = false,
+          exception -> {
+            isRunning = false;
+            LOGGER.warn(
+                "Log cleanup failed and will be retried: {}", Sql.describeFailure(exception));
+          });
+    }
+  }
+
+  /** Runs on a JDBC thread for at most about one interval. Returns whether more remains. */
+  private boolean runCleanup(Connection connection, SlotCounts checkpoint, List<String> rejoinedIds)
+      throws SQLException {
+    long startNanos = System.nanoTime();
+    Sql.runStatements(
+        connection,
+        CHECKPOINT_SQL,
+        checkpoint.position(),
+        checkpoint.counts(),
+        rejoinedIds.toArray(String[]::new),
+        checkpoint.historyId(),
+        checkpoint.position());
+    List<CachedTable> tables = catalogCache.reloadCatalog(connection).tables();
+    boolean hasMore;
+    do {
+      hasMore =
+          Sql.queryRow(connection, TRUNCATE_SQL, settings.requestRetention().toString())
+              .isTrue("has_more");
+      for (CachedTable table : tables) {
+        hasMore |= Sql.queryRow(connection, COLLECT_SQL, table.keyPrefix()).isTrue("has_more");
+      }
+    } while (hasMore && System.nanoTime() - startNanos < settings.cleanupInterval().toNanos());
+    return hasMore;
+  }
+
+  private static String wrapStatement(String statement) {
+    return Sql.wrapInTransaction(statement, "lock_timeout=200ms", "synchronous_commit=off");
+  }
+}

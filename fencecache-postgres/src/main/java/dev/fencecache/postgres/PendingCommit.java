@@ -1,0 +1,113 @@
+package dev.fencecache.postgres;
+
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.postgres.BatchLog.SequencedWrite;
+import dev.fencecache.postgres.CommitStatement.Result;
+import dev.fencecache.postgres.jdbc.Sql;
+import java.sql.SQLException;
+import java.util.Arrays;
+import java.util.List;
+
+/** Turns the results of one transaction's attempts into its reply. Confined to the event loop. */
+final class PendingCommit {
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
+  /** Data exceptions, constraints, generated columns, size limits and RAISE in a trigger. */
+  private static final String[] INVALID_STATES = {"22", "23", "428C9", "54", "P0"};
+
+  /** Failures to connect, rollbacks, access rule violations and lock timeouts. */
+  private static final String[] ABORTED_STATES = {
+    "08001", "08004", "25", "28", "40", "42", "55", "57P03"
+  };
+
+  private final Transaction transaction;
+  private final List<Key> keys;
+  private final Callback<Receipt> callback;
+  private final Sequencer sequencer;
+  private final long historyId;
+  private int failureCount;
+  private boolean mayHaveCommitted;
+
+  PendingCommit(Transaction transaction, Callback<Receipt> callback, Sequencer sequencer) {
+    this.transaction = transaction;
+    this.keys = transaction.writes().stream().map(Write::key).toList();
+    this.callback = callback;
+    this.sequencer = sequencer;
+    this.historyId = sequencer.getLog().getHead().historyId();
+  }
+
+  Transaction getTransaction() {
+    return transaction;
+  }
+
+  List<Key> getKeys() {
+    return keys;
+  }
+
+  long getByteCount() {
+    return transaction.writes().stream().mapToLong(Write::getByteCount).sum();
+  }
+
+  void handleResult(Result result) {
+    switch (result.outcome()) {
+      case APPLIED, REPEATED -> {
+        mayHaveCommitted = true;
+        sequencer.awaitSequencing(
+            () -> sequencer.getLog().findWrite(result.writeNumbers()[0]) != null,
+            () -> sendReceipt(result),
+            detail -> fail(ErrorCode.INDETERMINATE, detail));
+      }
+      case CONFLICT -> fail(ErrorCode.CONFLICT, "a row does not have its expected_version");
+      case REUSED_ID -> fail(ErrorCode.INVALID_REQUEST, "request_id was used for other writes");
+    }
+  }
+
+  /** Runs {@code retryAction} later if another attempt can succeed, and otherwise replies. */
+  void handleFailure(SQLException exception, Runnable retryAction) {
+    boolean isInvalid = Sql.hasState(exception, INVALID_STATES);
+    mayHaveCommitted |= !isInvalid && !Sql.hasState(exception, ABORTED_STATES);
+    // The first failure can be due to another transaction of the group, or to an outdated catalog.
+    if (++failureCount == 1
+        || (Sql.hasState(exception, "40") && failureCount < MAX_ATTEMPT_COUNT)) {
+      // The round records any change to the table that made the attempt fail.
+      sequencer.awaitSequencing(
+          () -> false, retryAction, detail -> fail(ErrorCode.UNAVAILABLE, detail));
+    } else {
+      fail(
+          isInvalid ? ErrorCode.INVALID_REQUEST : ErrorCode.UNAVAILABLE,
+          Sql.describeFailure(exception));
+    }
+  }
+
+  void fail(ErrorCode code, String detail) {
+    callback.onFailure(RequestError.of(mayHaveCommitted ? ErrorCode.INDETERMINATE : code, detail));
+  }
+
+  private void sendReceipt(Result result) {
+    BatchLog log = sequencer.getLog();
+    if (log.getHead().historyId() != historyId) {
+      fail(ErrorCode.INDETERMINATE, "PostgreSQL started a new history during the commit");
+      return;
+    }
+    long position = log.getHead().position();
+    boolean isExact = result.hasSameValues();
+    var slotSequences = new long[keys.size()];
+    Arrays.fill(slotSequences, OutboxRecord.UNNUMBERED);
+    for (int index = 0; index < keys.size(); index++) {
+      SequencedWrite write = log.findWrite(result.writeNumbers()[index]);
+      isExact &= write != null && write.isFirst() && write.isLast();
+      if (write != null) {
+        position = write.position();
+        slotSequences[index] = write.slotSequence();
+      }
+    }
+    callback.onSuccess(new Receipt(historyId, position, isExact, result.versions(), slotSequences));
+  }
+}

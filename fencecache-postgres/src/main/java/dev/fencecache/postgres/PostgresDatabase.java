@@ -1,0 +1,261 @@
+package dev.fencecache.postgres;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.OutboxBatch;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.database.AbstractDatabase;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.core.outbox.Outbox;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.jdbc.SqlExecutor;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The database contract on one PostgreSQL instance. Its mode follows the instance:
+ *
+ * <ul>
+ *   <li>{@code REPLICA} while the instance is a standby;
+ *   <li>{@code PRIMARY} while it is writable and its {@link Sequencer} rounds succeed;
+ *   <li>{@code UNAVAILABLE} after a failure, or once another instance has been promoted.
+ * </ul>
+ *
+ * <p>Confined to the event loop, except for {@link #close}.
+ */
+public final class PostgresDatabase extends AbstractDatabase implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PostgresDatabase.class);
+  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(15);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+  private static final Duration IDLE_ROUND_INTERVAL = Duration.ofMillis(20);
+  private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration OUTBOX_RETENTION = Duration.ofSeconds(75);
+  private static final long MAX_OUTBOX_BYTES = 128L * 1024 * 1024;
+
+  private final NodeContext context;
+  private final PostgresSettings settings;
+  private final JdbcUrl url;
+  private final SqlExecutor executor;
+  private final CatalogCache catalogCache = new CatalogCache();
+  private final Sequencer sequencer;
+  private final PromotionGuard guard;
+  private final RowReader reader;
+  private final CommitQueue commitQueue;
+  private final LogCleaner cleaner;
+  private LogPosition head = new LogPosition(LogPosition.NO_HISTORY, 0);
+
+  /** The timeline on which the instance accepts writes; 0 if it is not known to accept any. */
+  private long timeline;
+
+  private boolean isPolling;
+  private @Nullable String loggedProblem;
+
+  public PostgresDatabase(NodeContext context, PostgresSettings settings) {
+    super(context, settings.readsPerSecond(), OUTBOX_RETENTION);
+    this.context = context;
+    this.settings = settings;
+    url = settings.getInstance(context.getNodeId()).url();
+    executor = new SqlExecutor(url, SOCKET_TIMEOUT, context::execute);
+    sequencer = new Sequencer(context, executor, new RoundListener());
+    guard = new PromotionGuard(context, settings.instances());
+    reader = new RowReader(context, executor, sequencer, catalogCache);
+    commitQueue = CommitQueue.create(context, executor, catalogCache);
+    cleaner = new LogCleaner(executor, catalogCache, settings);
+  }
+
+  /** Starts to connect, and keeps reconnecting after failures. */
+  public void start() {
+    guard.checkAllPeers();
+    context.scheduleRepeating(POLL_INTERVAL.toNanos(), this::pollInstance);
+    context.scheduleRepeating(MAINTENANCE_INTERVAL.toNanos(), this::runMaintenance);
+    context.scheduleRepeating(settings.cleanupInterval().toNanos(), this::startCleanup);
+  }
+
+  @Override
+  public void close() {
+    executor.close();
+    guard.close();
+  }
+
+  @Override
+  public void commit(Transaction transaction, Callback<Receipt> callback) {
+    if (checkPrimary(callback)) {
+      commitQueue.addCommit(new PendingCommit(transaction, callback, sequencer));
+    }
+  }
+
+  @Override
+  public void probe(Callback<LogPosition> callback) {
+    if (checkPrimary(callback)) {
+      sequencer.awaitSequencing(
+          () -> false,
+          () ->
+              guard.refreshRoles(
+                  () -> finishProbe(callback), detail -> failProbe(callback, detail)),
+          detail -> failProbe(callback, detail));
+    }
+  }
+
+  @Override
+  public void read(List<Key> keys, Callback<List<@Nullable Answer>> callback) {
+    if (checkAvailable(callback) && chargeReads(keys.size(), callback)) {
+      reader.readRows(keys, isPrimary(), callback);
+    }
+  }
+
+  @Override
+  public void readOutbox(LogPosition after, int maxRecordCount, Callback<OutboxBatch> callback) {
+    long everyKeyPosition = sequencer.getLog().getEveryKeyPosition();
+    if (isPrimary()
+        && after.historyId() == head.historyId()
+        && after.position() < everyKeyPosition) {
+      callback.onSuccess(
+          new OutboxBatch(after.historyId(), after.position(), everyKeyPosition, true, List.of()));
+    } else {
+      super.readOutbox(after, maxRecordCount, callback);
+    }
+  }
+
+  @Override
+  protected long getHistoryId() {
+    return head.historyId();
+  }
+
+  @Override
+  protected long getPosition() {
+    return head.position();
+  }
+
+  @Override
+  protected Outbox getOutbox() {
+    return sequencer.getLog().getOutbox();
+  }
+
+  @Override
+  protected boolean checkOutboxAvailable(Callback<?> callback) {
+    return checkPrimary(callback);
+  }
+
+  private boolean isPrimary() {
+    return getState().mode() == Mode.PRIMARY;
+  }
+
+  private boolean checkPrimary(Callback<?> callback) {
+    if (isPrimary()) {
+      return true;
+    }
+    if (getState().primaryId() != null || checkAvailable(callback)) {
+      callback.onFailure(createNotPrimaryError());
+    }
+    return false;
+  }
+
+  private void finishProbe(Callback<LogPosition> callback) {
+    if (isPrimary()) {
+      publishWritableState();
+    }
+    if (checkPrimary(callback)) {
+      loggedProblem = null;
+      callback.onSuccess(head);
+    }
+  }
+
+  private void failProbe(Callback<LogPosition> callback, String detail) {
+    logProblem(detail);
+    callback.onFailure(createError(ErrorCode.UNAVAILABLE, detail));
+  }
+
+  private void pollInstance() {
+    if (timeline != 0) {
+      sequencer.requestPeriodicRound(IDLE_ROUND_INTERVAL);
+    } else if (!isPolling) {
+      isPolling = true;
+      executor.submitTask(
+          connection -> InstanceStatus.fetch(connection, url, catalogCache),
+          this::applyStatus,
+          exception -> {
+            handleFailure(exception);
+            context.schedule(RECONNECT_DELAY.toNanos(), () -> isPolling = false);
+          });
+    }
+  }
+
+  private void applyStatus(InstanceStatus status) {
+    isPolling = false;
+    timeline = status.timeline();
+    if (timeline == 0) {
+      loggedProblem = null;
+      head = status.head();
+      publishState(Mode.REPLICA, guard.findSuccessorId(timeline));
+    }
+  }
+
+  private void publishWritableState() {
+    String successorId = guard.findSuccessorId(timeline);
+    if (successorId == null) {
+      publishState(Mode.PRIMARY, context.getNodeId());
+    } else {
+      logProblem("the instance of node_id=" + successorId + " has been promoted");
+      publishState(Mode.UNAVAILABLE, successorId);
+    }
+  }
+
+  private void handleFailure(SQLException exception) {
+    logProblem(Sql.describeFailure(exception));
+    timeline = 0;
+    publishState(Mode.UNAVAILABLE, guard.findSuccessorId(timeline));
+  }
+
+  private void logProblem(String problem) {
+    if (!problem.equals(loggedProblem)) {
+      loggedProblem = problem;
+      LOGGER.warn("PostgreSQL instance={} cannot serve: {}", url, problem);
+    }
+  }
+
+  private void runMaintenance() {
+    guard.checkAllPeers();
+    if (isPrimary()) {
+      Outbox outbox = getOutbox();
+      long expiredPosition = findRetainedPosition(OUTBOX_RETENTION);
+      outbox.truncateThrough(
+          outbox.planTruncation(expiredPosition, MAX_OUTBOX_BYTES, Integer.MAX_VALUE), _ -> {});
+    }
+  }
+
+  private void startCleanup() {
+    if (timeline != 0) {
+      cleaner.startCleanup(sequencer.getLog(), guard.listRejoinedIds());
+    }
+  }
+
+  private final class RoundListener implements Sequencer.Listener {
+    @Override
+    public void onRoundSuccess(List<String> formerPrimaryIds) {
+      guard.setFormerPrimaryIds(formerPrimaryIds);
+      if (sequencer.getLog().getHead().historyId() != head.historyId()) {
+        clearOutboxSamples();
+      }
+      head = sequencer.getLog().getHead();
+      if (timeline != 0) {
+        publishWritableState();
+      }
+    }
+
+    @Override
+    public void onRoundFailure(SQLException exception) {
+      handleFailure(exception);
+    }
+  }
+}

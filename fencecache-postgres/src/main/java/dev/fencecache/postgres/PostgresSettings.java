@@ -1,0 +1,41 @@
+package dev.fencecache.postgres;
+
+import dev.fencecache.postgres.jdbc.JdbcUrl;
+import java.time.Duration;
+import java.util.List;
+
+/**
+ * The settings of a {@link PostgresDatabase}.
+ *
+ * @param instances the primary and every standby, this node's own included
+ * @param readsPerSecond the read capacity of this node's instance
+ * @param cleanupInterval time between checkpoints; the outbox table keeps one to two intervals
+ * @param requestRetention how long a repeated request id is recognized
+ */
+public record PostgresSettings(
+    List<Instance> instances,
+    double readsPerSecond,
+    Duration cleanupInterval,
+    Duration requestRetention) {
+
+  /**
+   * One PostgreSQL server.
+   *
+   * @param nodeId the id of the origin in front of it
+   * @param promotable whether the deployment may ever make it the primary
+   */
+  public record Instance(String nodeId, JdbcUrl url, boolean promotable) {}
+
+  public static PostgresSettings withDefaults(List<Instance> instances, double readsPerSecond) {
+    return new PostgresSettings(
+        instances, readsPerSecond, Duration.ofSeconds(5), Duration.ofMinutes(2));
+  }
+
+  Instance getInstance(String nodeId) {
+    return instances.stream()
+        .filter(instance -> instance.nodeId().equals(nodeId))
+        .findFirst()
+        .orElseThrow(
+            () -> new IllegalArgumentException("node_id=" + nodeId + " has no PostgreSQL URL"));
+  }
+}

@@ -1,0 +1,197 @@
+package dev.fencecache.postgres;
+
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.postgres.BatchLog.Batch;
+import dev.fencecache.postgres.jdbc.Row;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.jdbc.SqlExecutor;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs rounds on the primary, one at a time. A round gives every visible write a position, makes it
+ * durable, and copies it to the {@link BatchLog}. Confined to the event loop.
+ */
+final class Sequencer {
+  /** Bounds the rounds' share of the primary's CPU under a high commit rate. */
+  private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(2);
+
+  private static final String ROUND_SQL =
+      Sql.wrapInTransaction(
+          """
+          SELECT history_id, position FROM fencecache.append_batch(?, ?, ?);
+          SELECT former_primary_ids FROM fencecache.history;
+          SELECT * FROM fencecache.read_batches(?)
+          """,
+          "lock_timeout=1s");
+  private static final String CHECKPOINT_SQL =
+      Sql.wrapInTransaction(
+          """
+          SELECT id, checkpoint_position, slot_counts FROM fencecache.history FOR SHARE;
+          SELECT * FROM fencecache.read_batches((SELECT checkpoint_position FROM fencecache.history))
+          """,
+          "lock_timeout=1s",
+          "synchronous_commit=local");
+
+  /** Receives the outcome of each round before any waiter does. */
+  interface Listener {
+    void onRoundSuccess(List<String> formerPrimaryIds);
+
+    void onRoundFailure(SQLException exception);
+  }
+
+  /** {@code batches} follow the head of {@code newLog}, or of the current log if that is null. */
+  private record Round(
+      @Nullable BatchLog newLog, List<Batch> batches, List<String> formerPrimaryIds) {}
+
+  private record Waiter(
+      long roundNumber,
+      BooleanSupplier isSequenced,
+      Runnable successHandler,
+      Consumer<String> failureHandler) {}
+
+  private final NodeContext context;
+  private final SqlExecutor executor;
+  private final Listener listener;
+  private List<Waiter> waiters = new ArrayList<>();
+  private BatchLog log = new BatchLog(new LogPosition(LogPosition.NO_HISTORY, 0), new long[0]);
+  private boolean isRoundPending;
+  private long roundNumber;
+  private long roundStartNanos;
+
+  Sequencer(NodeContext context, SqlExecutor executor, Listener listener) {
+    this.context = context;
+    this.executor = executor;
+    this.listener = listener;
+    this.roundStartNanos = context.getClock().readNanos();
+  }
+
+  BatchLog getLog() {
+    return log;
+  }
+
+  /** Requests a round unless one has started within {@code interval}. */
+  void requestPeriodicRound(Duration interval) {
+    if (context.getClock().readNanos() - roundStartNanos >= interval.toNanos()) {
+      requestRound();
+    }
+  }
+
+  /**
+   * Runs {@code successHandler} once every write that is visible now is in the log, or as soon as
+   * {@code isSequenced} shows that the caller's own writes are. The history may have changed.
+   */
+  void awaitSequencing(
+      BooleanSupplier isSequenced, Runnable successHandler, Consumer<String> failureHandler) {
+    if (isSequenced.getAsBoolean()) {
+      successHandler.run();
+    } else {
+      // A round in flight may have taken its snapshot before the caller's writes were visible.
+      waiters.add(new Waiter(roundNumber + 1, isSequenced, successHandler, failureHandler));
+      requestRound();
+    }
+  }
+
+  private void requestRound() {
+    if (isRoundPending) {
+      return;
+    }
+    isRoundPending = true;
+    long delayNanos =
+        roundStartNanos + MIN_ROUND_INTERVAL.toNanos() - context.getClock().readNanos();
+    if (delayNanos > 0) {
+      context.schedule(delayNanos, this::startRound);
+    } else {
+      startRound();
+    }
+  }
+
+  private void startRound() {
+    roundNumber++;
+    roundStartNanos = context.getClock().readNanos();
+    LogPosition knownHead = log.getHead();
+    executor.submitTask(
+        connection -> runRound(connection, knownHead), this::finishRound, this::failRound);
+  }
+
+  /** Runs on a JDBC thread. */
+  private Round runRound(Connection connection, LogPosition knownHead) throws SQLException {
+    List<List<Row>> results =
+        Sql.runStatements(
+            connection,
+            ROUND_SQL,
+            context.getNodeId(),
+            knownHead.historyId(),
+            knownHead.position(),
+            knownHead.position());
+    Row head = results.get(1).getFirst();
+    List<String> formerPrimaryIds = results.get(2).getFirst().getStrings("former_primary_ids");
+    BatchLog newLog = null;
+    if (head.getLong("history_id") != knownHead.historyId()
+        || head.getLong("position") != knownHead.position() + results.getLast().size()) {
+      results = Sql.runStatements(connection, CHECKPOINT_SQL);
+      Row history = results.get(1).getFirst();
+      newLog =
+          new BatchLog(
+              new LogPosition(history.getLong("id"), history.getLong("checkpoint_position")),
+              history.getLongs("slot_counts"));
+    }
+    return new Round(
+        newLog, results.getLast().stream().map(Sequencer::decodeBatch).toList(), formerPrimaryIds);
+  }
+
+  private static Batch decodeBatch(Row row) {
+    return new Batch(
+        row.isNull("keys") ? null : row.getStrings("keys").stream().map(Key::of).toList(),
+        row.getLongs("write_numbers"));
+  }
+
+  private void finishRound(Round round) {
+    if (round.newLog != null) {
+      log = round.newLog;
+    }
+    for (Batch batch : round.batches) {
+      log.appendBatch(batch);
+      if (batch.keys() == null) {
+        context.getMetrics().getCounter("postgres_every_key_batches_total").add(1);
+      }
+    }
+    listener.onRoundSuccess(round.formerPrimaryIds);
+    for (Waiter waiter : takeWaiters()) {
+      if (waiter.roundNumber <= roundNumber || waiter.isSequenced.getAsBoolean()) {
+        waiter.successHandler.run();
+      } else {
+        waiters.add(waiter);
+      }
+    }
+    endRound("succeeded");
+  }
+
+  private void failRound(SQLException exception) {
+    listener.onRoundFailure(exception);
+    takeWaiters().forEach(waiter -> waiter.failureHandler.accept(Sql.describeFailure(exception)));
+    endRound("failed");
+  }
+
+  private List<Waiter> takeWaiters() {
+    List<Waiter> taken = waiters;
+    waiters = new ArrayList<>();
+    return taken;
+  }
+
+  private void endRound(String outcome) {
+    context.getMetrics().getCounter("postgres_rounds_total", "outcome", outcome).add(1);
+    isRoundPending = false;
+    if (!waiters.isEmpty()) {
+      requestRound();
+    }
+  }
+}

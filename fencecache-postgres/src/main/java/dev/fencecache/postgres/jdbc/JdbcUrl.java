@@ -1,0 +1,80 @@
+package dev.fencecache.postgres.jdbc;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+
+/** The address and credentials of one PostgreSQL instance. Its string form has no credentials. */
+public final class JdbcUrl {
+  private static final int CONNECT_TIMEOUT_SECONDS = 2;
+  private static final Logger DRIVER_LOGGER = Logger.getLogger(Driver.class.getName());
+
+  static {
+    // The driver logs a malformed URL in full, password included.
+    DRIVER_LOGGER.setLevel(Level.OFF);
+  }
+
+  private final String url;
+  private final String host;
+  private final int port;
+  private final String databaseName;
+
+  /** Throws {@link IllegalArgumentException} unless {@code url} names exactly one instance. */
+  public JdbcUrl(String url) {
+    Properties properties = Driver.parseURL(url, null);
+    if (properties == null || url.split("\\?", -1)[0].contains("@")) {
+      throw new IllegalArgumentException(
+          "a PostgreSQL URL must have the form"
+              + " jdbc:postgresql://HOST:PORT/DATABASE?user=USER&password=PASSWORD");
+    }
+    this.url = url;
+    this.host = Objects.requireNonNull(PGProperty.PG_HOST.getOrDefault(properties));
+    if (host.contains(",")) {
+      throw new IllegalArgumentException(
+          "a PostgreSQL URL must name one instance, not hosts=" + host);
+    }
+    this.port = PGProperty.PG_PORT.getIntNoCheck(properties);
+    this.databaseName = String.valueOf(PGProperty.PG_DBNAME.getOrDefault(properties));
+    if (databaseName.contains("password=")) {
+      throw new IllegalArgumentException("the parameters of a PostgreSQL URL must follow a \"?\"");
+    }
+  }
+
+  /**
+   * Opens a connection in auto-commit mode. Without a password in the URL, it uses {@code
+   * PGPASSWORD} or the password file.
+   *
+   * @param socketTimeout the longest wait for a reply; zero for no limit
+   */
+  public Connection openConnection(Duration socketTimeout) throws SQLException {
+    var defaults = new Properties();
+    PGProperty.APPLICATION_NAME.set(defaults, "fencecache");
+    PGProperty.CONNECT_TIMEOUT.set(defaults, CONNECT_TIMEOUT_SECONDS);
+    PGProperty.SOCKET_TIMEOUT.set(defaults, (int) socketTimeout.toSeconds());
+    PGProperty.TCP_KEEP_ALIVE.set(defaults, true);
+    PGProperty.PREPARE_THRESHOLD.set(defaults, 1);
+    // The detail of a constraint violation shows the whole row, uncached columns included.
+    PGProperty.LOG_SERVER_ERROR_DETAIL.set(defaults, false);
+    PGProperty.PASSWORD.set(defaults, System.getenv("PGPASSWORD"));
+    return Objects.requireNonNull(new Driver().connect(url, defaults));
+  }
+
+  public String getHost() {
+    return host;
+  }
+
+  public int getPort() {
+    return port;
+  }
+
+  @Override
+  public String toString() {
+    return host + ":" + port + "/" + databaseName;
+  }
+}

@@ -1,0 +1,107 @@
+package dev.fencecache.postgres.jdbc;
+
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.util.PSQLException;
+
+/** Runs and quotes SQL. */
+public final class Sql {
+  /**
+   * The log tables change size much faster than their statistics, and a cached sequential scan
+   * would outlive the moment at which it was cheap.
+   */
+  private static final List<String> PLANNER_SETTINGS =
+      List.of(
+          "enable_seqscan=off",
+          "enable_bitmapscan=off",
+          "jit=off",
+          "max_parallel_workers_per_gather=0",
+          "plan_cache_mode=force_generic_plan");
+
+  private Sql() {}
+
+  /** Runs one or more statements in one round trip and returns their result sets. */
+  public static List<List<Row>> runStatements(
+      Connection connection, String sql, Object... parameters) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int index = 0; index < parameters.length; index++) {
+        statement.setObject(index + 1, parameters[index]);
+      }
+      var resultSets = new ArrayList<List<Row>>();
+      for (boolean hasRows = statement.execute();
+          hasRows || statement.getUpdateCount() >= 0;
+          hasRows = statement.getMoreResults()) {
+        if (hasRows) {
+          resultSets.add(Row.readRows(statement.getResultSet()));
+        }
+      }
+      return resultSets;
+    }
+  }
+
+  /** Returns the last result set of {@code sql}. */
+  public static List<Row> queryRows(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    return runStatements(connection, sql, parameters).getLast();
+  }
+
+  /** Returns the first row of the last result set of {@code sql}. */
+  public static Row queryRow(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    return queryRows(connection, sql, parameters).getFirst();
+  }
+
+  /**
+   * Wraps {@code statements} in a READ COMMITTED transaction. Its settings end with it, so a
+   * transaction pooler can share the connection.
+   *
+   * @param settings each as {@code name=value}
+   */
+  public static String wrapInTransaction(String statements, String... settings) {
+    String setCalls =
+        Stream.concat(PLANNER_SETTINGS.stream(), Stream.of(settings))
+            .map(setting -> "set_config('" + setting.replace("=", "', '") + "', true)")
+            .collect(Collectors.joining(" || "));
+    return "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT %s; %s; COMMIT"
+        .formatted(setCalls, statements);
+  }
+
+  public static String quoteIdentifier(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /** Returns the quoted names, each after {@code qualifier}, separated by commas. */
+  public static String joinIdentifiers(String qualifier, Collection<String> names) {
+    return names.stream()
+        .map(name -> qualifier + quoteIdentifier(name))
+        .collect(Collectors.joining(", "));
+  }
+
+  /** Returns a literal that is valid whatever {@code standard_conforming_strings} is. */
+  public static String quoteLiteral(@Nullable String text) {
+    if (text == null) {
+      return "NULL";
+    }
+    return (text.contains("\\") ? "E'" : "'") + text.replace("\\", "\\\\").replace("'", "''") + "'";
+  }
+
+  /** Returns whether the SQLSTATE of {@code exception} starts with one of {@code prefixes}. */
+  public static boolean hasState(SQLException exception, String... prefixes) {
+    return Stream.of(prefixes).anyMatch(String.valueOf(exception.getSQLState())::startsWith);
+  }
+
+  /** Returns the server's primary message, or else the driver's. */
+  public static String describeFailure(SQLException exception) {
+    return String.valueOf(
+        exception instanceof PSQLException failure && failure.getServerErrorMessage() != null
+            ? failure.getServerErrorMessage().getMessage()
+            : exception.getMessage());
+  }
+}

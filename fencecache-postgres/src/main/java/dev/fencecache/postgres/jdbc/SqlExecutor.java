@@ -1,0 +1,133 @@
+package dev.fencecache.postgres.jdbc;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs blocking JDBC tasks on pooled connections and reports to an event loop. It has no queue:
+ * each caller limits its own tasks in flight. A failure to connect is reported at once and with its
+ * cause, because callers must tell a stopped server from an unreachable one. Thread-safe.
+ */
+public final class SqlExecutor implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(SqlExecutor.class);
+
+  /** Firewalls and poolers drop idle connections without notice. */
+  private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(2);
+
+  /** Work that leaves no transaction open when it returns normally. */
+  public interface Task<T> {
+    T run(Connection connection) throws SQLException;
+  }
+
+  private record IdleConnection(Connection connection, long idleSinceNanos) {}
+
+  private final JdbcUrl url;
+  private final Duration socketTimeout;
+  private final Executor eventLoop;
+  private final ConcurrentLinkedDeque<IdleConnection> idleConnections =
+      new ConcurrentLinkedDeque<>();
+  private final ExecutorService threads =
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          1,
+          TimeUnit.MINUTES,
+          new SynchronousQueue<>(),
+          Thread.ofPlatform().daemon().name("postgres-", 1).factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
+
+  public SqlExecutor(JdbcUrl url, Duration socketTimeout, Executor eventLoop) {
+    this.url = url;
+    this.socketTimeout = socketTimeout;
+    this.eventLoop = eventLoop;
+  }
+
+  /** Runs {@code task}, then one of the handlers on the event loop, unless closed by then. */
+  public <T> void submitTask(
+      Task<T> task, Consumer<T> successHandler, Consumer<SQLException> failureHandler) {
+    threads.execute(
+        () -> {
+          Runnable completion;
+          try {
+            T result = runTask(task);
+            completion = () -> successHandler.accept(result);
+          } catch (SQLException e) {
+            completion = () -> failureHandler.accept(e);
+          } catch (RuntimeException e) {
+            LOGGER.error("A task on instance={} failed", url, e);
+            completion = () -> failureHandler.accept(new SQLException(e.getMessage(), e));
+          }
+          if (!threads.isShutdown()) {
+            eventLoop.execute(completion);
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    threads.shutdown();
+    closeIdleConnections();
+  }
+
+  private <T> T runTask(Task<T> task) throws SQLException {
+    Connection connection = acquireConnection();
+    boolean isReusable = false;
+    try {
+      T result = task.run(connection);
+      isReusable = true;
+      return result;
+    } catch (SQLException e) {
+      isReusable = tryRollback(connection);
+      throw e;
+    } finally {
+      idleConnections.addFirst(new IdleConnection(connection, System.nanoTime()));
+      // What broke one connection, such as a server restart, usually broke the others.
+      if (!isReusable || threads.isShutdown()) {
+        closeIdleConnections();
+      }
+    }
+  }
+
+  private Connection acquireConnection() throws SQLException {
+    for (IdleConnection idle; (idle = idleConnections.pollFirst()) != null; ) {
+      if (System.nanoTime() - idle.idleSinceNanos < MAX_IDLE_TIME.toNanos()) {
+        return idle.connection;
+      }
+      closeConnection(idle.connection);
+    }
+    return url.openConnection(socketTimeout);
+  }
+
+  private static boolean tryRollback(Connection connection) {
+    try {
+      Sql.runStatements(connection, "ROLLBACK");
+      return true;
+    } catch (SQLException e) {
+      return false;
+    }
+  }
+
+  private void closeIdleConnections() {
+    for (IdleConnection idle; (idle = idleConnections.pollFirst()) != null; ) {
+      closeConnection(idle.connection);
+    }
+  }
+
+  private void closeConnection(Connection connection) {
+    try {
+      connection.close();
+    } catch (SQLException e) {
+      LOGGER.debug("Closing a connection to instance={} failed", url, e);
+    }
+  }
+}

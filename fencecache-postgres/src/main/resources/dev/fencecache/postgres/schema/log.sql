@@ -1,0 +1,140 @@
+-- Write numbers of one key rise in commit order, because each is drawn under the key's row lock.
+CREATE FUNCTION fencecache.record_write(written_key text, is_delete boolean) RETURNS bigint
+LANGUAGE plpgsql AS $$
+DECLARE
+  new_write_number bigint;
+BEGIN
+  IF octet_length(written_key) > 1024 THEN
+    RETURN NULL;  -- No client can name this key.
+  END IF;
+  UPDATE fencecache.key_version
+     SET write_number = nextval('fencecache.write_number'),
+         transaction_id = pg_current_xact_id(), is_deleted = is_delete
+   WHERE key = written_key
+  RETURNING write_number INTO new_write_number;
+  IF NOT FOUND THEN
+    INSERT INTO fencecache.key_version
+    VALUES (nextval('fencecache.write_number'), pg_current_xact_id(), is_delete, written_key)
+    ON CONFLICT (key) DO UPDATE
+       SET write_number = nextval('fencecache.write_number'),
+           transaction_id = excluded.transaction_id, is_deleted = is_delete
+    RETURNING write_number INTO new_write_number;
+  END IF;
+  INSERT INTO fencecache.outbox VALUES (pg_current_xact_id(), new_write_number, written_key);
+  RETURN new_write_number;
+END $$;
+
+-- The outbox rows that are visible in to_snapshot and not in from_snapshot.
+CREATE FUNCTION fencecache.list_writes(from_snapshot pg_snapshot, to_snapshot pg_snapshot)
+RETURNS SETOF fencecache.outbox LANGUAGE sql STABLE AS $$
+  SELECT * FROM fencecache.outbox
+   WHERE transaction_id = ANY (ARRAY(SELECT pg_snapshot_xip(from_snapshot)
+                                     EXCEPT SELECT pg_snapshot_xip(to_snapshot)))
+  UNION ALL
+  SELECT * FROM fencecache.outbox
+   WHERE transaction_id >= pg_snapshot_xmax(from_snapshot)
+     AND transaction_id < pg_snapshot_xmax(to_snapshot)
+     AND pg_visible_in_snapshot(transaction_id, to_snapshot)
+$$;
+
+-- Whether a visible row that transaction_id wrote belongs to the batch of batch_snapshot or an
+-- earlier one. An id from the future was restored from another server's dump.
+CREATE FUNCTION fencecache.is_sequenced(transaction_id xid8, batch_snapshot pg_snapshot)
+RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT pg_visible_in_snapshot(transaction_id, batch_snapshot)
+      OR transaction_id >= pg_snapshot_xmax(pg_current_snapshot())
+$$;
+
+CREATE FUNCTION fencecache.lock_log() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM pg_advisory_xact_lock('fencecache.batch'::regclass::integer, 0);
+END $$;
+
+-- Gives a position to every visible write and returns the last batch. The commit flushes the WAL,
+-- so those writes are durable even if their own commits were asynchronous. known_history_id and
+-- known_position are the last batch that the calling origin has seen. Needs READ COMMITTED.
+CREATE FUNCTION fencecache.append_batch(node_id text, known_history_id bigint, known_position bigint)
+RETURNS fencecache.batch LANGUAGE plpgsql AS $$
+DECLARE
+  history record;
+  head fencecache.batch;
+  appended fencecache.batch;
+  current_identity CONSTANT text :=
+    (pg_control_system()).system_identifier || ':' || 'fencecache.batch'::regclass::oid;
+BEGIN
+  PERFORM fencecache.lock_log(), set_config('synchronous_commit', 'local', true);
+  SELECT * INTO head FROM fencecache.batch ORDER BY position DESC LIMIT 1;
+  appended := ROW(coalesce(head.position, 0) + 1, head.history_id, false,
+                  (SELECT pg_current_snapshot()));
+
+  -- The new offset puts every version of the table above every earlier one.
+  UPDATE fencecache.cached_table t
+     SET fingerprint = fencecache.compute_fingerprint(t), sweep_after_key = '',
+         version_offset = version_offset + nextval('fencecache.write_number')
+   WHERE fingerprint IS DISTINCT FROM fencecache.compute_fingerprint(t);
+  appended.is_every_key := FOUND;
+
+  -- A restored copy of a cleanly stopped server looks like a restart. Only an origin that saw the
+  -- log before the restart can tell them apart.
+  SELECT id, database_identity, server_started_at = pg_postmaster_start_time() AS is_same_start,
+         id IN (SELECT history_id FROM fencecache.crash_marker) AS has_marker
+    INTO history FROM fencecache.history;
+  IF (history.has_marker AND history.id = head.history_id
+      AND history.database_identity = current_identity
+      AND CASE WHEN known_history_id = history.id THEN known_position <= head.position
+               ELSE history.is_same_start END) IS NOT TRUE THEN
+    appended.history_id := (uuid_hash_extended(gen_random_uuid(), 0) & ~(1::bigint << 63)) | 1;
+    appended.is_every_key := true;
+    UPDATE fencecache.history
+       SET id = appended.history_id, database_identity = current_identity,
+           server_started_at = pg_postmaster_start_time(), primary_id = node_id,
+           former_primary_ids =
+             array_remove(array_remove(former_primary_ids || primary_id, node_id), NULL),
+           checkpoint_position = appended.position, checkpoint_at = now(), slot_counts = '{}';
+    DELETE FROM fencecache.crash_marker;
+    INSERT INTO fencecache.crash_marker VALUES (appended.history_id);
+    DELETE FROM fencecache.outbox WHERE transaction_id >= pg_snapshot_xmax(pg_current_snapshot());
+  ELSIF NOT history.is_same_start THEN
+    UPDATE fencecache.history SET server_started_at = pg_postmaster_start_time();
+  END IF;
+
+  -- An idle database gets no batch. A newly seen open transaction gets one, so that later calls
+  -- do not scan its outbox rows again.
+  IF NOT appended.is_every_key
+     AND NOT EXISTS (SELECT FROM pg_snapshot_xip(appended.snapshot) open_id
+                      WHERE open_id >= pg_snapshot_xmax(head.snapshot))
+     AND NOT EXISTS (SELECT FROM fencecache.list_writes(head.snapshot, appended.snapshot)) THEN
+    RETURN head;
+  END IF;
+  INSERT INTO fencecache.batch VALUES (appended.*);
+  RETURN appended;
+END $$;
+
+-- Returns the batches that follow after_position, or no row if that batch was truncated. Writes are
+-- in write_number order. keys is NULL for "every key", which also replaces an oversized batch.
+CREATE FUNCTION fencecache.read_batches(after_position bigint)
+RETURNS TABLE (keys text[], write_numbers bigint[]) LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  max_write_count CONSTANT integer := 50000;
+  max_key_bytes CONSTANT integer := 4 * 1024 * 1024;
+  previous_snapshot pg_snapshot;
+  batch fencecache.batch;
+  key_bytes bigint;
+BEGIN
+  FOR batch IN SELECT * FROM fencecache.batch WHERE position >= after_position ORDER BY position LOOP
+    IF batch.position > after_position THEN
+      EXIT WHEN previous_snapshot IS NULL;
+      SELECT coalesce(array_agg(key), '{}'), coalesce(array_agg(write_number), '{}'),
+             sum(octet_length(key))
+        INTO keys, write_numbers, key_bytes
+        FROM (SELECT * FROM (SELECT * FROM fencecache.list_writes(previous_snapshot, batch.snapshot)
+                              LIMIT max_write_count + 1) limited ORDER BY write_number) ordered;
+      IF batch.is_every_key OR cardinality(keys) > max_write_count OR key_bytes > max_key_bytes THEN
+        keys := NULL;
+        write_numbers := '{}';
+      END IF;
+      RETURN NEXT;
+    END IF;
+    previous_snapshot := batch.snapshot;
+  END LOOP;
+END $$;

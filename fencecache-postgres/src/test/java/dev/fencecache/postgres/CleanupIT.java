@@ -1,0 +1,98 @@
+package dev.fencecache.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.core.database.DatabaseState.Mode;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Our tables stay bounded. */
+class CleanupIT extends PostgresFixture {
+  private TestOrigin origin;
+
+  @BeforeEach
+  void installAndStart() throws SQLException {
+    installTable("product");
+    var settings =
+        new PostgresSettings(
+            List.of(createInstance(PRIMARY_ID, server)),
+            READS_PER_SECOND,
+            Duration.ofMillis(50),
+            Duration.ofMillis(50));
+    origin = registerResource(new TestOrigin(PRIMARY_ID, settings));
+    origin.waitForMode(Mode.PRIMARY);
+  }
+
+  @Test
+  void keepsOnlyVersionsOfLiveRowsEvenUnderHeldSnapshot() throws SQLException {
+    beginTransaction("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; TABLE product");
+    runSql("INSERT INTO product SELECT generate_series(3, 3000); DELETE FROM product WHERE id > 2");
+    Receipt receipt =
+        origin.commit(
+            TestOrigin.createWrite("product:1", "{}"), TestOrigin.createWrite("product:2", null));
+
+    waitForRowCounts(1);
+
+    assertThat(origin.read("product:1").version()).isEqualTo(receipt.versions()[0]);
+    assertThat(origin.read("product:2").validFrom()).isGreaterThanOrEqualTo(receipt.position());
+    runSql("INSERT INTO product VALUES (2)");
+    assertThat(origin.read("product:2").version()).isGreaterThan(receipt.versions()[1]);
+  }
+
+  @Test
+  void collectsVersionsThatTruncateOrphaned() throws SQLException {
+    runSql("INSERT INTO product SELECT generate_series(3, 2502)");
+    waitForRowCounts(2500);
+
+    runSql("TRUNCATE product; INSERT INTO product VALUES (999)");
+    long version = origin.read("product:999").version();
+
+    waitForRowCounts(1);
+    assertThat(origin.read("product:999").version()).isEqualTo(version);
+  }
+
+  @Test
+  void keepsRecordOfTransactionThatOutlivesCheckpoint() throws SQLException {
+    LogPosition start = origin.probe();
+    Connection longTransaction = beginTransaction("DELETE FROM product WHERE id = 1");
+    runSql("DELETE FROM product WHERE id = 2");
+    waitForRowCounts(0);
+
+    longTransaction.commit();
+
+    assertThat(origin.listInvalidations(start)).containsExactly("product:2", "product:1");
+  }
+
+  @Test
+  void resumesNumberingFromCheckpointAndReportsTruncation() throws Exception {
+    LogPosition start = origin.probe();
+    runSql("UPDATE product SET price = 0");
+    waitForRowCounts(2);
+    SlotCounts expectedCounts = origin.readSlotCounts();
+
+    closeResource(origin);
+    TestOrigin restarted = startPrimaryOrigin();
+
+    assertThat(restarted.readSlotCounts().counts()).isEqualTo(expectedCounts.counts());
+    assertThatThrownBy(() -> restarted.readOutbox(start)).hasMessageContaining("TRUNCATED");
+  }
+
+  private void waitForRowCounts(int versionRowCount) {
+    Map.of("outbox", 0, "request", 0, "batch", 1, "key_version", versionRowCount)
+        .forEach(
+            (table, expectedCount) ->
+                TestOrigin.waitUntil(
+                    () ->
+                        queryLong(connection, "SELECT count(*) FROM fencecache." + table)
+                            == expectedCount));
+  }
+}

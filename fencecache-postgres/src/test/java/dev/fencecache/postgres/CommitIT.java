@@ -1,0 +1,191 @@
+package dev.fencecache.postgres;
+
+import static dev.fencecache.postgres.TestOrigin.createTransaction;
+import static dev.fencecache.postgres.TestOrigin.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.Write;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Commits through the API. */
+class CommitIT extends PostgresFixture {
+  private TestOrigin origin;
+
+  @BeforeEach
+  void installAndStart() throws SQLException {
+    installTable("product", "price");
+    origin = startPrimaryOrigin();
+  }
+
+  @Test
+  void returnsPositionAndSlotSequenceOfEachOutboxRecord() {
+    LogPosition start = origin.probe();
+    Write[] writes = {
+      createWrite("product:1", "{\"price\": 10}"),
+      createWrite("product:2", null),
+      createWrite("product:3", "{\"id\": 3, \"price\": 30}"),
+      createWrite("product:4", null),
+      createWrite("product:5", "{}")
+    };
+
+    Receipt receipt = origin.commit(writes);
+
+    assertThat(origin.readOutbox(start).records())
+        .isEqualTo(
+            IntStream.range(0, writes.length)
+                .mapToObj(index -> receipt.toRecord(index, writes[index]))
+                .toList());
+    assertThat(receipt.exact()).isFalse();
+    assertThat(origin.readText("product:2")).isNull();
+    assertThat(origin.readText("product:3")).isEqualTo("{\"id\":3,\"price\":30}");
+    assertThat(origin.read("product:1").version()).isEqualTo(receipt.versions()[0]);
+    assertThat(queryLong(connection, "SELECT stock FROM product WHERE id = 1")).isEqualTo(5);
+  }
+
+  @Test
+  void storesReservedRowsAsExactBytes() {
+    var write = new Write(ClusterView.ROW_KEY, new byte[] {0, -1, 39, 92}, Answer.NO_VERSION);
+
+    Receipt receipt = origin.commit(write);
+
+    assertThat(receipt.exact()).isTrue();
+    assertThat(origin.read(ClusterView.ROW_KEY.toString()))
+        .usingRecursiveComparison()
+        .isEqualTo(receipt.toAnswer(0, write));
+  }
+
+  @Test
+  void appliesNothingWhenOneConditionFails() {
+    long version = origin.read("product:1").version();
+    Write delete = createWrite("product:2", null);
+
+    for (Write stale :
+        List.of(
+            createWrite("product:1", "{}", version + 1),
+            createWrite("product:1", "{}", 0),
+            createWrite("product:9", "{}", version))) {
+      assertThatThrownBy(() -> origin.commit(delete, stale)).hasMessageContaining("CONFLICT");
+    }
+    assertThat(origin.readText("product:2")).isNotNull();
+
+    origin.commit(delete, createWrite("product:1", "{}", version));
+    assertThat(origin.readText("product:2")).isNull();
+  }
+
+  @Test
+  void commitsRepeatedRequestOnceAcrossOriginRestart() throws Exception {
+    Transaction transaction = createTransaction(createWrite("product:3", "{\"price\": 1}", 0));
+    Receipt first = origin.startCommit(transaction).join();
+    closeResource(origin);
+    origin = startPrimaryOrigin();
+
+    assertThat(origin.startCommit(transaction).join()).usingRecursiveComparison().isEqualTo(first);
+    var otherWrites =
+        new Transaction(transaction.requestId(), List.of(createWrite("product:3", null)));
+    assertThatThrownBy(() -> origin.startCommit(otherWrites).join())
+        .hasMessageContainingAll("INVALID_REQUEST", "request_id");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          product:1  | not json       | type json
+          product:1  | [1]            | JSON object
+          product:1  | {"stock": 1}   | not a cached column
+          product:1  | {"id": 2}      | must equal the primary key
+          product:1  | {"price": "x"} | type integer
+          product:1  | {"price": -1}  | check constraint
+          product:01 | {}             | product:<bigint>
+          other:1    | {}             | product:<bigint>
+          """)
+  void failsOnlyInvalidTransactionOfGroup(String key, String value, String expectedCause) {
+    var invalid =
+        origin.startCommit(
+            createTransaction(createWrite("product:3", "{}"), createWrite(key, value)));
+    origin.commit(createWrite("product:2", null));
+
+    assertThatThrownBy(invalid::join).hasMessageContainingAll("INVALID_REQUEST", expectedCause);
+    assertThat(queryLong(connection, "SELECT sum(id + coalesce(price, 0)) FROM product"))
+        .isEqualTo(11);
+  }
+
+  @Test
+  void commitsOtherRowsWhileOneIsLocked() throws SQLException {
+    beginTransaction("UPDATE product SET price = 0 WHERE id = 1");
+    var blocked = origin.startCommit(createTransaction(createWrite("product:1", null)));
+
+    origin.commit(createWrite("product:2", null));
+
+    assertThatThrownBy(blocked::join).hasMessageContainingAll("UNAVAILABLE", "lock timeout");
+    assertThat(origin.readText("product:2")).isNull();
+  }
+
+  @Test
+  void marksNoReceiptExactWhoseKeyIsWrittenTwiceAtItsPosition() {
+    var commits =
+        IntStream.range(0, 200)
+            .mapToObj(
+                index ->
+                    origin.startCommit(
+                        createTransaction(createWrite("__fencecache:a", "v" + index))))
+            .toList();
+
+    var receiptsByPosition =
+        commits.stream()
+            .map(CompletableFuture::join)
+            .collect(Collectors.groupingBy(Receipt::position));
+
+    assertThat(receiptsByPosition.values())
+        .anyMatch(receipts -> receipts.size() > 1)
+        .allSatisfy(
+            receipts ->
+                assertThat(receipts)
+                    .allMatch(receipt -> receipt.exact() == (receipts.size() == 1)));
+  }
+
+  @Test
+  void commitsLargestTransaction() {
+    origin.commit(
+        IntStream.range(0, Limits.MAX_TRANSACTION_ROW_COUNT)
+            .mapToObj(id -> createWrite("product:" + id, "{\"price\": 1}"))
+            .toArray(Write[]::new));
+
+    assertThat(queryLong(connection, "SELECT sum(price) FROM product"))
+        .isEqualTo(Limits.MAX_TRANSACTION_ROW_COUNT);
+  }
+
+  @Test
+  void leavesUnfillableGapInEverySlotForEveryKeyBatch() throws SQLException {
+    SlotCounts before = origin.readSlotCounts();
+
+    runSql("TRUNCATE product");
+    origin.probe();
+
+    assertThat(origin.readSlotCounts().counts()).containsOnly(before.counts()[0] + 1);
+    var gapRead =
+        origin.<List<OutboxRecord>>startCall(
+            (database, callback) ->
+                database.readSlotRecords(
+                    before.historyId(), 0, before.counts()[0], before.counts()[0] + 1, callback));
+    assertThatThrownBy(gapRead::join).hasMessageContaining("TRUNCATED");
+  }
+}

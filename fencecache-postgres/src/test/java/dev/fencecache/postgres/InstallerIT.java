@@ -1,0 +1,228 @@
+package dev.fencecache.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.postgres.DeploymentCheck.Finding;
+import dev.fencecache.postgres.DeploymentCheck.Severity;
+import dev.fencecache.postgres.PostgresSettings.Instance;
+import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.Installer;
+import dev.fencecache.postgres.schema.TableCatalog;
+import dev.fencecache.postgres.schema.TableOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Installation, its check and its removal. */
+class InstallerIT extends PostgresFixture {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          does not exist     | SELECT 1
+          is a view          | CREATE VIEW t AS TABLE product
+          no primary key     | CREATE TABLE t (id integer UNIQUE)
+          composite          | CREATE TABLE t (a integer, b integer, PRIMARY KEY (a, b))
+          deferrable         | CREATE TABLE t (id integer PRIMARY KEY DEFERRABLE)
+          type=numeric       | CREATE TABLE t (id numeric PRIMARY KEY)
+          unlogged           | CREATE UNLOGGED TABLE t (id integer PRIMARY KEY)
+          inheritance        | CREATE TABLE t (id integer PRIMARY KEY); CREATE TABLE c () INHERITS (t)
+          row-level security | CREATE TABLE t (id integer PRIMARY KEY); ALTER TABLE t ENABLE ROW LEVEL SECURITY
+          """)
+  void namesCauseOfUnsupportedTable(String expectedCause, String definition) throws SQLException {
+    runSql(definition);
+
+    assertThatThrownBy(() -> installTables(TableOptions.of("product"), TableOptions.of("t")))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining(expectedCause);
+    assertThat(TableCatalog.load(connection).isInstalled()).isFalse();
+  }
+
+  @Test
+  void rejectsOverlappingKeyPrefixes() throws SQLException {
+    runSql("CREATE TABLE \"product:old\" (id text PRIMARY KEY)");
+    installTable("product");
+
+    assertThatThrownBy(() -> installTable("\"product:old\"")).hasMessageContaining("overlaps");
+  }
+
+  @Test
+  void keepsUnusualIdentifiersAndKeysAsText() throws SQLException {
+    String name = "A \"b\"'; $$ ? %s {x} \\é";
+    String quotedName = Sql.quoteIdentifier(name);
+    runSql(
+        "CREATE TABLE %1$s (%1$s text PRIMARY KEY, r json, t timestamptz)".formatted(quotedName));
+    installTable(quotedName, "r", "t");
+    TestOrigin origin = startPrimaryOrigin();
+    LogPosition start = origin.probe();
+    String key = name + ":" + name;
+
+    origin.commit(TestOrigin.createWrite(key, "{\"r\": [1], \"t\": \"2020-01-01 02:00+02\"}"));
+    runSql("UPDATE " + quotedName + " SET r = '[2]'");
+
+    assertThat(origin.readText(key)).endsWith("\"r\":[2],\"t\":\"2020-01-01T00:00:00+00:00\"}");
+    assertThat(origin.listInvalidations(start)).containsExactly(key, key);
+  }
+
+  @Test
+  void servesTableInstalledWhileRunningUnderCanonicalKeysOnly() throws SQLException {
+    String id = "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11";
+    runSql("CREATE TABLE seller (id uuid PRIMARY KEY); INSERT INTO seller VALUES ('" + id + "')");
+    installTable("product");
+    TestOrigin origin = startPrimaryOrigin();
+    LogPosition start = origin.probe();
+    assertThat(origin.readText("seller:" + id)).isNull();
+
+    installTable("seller");
+
+    assertThat(origin.readText("seller:" + id)).contains(id);
+    assertThat(origin.listInvalidations(start)).containsExactly("*");
+    assertThat(
+            List.of(
+                "seller:" + id.toUpperCase(Locale.ROOT),
+                "product:01",
+                "product:+1",
+                "product:x",
+                "product:9999999999",
+                "product:9999999999999999999",
+                "__fencecache:\0"))
+        .allMatch(key -> origin.readText(key) == null);
+  }
+
+  @Test
+  void ignoresUncachedColumnsAlsoAfterRepair() throws SQLException {
+    installTable("product", "price");
+    installTable("product");
+    TestOrigin origin = startPrimaryOrigin();
+    LogPosition start = origin.probe();
+
+    runSql("UPDATE product SET stock = stock - 1");
+
+    assertThat(origin.listInvalidations(start)).isEmpty();
+    assertThat(origin.readText("product:1")).isEqualTo("{\"id\":1,\"price\":10}");
+  }
+
+  @Test
+  void refusesOversizedRowAndSkipsOversizedKey() throws SQLException {
+    runSql("CREATE TABLE page (id text PRIMARY KEY, body text)");
+    installTable("page");
+    TestOrigin origin = startPrimaryOrigin();
+    LogPosition start = origin.probe();
+
+    runSql("INSERT INTO page VALUES ('large', repeat('x', 2000000)), (repeat('k', 1020), '')");
+
+    assertThat(origin.listInvalidations(start)).containsExactly("page:large");
+    assertThatThrownBy(() -> origin.read("page:large")).hasMessageContaining("value_bytes");
+  }
+
+  @Test
+  void needsNoSuperuserAndNoGrantForOtherWriters() throws SQLException, IOException {
+    runSql(
+        """
+        CREATE ROLE shop LOGIN PASSWORD 'secret'; CREATE ROLE editor;
+        ALTER ROLE shop SET default_transaction_isolation = serializable;
+        GRANT CREATE ON DATABASE postgres TO shop; GRANT USAGE ON SCHEMA public TO PUBLIC;
+        ALTER TABLE product OWNER TO shop; GRANT INSERT ON product TO editor
+        """);
+    UnaryOperator<String> replaceUser =
+        url -> url.replaceAll("user=.*", "user=shop&password=secret");
+    var url = new JdbcUrl(replaceUser.apply(server.getUrl()));
+    var installer = new Installer(registerResource(url.openConnection(Duration.ZERO)));
+    installer.runScript(installer.planInstall(List.of(TableOptions.of("product"))));
+    var standby =
+        new Instance("replica-1", new JdbcUrl(replaceUser.apply(startStandby().getUrl())), true);
+    TestOrigin origin =
+        startOrigin(
+            PRIMARY_ID, Mode.PRIMARY, List.of(new Instance(PRIMARY_ID, url, true), standby));
+    LogPosition start = origin.probe();
+
+    server.runSql("SET ROLE editor; INSERT INTO product VALUES (3)");
+
+    assertThat(origin.listInvalidations(start)).containsExactly("product:3");
+    TestOrigin.waitUntil(
+        () -> queryLong(connection, "SELECT count(*) FROM pg_stat_replication") == 1);
+    assertThat(DeploymentCheck.checkDeployment(url, List.of(standby), List.of()))
+        .allMatch(finding -> finding.severity() == Severity.OK);
+    assertThat(listFindings(url, Severity.ERROR))
+        .singleElement()
+        .asString()
+        .contains("would go unnoticed");
+  }
+
+  @Test
+  void reportsMissingTriggerAndGrowthWhileNoOriginRuns() throws SQLException {
+    var url = new JdbcUrl(server.getUrl());
+    assertThat(listFindings(url, Severity.ERROR))
+        .singleElement()
+        .asString()
+        .contains("not installed");
+    installTable("product");
+
+    runSql(
+        """
+        INSERT INTO product SELECT generate_series(3, 1002);
+        UPDATE fencecache.history SET checkpoint_at = now() - interval '1000 s';
+        ALTER TABLE product DISABLE TRIGGER ALL
+        """);
+
+    assertThat(listFindings(url, Severity.ERROR))
+        .singleElement()
+        .asString()
+        .contains("ENABLE ALWAYS");
+    assertThat(listFindings(url, Severity.WARNING))
+        .singleElement()
+        .asString()
+        .contains("1.0 rows/s");
+  }
+
+  @Test
+  void restoresOriginalDumpAfterUninstall() throws SQLException, IOException {
+    runSql("CREATE TABLE seller (id uuid PRIMARY KEY)");
+    List<String> expectedDump = dumpDatabase();
+    installTables(TableOptions.of("product"), TableOptions.of("seller"));
+    TestOrigin origin = startPrimaryOrigin();
+    long historyId = origin.probe().historyId();
+    var installer = new Installer(connection);
+
+    installer.runScript(installer.planUninstall(List.of("product")));
+    assertThat(origin.readText("product:1")).isNull();
+    assertThat(origin.probe().historyId()).isNotEqualTo(historyId);
+
+    runSql("CREATE VIEW backlog AS TABLE fencecache.outbox");
+    assertThatThrownBy(() -> installer.planUninstall(List.of("seller")))
+        .hasMessageContaining("backlog");
+    runSql("DROP VIEW backlog");
+    installer.runScript(installer.planUninstall(List.of("seller")));
+
+    assertThat(dumpDatabase()).isEqualTo(expectedDump);
+    assertThat(origin.canProbe()).isFalse();
+  }
+
+  private static List<String> listFindings(JdbcUrl url, Severity severity) {
+    return DeploymentCheck.checkDeployment(url, List.of(), List.of("product")).stream()
+        .filter(finding -> finding.severity() == severity)
+        .map(Finding::message)
+        .toList();
+  }
+
+  /** Leaves out the psql commands, which hold a random token. */
+  private static List<String> dumpDatabase() throws IOException {
+    server.runProgram("pg_dump", "--file=dump.sql");
+    return Files.readAllLines(server.getDirectory().resolve("dump.sql")).stream()
+        .filter(line -> !line.startsWith("\\"))
+        .toList();
+  }
+}

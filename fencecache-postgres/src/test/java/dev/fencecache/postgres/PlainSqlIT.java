@@ -1,0 +1,186 @@
+package dev.fencecache.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.postgres.schema.TableOptions;
+import java.io.IOException;
+import java.io.StringReader;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+
+/** Writes and migrations that other programs make. */
+class PlainSqlIT extends PostgresFixture {
+  private TestOrigin origin;
+  private LogPosition start;
+
+  @BeforeEach
+  void installAndStart() throws SQLException {
+    runSql(
+        """
+        CREATE TYPE color AS ENUM ('red');
+        CREATE TABLE part (id bigint PRIMARY KEY, colors color[]) PARTITION BY RANGE (id);
+        CREATE TABLE part_low PARTITION OF part FOR VALUES FROM (0) TO (10);
+        CREATE TABLE part_high PARTITION OF part FOR VALUES FROM (10) TO (20);
+        INSERT INTO part VALUES (1, '{red}');
+        CREATE TABLE part_spare (LIKE part INCLUDING ALL);
+        INSERT INTO part_spare VALUES (21)
+        """);
+    installTables(TableOptions.of("product"), TableOptions.of("part"));
+    origin = startPrimaryOrigin();
+    start = origin.probe();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          product:3           | INSERT INTO product VALUES (3, 30)
+          product:1           | INSERT INTO product VALUES (1) ON CONFLICT (id) DO UPDATE SET price = 1
+          product:1           | MERGE INTO product USING (SELECT 1) s ON id = 1 WHEN MATCHED THEN DELETE
+          product:1 product:7 | UPDATE product SET id = 7 WHERE id = 1
+          part:1 part:11      | UPDATE part SET id = 11
+          part:1              | DELETE FROM part_low
+          product:2           | SET session_replication_role = replica; DELETE FROM product WHERE id = 2
+          ``                  | BEGIN; DELETE FROM product; ROLLBACK
+          part:1              | BEGIN; SAVEPOINT s; DELETE FROM product; ROLLBACK TO s; DELETE FROM part; COMMIT
+          *                   | TRUNCATE product
+          *                   | TRUNCATE part_low
+          *                   | CREATE TABLE part_new PARTITION OF part DEFAULT
+          *                   | ALTER TABLE part ATTACH PARTITION part_spare DEFAULT
+          *                   | ALTER TABLE part DETACH PARTITION part_low
+          *                   | DROP TABLE part_low
+          *                   | ALTER TABLE product ALTER price TYPE integer USING price * 2
+          *                   | ALTER TABLE product ADD title text DEFAULT 'new'
+          *                   | ALTER TABLE product RENAME price TO cost
+          *                   | ALTER TYPE color RENAME VALUE 'red' TO 'crimson'
+          *                   | INSERT INTO product SELECT generate_series(3, 50003)
+          ``                  | VACUUM (FREEZE, ANALYZE)
+          ``                  | CREATE INDEX ON product (price)
+          """)
+  void invalidatesWhatStatementChanges(String expectedKeys, String statement) throws SQLException {
+    runSql(statement);
+
+    assertThat(String.join(" ", origin.listInvalidations(start))).isEqualTo(expectedKeys);
+    assertThat(origin.read("part:1").validThrough()).isGreaterThanOrEqualTo(start.position());
+  }
+
+  @Test
+  void recordsCopy() throws SQLException, IOException {
+    connection
+        .unwrap(PGConnection.class)
+        .getCopyAPI()
+        .copyIn("COPY product FROM STDIN CSV", new StringReader("3,30,1\n4,,1\n"));
+
+    assertThat(origin.listInvalidations(start)).containsExactly("product:3", "product:4");
+    assertThat(origin.readText("product:4")).isEqualTo("{\"id\":4,\"price\":null,\"stock\":1}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM product", "TRUNCATE product"})
+  void raisesVersionAcrossRemovalAndInsert(String removal) throws SQLException {
+    runSql("UPDATE product SET price = 11");
+    long oldVersion = origin.read("product:1").version();
+
+    runSql(removal);
+    assertThat(origin.read("product:1").version()).isEqualTo(Answer.NO_VERSION);
+    runSql("INSERT INTO product VALUES (1, 12)");
+
+    assertThat(origin.read("product:1").version()).isGreaterThan(oldVersion);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE product DISABLE TRIGGER ALL",
+        "ALTER TABLE product ENABLE TRIGGER ALL",
+        "DROP TRIGGER fencecache_record_write ON product",
+        "ALTER TABLE product RENAME TO old; CREATE TABLE product (LIKE old INCLUDING ALL); INSERT INTO product TABLE old"
+      })
+  void refusesOnlyTableWithoutTriggerUntilItIsRepaired(String damage) throws SQLException {
+    long oldVersion = origin.read("product:1").version();
+
+    runSql(damage + "; UPDATE product SET price = 99");
+
+    assertThatThrownBy(() -> origin.read("product:1"))
+        .hasMessageContainingAll("UNAVAILABLE", "trigger");
+    assertThatThrownBy(() -> origin.commit(TestOrigin.createWrite("product:1", null)))
+        .hasMessageContainingAll("UNAVAILABLE", "trigger");
+    assertThat(origin.listInvalidations(start)).containsExactly("*");
+    assertThat(origin.readText("part:1")).contains("red");
+
+    installTable("product");
+
+    assertThat(origin.readText("product:1")).contains("99");
+    assertThat(origin.read("product:1").version()).isGreaterThan(oldVersion);
+  }
+
+  @Test
+  void detectsWriteWhileTriggerWasBrieflyDisabled() throws SQLException {
+    Answer before = origin.read("product:1");
+
+    runSql(
+        """
+        ALTER TABLE product DISABLE TRIGGER ALL; UPDATE product SET price = 99;
+        ALTER TABLE product ENABLE ALWAYS TRIGGER fencecache_record_write
+        """);
+    Answer after = origin.read("product:1");
+
+    assertThat(after.version()).isGreaterThan(before.version());
+    assertThat(after.validFrom()).isGreaterThan(before.validThrough());
+    assertThat(origin.listInvalidations(start)).containsExactly("*");
+  }
+
+  @Test
+  void stopsServingTableThatGainsRowLevelSecurity() throws SQLException {
+    runSql("ALTER TABLE product ENABLE ROW LEVEL SECURITY");
+
+    assertThatThrownBy(() -> origin.read("product:1")).hasMessageContaining("UNAVAILABLE");
+  }
+
+  @Test
+  void findsRowAfterWaitingForTableRewrite() throws SQLException {
+    Connection migration = beginTransaction("ALTER TABLE product ALTER price TYPE bigint USING 77");
+    CompletableFuture<Answer> read = origin.startRead("product:1");
+    TestOrigin.waitUntil(
+        () -> queryLong(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);
+
+    migration.commit();
+
+    assertThat(read.join().value()).asString(UTF_8).contains("77");
+  }
+
+  @Test
+  void keepsOpenSessionsWritingAcrossMigrations() throws SQLException {
+    installTable("product", "price");
+    runSql("UPDATE product SET price = 1");
+
+    runSql("ALTER TABLE product ALTER id TYPE bigint, ALTER price TYPE numeric");
+    LogPosition retyped = origin.probe();
+    runSql(
+        "UPDATE product SET stock = 0; UPDATE product SET price = 1.0 WHERE id = 1; DELETE FROM product WHERE id = 2; INSERT INTO product VALUES (3)");
+    assertThat(origin.listInvalidations(retyped))
+        .containsExactly("product:1", "product:2", "product:3");
+
+    runSql("ALTER TABLE product RENAME price TO cost; UPDATE product SET cost = 2");
+    assertThatThrownBy(() -> origin.read("product:1"))
+        .hasMessageContainingAll("UNAVAILABLE", "price");
+  }
+
+  @Test
+  void writesNoBatchWhileIdle() {
+    assertThat(origin.probe()).isEqualTo(start);
+  }
+}

@@ -1,0 +1,149 @@
+package dev.fencecache.postgres;
+
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.postgres.PostgresSettings.Instance;
+import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.local.LocalServer;
+import dev.fencecache.postgres.local.Programs;
+import dev.fencecache.postgres.schema.Installer;
+import dev.fencecache.postgres.schema.TableOptions;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+
+/** Gives each test class a real primary, and each test a new table {@code product} on it. */
+@Timeout(300)
+abstract class PostgresFixture {
+  static final double READS_PER_SECOND = 1e6;
+  static final String PRIMARY_ID = "primary-1";
+
+  @AutoClose static LocalServer server;
+
+  /** A session of another program on the primary. */
+  Connection connection;
+
+  private final ArrayDeque<AutoCloseable> resources = new ArrayDeque<>();
+
+  @BeforeAll
+  static void createServer() throws IOException {
+    server =
+        LocalServer.createPrimary(
+            ProcessBuilder::start,
+            findFreePort(),
+            List.of(
+                "max_prepared_transactions = 16",
+                "max_replication_slots = 64",
+                "hot_standby_feedback = on"));
+  }
+
+  @BeforeEach
+  void createTable() throws IOException, SQLException {
+    server.start();
+    connection = openSession();
+    runSql(
+        """
+        DROP SCHEMA IF EXISTS fencecache, public CASCADE;
+        CREATE SCHEMA public;
+        CREATE TABLE product (
+          id integer PRIMARY KEY, price integer CHECK (price >= 0), stock integer NOT NULL DEFAULT 0);
+        INSERT INTO product VALUES (1, 10, 5), (2, 20, 5)
+        """);
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    while (!resources.isEmpty()) {
+      resources.removeLast().close();
+    }
+  }
+
+  static int findFreePort() throws IOException {
+    try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+
+  static Instance createInstance(String nodeId, LocalServer target) {
+    return new Instance(nodeId, new JdbcUrl(target.getUrl()), true);
+  }
+
+  static void runShell(String script) {
+    Programs.runCommand(
+        new ProcessBuilder("sh", "-c", script).directory(server.getDirectory().toFile()));
+  }
+
+  static long queryLong(Connection session, String query) {
+    try {
+      return Sql.queryRow(session, "SELECT (" + query + ")::bigint AS value").getLong("value");
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  <T extends AutoCloseable> T registerResource(T resource) {
+    resources.add(resource);
+    return resource;
+  }
+
+  void closeResource(AutoCloseable resource) throws Exception {
+    resources.remove(resource);
+    resource.close();
+  }
+
+  Connection openSession() throws SQLException {
+    return registerResource(server.openConnection());
+  }
+
+  /** Returns a session that has run {@code statements} and has not committed. */
+  Connection beginTransaction(String statements) throws SQLException {
+    Connection session = openSession();
+    session.setAutoCommit(false);
+    Sql.runStatements(session, statements);
+    return session;
+  }
+
+  void runSql(String statements) throws SQLException {
+    Sql.runStatements(connection, statements);
+  }
+
+  void installTables(TableOptions... tables) throws SQLException {
+    var installer = new Installer(connection);
+    installer.runScript(installer.planInstall(List.of(tables)));
+  }
+
+  void installTable(String name, String... columnNames) throws SQLException {
+    installTables(TableOptions.of(name, columnNames));
+  }
+
+  LocalServer startStandby() throws IOException {
+    LocalServer standby = registerResource(server.createStandby(findFreePort()));
+    standby.start();
+    return standby;
+  }
+
+  TestOrigin startOrigin(String nodeId, Mode expectedMode, List<Instance> instances) {
+    TestOrigin origin =
+        registerResource(
+            new TestOrigin(nodeId, PostgresSettings.withDefaults(instances, READS_PER_SECOND)));
+    origin.waitForMode(expectedMode);
+    return origin;
+  }
+
+  TestOrigin startPrimaryOrigin() {
+    return startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(createInstance(PRIMARY_ID, server)));
+  }
+
+  TestOrigin startStandbyOrigin(LocalServer standby) {
+    return startOrigin("replica-1", Mode.REPLICA, List.of(createInstance("replica-1", standby)));
+  }
+}

@@ -1,0 +1,87 @@
+package dev.fencecache.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fencecache.core.data.LogPosition;
+import java.io.IOException;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restarts, crashes and restores of the primary. */
+class RecoveryIT extends PostgresFixture {
+  private TestOrigin origin;
+  private LogPosition start;
+
+  @BeforeEach
+  void installAndStart() throws SQLException {
+    installTable("product");
+    origin = startPrimaryOrigin();
+    start = origin.probe();
+  }
+
+  @Test
+  void keepsHistoryAcrossCleanRestart() throws IOException {
+    server.stop();
+    assertThat(origin.canProbe()).isFalse();
+    server.start();
+    server.runSql("DELETE FROM product WHERE id = 1");
+
+    TestOrigin.waitUntil(origin::canProbe);
+    assertThat(origin.listInvalidations(start)).containsExactly("product:1");
+  }
+
+  @Test
+  void startsNewHistoryAfterCrashAndKeepsWhatItReturned() throws IOException, SQLException {
+    runSql("BEGIN; DELETE FROM product WHERE id = 2; PREPARE TRANSACTION 'pending'");
+    runSql("SET synchronous_commit = off; UPDATE product SET price = 11 WHERE id = 1");
+    String returnedValue = origin.readText("product:1");
+
+    server.crash();
+    server.start();
+    TestOrigin.waitUntil(origin::canProbe);
+
+    assertThatThrownBy(() -> origin.readOutbox(start)).hasMessageContaining("HISTORY_MISMATCH");
+    assertThat(origin.readText("product:1")).isEqualTo(returnedValue).contains("11");
+    LogPosition recovered = origin.probe();
+    server.runSql("COMMIT PREPARED 'pending'");
+    assertThat(origin.listInvalidations(recovered)).containsExactly("product:2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void startsNewHistoryAfterColdCopyIsRestored(boolean restartsOrigin) throws Exception {
+    server.stop();
+    runShell("cp -a data copy");
+    server.start();
+    TestOrigin.waitUntil(origin::canProbe);
+    origin.commit(TestOrigin.createWrite("product:1", null));
+    if (restartsOrigin) {
+      closeResource(origin);
+    }
+
+    server.stop();
+    runShell("rm -r data && mv copy data");
+    server.start();
+    TestOrigin current = restartsOrigin ? startPrimaryOrigin() : origin;
+
+    TestOrigin.waitUntil(current::canProbe);
+    assertThat(current.probe().historyId()).isNotEqualTo(start.historyId());
+  }
+
+  @Test
+  void servesDumpRestoredWithForeignTransactionIds() throws Exception {
+    origin.commit(TestOrigin.createWrite("product:1", "{\"price\": 11}"));
+    closeResource(origin);
+    runSql("UPDATE fencecache.key_version SET transaction_id = '999999999'");
+    server.runProgram("pg_dump", "--file=dump.sql");
+    runSql("DROP TABLE product; DROP SCHEMA fencecache CASCADE");
+    server.runProgram("psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file=dump.sql");
+
+    assertThat(startPrimaryOrigin().probe().historyId()).isNotEqualTo(start.historyId());
+    assertThat(startStandbyOrigin(startStandby()).readText("product:1")).contains("11");
+  }
+}
