@@ -15,6 +15,7 @@ import dev.fencecache.cli.data.DeleteCommand;
 import dev.fencecache.cli.data.GetCommand;
 import dev.fencecache.cli.data.PutCommand;
 import dev.fencecache.cli.importing.ImportCommand;
+import dev.fencecache.cli.postgres.PostgresCommand;
 import dev.fencecache.cli.workload.DemoCommand;
 import dev.fencecache.cli.workload.RunCommand;
 import dev.fencecache.cli.workload.WorkloadCommand;
@@ -53,6 +54,7 @@ import picocli.CommandLine.Command;
       InitCommand.class,
       ConfigCommand.class,
       MemberCommand.class,
+      PostgresCommand.class,
       BenchCommand.class,
       CanaryCommand.class,
       DemoCommand.class,

@@ -32,26 +32,6 @@ final class RowQuery {
   /** The table has changed since the last batch in a way that its trigger does not record. */
   record Untracked(CachedTable table) implements Result {}
 
-  // This must be a top-level statement: its snapshot is then taken after its locks, and so after a
-  // table rewrite that it waited for. A snapshot from before the rewrite sees an empty table.
-  private static final String QUERY =
-      """
-      WITH head AS MATERIALIZED (
-        SELECT b.*, t.key_prefix, t.version_offset
-          FROM (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) b,
-               fencecache.cached_table t
-         WHERE t.key_prefix = ? AND t.fingerprint = fencecache.compute_fingerprint(t)
-           AND (SELECT definition_id FROM fencecache.installation) = ?::uuid)
-      SELECT k.index, head.history_id, head.position, v.write_number,
-             head.version_offset + coalesce(v.write_number, 0) AS version,
-             NOT fencecache.is_sequenced(v.transaction_id, head.snapshot) AS is_unsequenced,
-             (SELECT substr(%s, 1, %d)
-                FROM (SELECT %s FROM %s t WHERE t.%s = k.primary_key::%s) r) AS value
-        FROM head CROSS JOIN unnest(?::text[]) WITH ORDINALITY k (primary_key, index)
-        LEFT JOIN LATERAL (SELECT * FROM fencecache.key_version
-                            WHERE key = head.key_prefix || k.primary_key LIMIT 1) v ON true
-      """;
-
   private final CatalogCache catalogCache;
   private final Map<CachedTable, String> queriesByTable = new ConcurrentHashMap<>();
 
@@ -103,16 +83,37 @@ final class RowQuery {
 
   private static String createQuery(CachedTable table) {
     String valueColumn = table.valueColumn();
+    // This must be a top-level statement: its snapshot is then taken after its locks, and so after
+    // a
+    // table rewrite that it waited for. A snapshot from before the rewrite sees an empty table.
     return Sql.wrapInTransaction(
-        QUERY.formatted(
-            valueColumn == null
-                ? "convert_to(row_to_json(r.*)::text, 'UTF8')"
-                : "coalesce(r." + Sql.quoteIdentifier(valueColumn) + ", '')::bytea",
-            Limits.MAX_VALUE_BYTES + 1,
-            table.columnNames().isEmpty() ? "t.*" : Sql.joinIdentifiers("t.", table.columnNames()),
-            table.getSqlName(),
-            Sql.quoteIdentifier(table.keyColumn()),
-            table.keyType().getSqlName()),
+        """
+      WITH head AS MATERIALIZED (
+        SELECT b.*, t.key_prefix, t.version_offset
+          FROM (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) b,
+               fencecache.cached_table t
+         WHERE t.key_prefix = ? AND t.fingerprint = fencecache.compute_fingerprint(t)
+           AND (SELECT definition_id FROM fencecache.installation) = ?::uuid)
+      SELECT k.index, head.history_id, head.position, v.write_number,
+             head.version_offset + coalesce(v.write_number, 0) AS version,
+             NOT fencecache.is_sequenced(v.transaction_id, head.snapshot) AS is_unsequenced,
+             (SELECT substr(%s, 1, %d)
+                FROM (SELECT %s FROM %s t WHERE t.%s = k.primary_key::%s) r) AS value
+        FROM head CROSS JOIN unnest(?::text[]) WITH ORDINALITY k (primary_key, index)
+        LEFT JOIN LATERAL (SELECT * FROM fencecache.key_version
+                            WHERE key = head.key_prefix || k.primary_key LIMIT 1) v ON true
+      """
+            .formatted(
+                valueColumn == null
+                    ? "convert_to(row_to_json(r.*)::text, 'UTF8')"
+                    : "coalesce(r." + Sql.quoteIdentifier(valueColumn) + ", '')::bytea",
+                Limits.MAX_VALUE_BYTES + 1,
+                table.columnNames().isEmpty()
+                    ? "t.*"
+                    : Sql.joinIdentifiers("t.", table.columnNames()),
+                table.getSqlName(),
+                Sql.quoteIdentifier(table.keyColumn()),
+                table.keyType().getSqlName()),
         "lock_timeout=1s",
         "search_path=pg_catalog",
         // Every instance must print a version of a row as the same bytes.

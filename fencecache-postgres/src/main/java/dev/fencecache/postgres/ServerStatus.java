@@ -17,11 +17,14 @@ import java.util.List;
  * @param isDirect whether the URL is the server's own address, with no proxy or address translation
  */
 record ServerStatus(long timeline, boolean isDirect) {
+  // A standby refuses SERIALIZABLE, which can be the role's default.
   private static final String QUERY =
       """
+      BEGIN ISOLATION LEVEL READ COMMITTED;
       SELECT CASE WHEN pg_is_in_recovery() THEN '0'
                   ELSE left(pg_walfile_name(pg_current_wal_lsn()), 8) END AS timeline,
-             host(inet_server_addr()) AS address, inet_server_port() AS port
+             host(inet_server_addr()) AS address, inet_server_port() AS port;
+      COMMIT
       """;
 
   static ServerStatus fetch(Connection connection, JdbcUrl url) throws SQLException {

@@ -117,8 +117,7 @@ abstract class PostgresFixture {
   }
 
   void installTables(TableOptions... tables) throws SQLException {
-    var installer = new Installer(connection);
-    installer.runScript(installer.planInstall(List.of(tables)));
+    new Installer(connection).installTables(tables);
   }
 
   void installTable(String name, String... columnNames) throws SQLException {

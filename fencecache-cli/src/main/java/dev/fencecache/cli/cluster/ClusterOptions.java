@@ -1,11 +1,13 @@
 package dev.fencecache.cli.cluster;
 
+import dev.fencecache.cli.postgres.PostgresOptions;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Topology;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** A mixin with the node counts and settings of a new cluster, for {@code up} and {@code init}. */
@@ -48,14 +50,22 @@ final class ClusterOptions {
   @Option(names = "--tls", description = "Use TLS and authentication on loopback too.")
   private boolean tls;
 
+  @Mixin private final PostgresOptions postgres = new PostgresOptions();
+
+  PostgresOptions getPostgresOptions() {
+    return postgres;
+  }
+
   /** Returns {@code defaults} with the counts that were given. */
   Topology overrideTopology(Topology defaults) {
-    return new Topology(
-        defaults.primaryCount(),
-        Objects.requireNonNullElse(replicaCount, defaults.replicaCount()),
-        Objects.requireNonNullElse(relayCount, defaults.relayCount()),
-        Objects.requireNonNullElse(cacheCount, defaults.cacheCount()),
-        Objects.requireNonNullElse(gatewayCount, defaults.gatewayCount()));
+    var topology =
+        new Topology(
+            defaults.primaryCount(),
+            Objects.requireNonNullElse(replicaCount, defaults.replicaCount()),
+            Objects.requireNonNullElse(relayCount, defaults.relayCount()),
+            Objects.requireNonNullElse(cacheCount, defaults.cacheCount()),
+            Objects.requireNonNullElse(gatewayCount, defaults.gatewayCount()));
+    return postgres.overrideTopology(topology, replicaCount != null);
   }
 
   /** Applies the settings that were given to {@code builder}, and returns it. */
@@ -69,6 +79,7 @@ final class ClusterOptions {
     if (tls) {
       builder.tls(true);
     }
+    postgres.overrideSettings(builder);
     return builder;
   }
 }

@@ -115,6 +115,7 @@ public final class InitCommand implements Runnable {
             host ->
                 portsByHost.computeIfAbsent(
                     host, _ -> IntStream.iterate(firstPort, port -> port + 1).iterator()));
+    clusterOptions.getPostgresOptions().saveUrls(configFile);
     Deployment deployment =
         Deployment.save(
             configFile,

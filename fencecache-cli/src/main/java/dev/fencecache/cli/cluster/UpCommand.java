@@ -71,6 +71,7 @@ public final class UpCommand implements Runnable {
     ClusterConfig.Builder settings =
         clusterOptions.overrideSettings(
             configFile == null ? ClusterConfig.builder() : ConfigFile.readBuilder(configFile));
+    clusterOptions.getPostgresOptions().saveUrls(directory.getConfigFile());
     if (configFile == null || !settings.hasMembers()) {
       return LocalCluster.create(
           directory.root(),
@@ -98,7 +99,8 @@ public final class UpCommand implements Runnable {
       requested.members(existing.members());
     }
     if (!matchesNodeCounts(existing)
-        || !requested.publishedVersion(existing.publishedVersion()).build().equals(existing)) {
+        || !requested.publishedVersion(existing.publishedVersion()).build().equals(existing)
+        || !clusterOptions.getPostgresOptions().matchesUrls(directory.getConfigFile())) {
       throw new IllegalArgumentException(
           "the options differ from the existing cluster in "
               + directory.getConfigFile()

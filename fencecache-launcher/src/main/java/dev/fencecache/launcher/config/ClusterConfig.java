@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param storeMinLog a primary group member takes no snapshot until its log has grown by this much
  * @param authentication whether connections must present a credential
  * @param jvmOptions further JVM options by role; they follow and so override the built-in ones
+ * @param postgres null if the database is the built-in store
  */
 public record ClusterConfig(
     int formatVersion,
@@ -47,6 +48,7 @@ public record ClusterConfig(
     boolean tls,
     boolean faultInjection,
     Map<Role, List<String>> jvmOptions,
+    @Nullable PostgresConfig postgres,
     List<MemberConfig> members) {
   private static final int FORMAT_VERSION = 1;
 
@@ -66,6 +68,9 @@ public record ClusterConfig(
     jvmOptions = Map.copyOf(jvmOptions);
     members = List.copyOf(members);
     checkMembers(members, authentication);
+    if (postgres != null) {
+      postgres.checkMembers(members);
+    }
   }
 
   public static Builder builder() {
@@ -186,6 +191,7 @@ public record ClusterConfig(
     private @Nullable Boolean authentication;
     private @Nullable Boolean tls;
     private boolean faultInjection;
+    private @Nullable PostgresConfig postgres;
 
     @JsonSetter(nulls = Nulls.FAIL)
     private Map<Role, List<String>> jvmOptions = Map.of();
@@ -257,6 +263,11 @@ public record ClusterConfig(
       return this;
     }
 
+    public Builder postgres(PostgresConfig value) {
+      postgres = value;
+      return this;
+    }
+
     public Builder members(List<MemberConfig> value) {
       members = value;
       return this;
@@ -284,6 +295,7 @@ public record ClusterConfig(
           tlsEnabled,
           faultInjection,
           jvmOptions,
+          postgres,
           members);
     }
   }

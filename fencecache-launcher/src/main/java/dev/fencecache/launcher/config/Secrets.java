@@ -111,6 +111,9 @@ public record Secrets(Path directory) {
     if (file.equals(getAuthorityKeyFile())) {
       return false;
     }
+    if (name.startsWith(PostgresConfig.SECRET_PREFIX)) {
+      return member.role() == Role.PRIMARY_GROUP || member.role() == Role.REPLICA;
+    }
     if (nodeIds.contains(stem)) {
       return stem.equals(member.id());
     }

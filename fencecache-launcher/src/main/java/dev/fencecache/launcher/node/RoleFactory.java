@@ -2,6 +2,9 @@ package dev.fencecache.launcher.node;
 
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.launcher.config.PostgresConfig;
+import dev.fencecache.postgres.PostgresDatabase;
+import dev.fencecache.postgres.PostgresSettings;
 import dev.fencecache.store.StoreNode;
 import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.store.raft.RaftSettings;
@@ -20,7 +23,23 @@ final class RoleFactory {
   }
 
   private static OriginServer.Instance openDatabase(NodeEnvironment environment) {
+    PostgresConfig postgres = environment.getConfig().postgres();
+    if (postgres != null) {
+      return openPostgres(environment, postgres);
+    }
     return adaptStore(environment.runtime().call(() -> startStore(environment)));
+  }
+
+  private static OriginServer.Instance openPostgres(
+      NodeEnvironment environment, PostgresConfig config) {
+    var settings =
+        PostgresSettings.withDefaults(
+            config.loadInstances(environment.deployment()),
+            environment.getConfig().getReadCapacity(environment.member().role()));
+    var database =
+        environment.runtime().call(() -> new PostgresDatabase(environment.runtime(), settings));
+    environment.runtime().execute(database::start);
+    return new OriginServer.Instance(database, handler -> handler, _ -> {}, database::close);
   }
 
   static OriginServer.Instance adaptStore(StoreNode store) {

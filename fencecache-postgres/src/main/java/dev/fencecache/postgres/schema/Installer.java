@@ -94,6 +94,11 @@ public final class Installer {
     return joinScript(parts);
   }
 
+  /** Plans and runs an installation. */
+  public void installTables(TableOptions... requests) throws SQLException {
+    runScript(planInstall(List.of(requests)));
+  }
+
   /** Runs a planned script. After a failure nothing has changed; close the connection. */
   public void runScript(String script) throws SQLException {
     try (Statement statement = connection.createStatement()) {

@@ -29,14 +29,17 @@ public record TableCatalog(String definitionId, List<CachedTable> tables) {
 
   /** Reads the catalog, and fails if the schema has a format that this release does not know. */
   public static TableCatalog load(Connection connection) throws SQLException {
-    if (Sql.queryRow(connection, "SELECT to_regclass('fencecache.installation')::text AS name")
+    if (Sql.queryRow(
+            connection,
+            Sql.wrapInTransaction("SELECT to_regclass('fencecache.installation')::text AS name"))
         .isNull("name")) {
       return EMPTY;
     }
     List<Row> rows =
         Sql.queryRows(
             connection,
-            "SELECT * FROM fencecache.installation, fencecache.cached_table ORDER BY key_prefix");
+            Sql.wrapInTransaction(
+                "SELECT * FROM fencecache.installation, fencecache.cached_table ORDER BY key_prefix"));
     long formatVersion = rows.getFirst().getLong("format_version");
     if (formatVersion != FORMAT_VERSION) {
       throw new SQLException(

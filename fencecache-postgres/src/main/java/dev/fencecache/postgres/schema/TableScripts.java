@@ -8,12 +8,20 @@ import java.util.stream.Collectors;
 
 /** Generates the SQL that starts and stops the recording of one table's writes. */
 final class TableScripts {
-  // A migration must not make the user's writes fail. PL/pgSQL keeps a field's type in its cached
-  // plan, so sessions that outlive a column's retype evaluate the fields dynamically. After a
-  // rename
-  // or drop, the fingerprint is NULL, nothing is served, and so nothing needs recording.
-  private static final String FUNCTION_BODY =
-      """
+
+  private TableScripts() {}
+
+  static String createInstallScript(CachedTable table) {
+    String keyColumn = quoteIdentifier(table.keyColumn());
+    String dynamicQuery =
+        "SELECT ($1).%1$s::text, ($2).%1$s::text, %2$s"
+            .formatted(keyColumn, createChangeTest(table, "($1).", "($2)."));
+    // A migration must not make the user's writes fail. PL/pgSQL keeps a field's type in its cached
+    // plan, so sessions that outlive a column's retype evaluate the fields dynamically. After a
+    // rename
+    // or drop, the fingerprint is NULL, nothing is served, and so nothing needs recording.
+    String body =
+        """
 
       DECLARE
         old_key text;
@@ -40,11 +48,18 @@ final class TableScripts {
         END IF;
         RETURN NULL;
       END
-      """;
-
-  // ENABLE ALWAYS also covers logical replication and session_replication_role = replica.
-  private static final String INSTALL_SCRIPT =
       """
+            .formatted(
+                keyColumn,
+                createChangeTest(table, "OLD.", "NEW."),
+                quoteLiteral(dynamicQuery),
+                quoteLiteral(table.keyPrefix()));
+    String columnArray =
+        table.columnNames().stream()
+            .map(Sql::quoteLiteral)
+            .collect(Collectors.joining(", ", "ARRAY[", "]"));
+    // ENABLE ALWAYS also covers logical replication and session_replication_role = replica.
+    return """
       CREATE OR REPLACE FUNCTION fencecache.%1$s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
       SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS %2$s;
       CREATE OR REPLACE TRIGGER fencecache_record_write AFTER INSERT OR UPDATE OR DELETE ON %3$s
@@ -54,51 +69,31 @@ final class TableScripts {
       ON CONFLICT (key_prefix) DO UPDATE
       SET key_column = excluded.key_column, key_type = excluded.key_type,
           column_names = excluded.column_names, value_column = excluded.value_column;
-      """;
-
-  // Deleting the log starts a new history, because the table's versions end here.
-  private static final String UNINSTALL_SCRIPT =
       """
+        .formatted(
+            table.getTriggerFunction(),
+            quoteBody(body),
+            table.getSqlName(),
+            String.join(
+                ", ",
+                quoteLiteral(table.keyPrefix()),
+                quoteLiteral(table.schemaName()),
+                quoteLiteral(table.tableName()),
+                quoteLiteral(table.keyColumn()),
+                quoteLiteral(table.keyType().getSqlName()),
+                table.columnNames().isEmpty() ? "NULL" : columnArray,
+                quoteLiteral(table.valueColumn())));
+  }
+
+  static String createUninstallScript(CachedTable table) {
+    // Deleting the log starts a new history, because the table's versions end here.
+    return """
       DELETE FROM fencecache.key_version WHERE starts_with(key, %1$s);
       SELECT fencecache.lock_log();
       DELETE FROM fencecache.cached_table WHERE key_prefix = %1$s;
       DELETE FROM fencecache.batch;
-      """;
-
-  private TableScripts() {}
-
-  static String createInstallScript(CachedTable table) {
-    String keyColumn = quoteIdentifier(table.keyColumn());
-    String dynamicQuery =
-        "SELECT ($1).%1$s::text, ($2).%1$s::text, %2$s"
-            .formatted(keyColumn, createChangeTest(table, "($1).", "($2)."));
-    String body =
-        FUNCTION_BODY.formatted(
-            keyColumn,
-            createChangeTest(table, "OLD.", "NEW."),
-            quoteLiteral(dynamicQuery),
-            quoteLiteral(table.keyPrefix()));
-    String columnArray =
-        table.columnNames().stream()
-            .map(Sql::quoteLiteral)
-            .collect(Collectors.joining(", ", "ARRAY[", "]"));
-    return INSTALL_SCRIPT.formatted(
-        table.getTriggerFunction(),
-        quoteBody(body),
-        table.getSqlName(),
-        String.join(
-            ", ",
-            quoteLiteral(table.keyPrefix()),
-            quoteLiteral(table.schemaName()),
-            quoteLiteral(table.tableName()),
-            quoteLiteral(table.keyColumn()),
-            quoteLiteral(table.keyType().getSqlName()),
-            table.columnNames().isEmpty() ? "NULL" : columnArray,
-            quoteLiteral(table.valueColumn())));
-  }
-
-  static String createUninstallScript(CachedTable table) {
-    return UNINSTALL_SCRIPT.formatted(quoteLiteral(table.keyPrefix()));
+      """
+        .formatted(quoteLiteral(table.keyPrefix()));
   }
 
   /** Compares bytes: {@code json} has no equality, and 1.0 equals 1.00 but prints differently. */

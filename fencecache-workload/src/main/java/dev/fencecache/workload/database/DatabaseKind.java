@@ -9,11 +9,14 @@ import dev.fencecache.workload.format.InvalidWorkloadException;
 import dev.fencecache.workload.format.TrafficStream;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.TransactionWriter;
+import dev.fencecache.workload.postgres.PostgresWorkloadDatabase;
+import dev.fencecache.workload.postgres.SqlWriter;
 import java.util.Optional;
 
 /** The values of {@code --database}. */
 public enum DatabaseKind {
-  BUILTIN;
+  BUILTIN,
+  POSTGRES;
 
   /** Returns the database's part in the runner's process. */
   public WorkloadDatabase createDatabase(Workload workload) {
@@ -21,6 +24,7 @@ public enum DatabaseKind {
       case BUILTIN ->
           (directory, topology, settings) ->
               LocalCluster.create(directory, topology, settings, Lifetime.OWNED);
+      case POSTGRES -> new PostgresWorkloadDatabase(workload);
     };
   }
 
@@ -28,6 +32,7 @@ public enum DatabaseKind {
   public Optional<TransactionWriter> createSqlWriter(Workload workload, Deployment deployment) {
     return switch (this) {
       case BUILTIN -> Optional.empty();
+      case POSTGRES -> Optional.of(new SqlWriter(workload, deployment));
     };
   }
 

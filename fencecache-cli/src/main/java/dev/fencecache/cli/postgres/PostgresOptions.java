@@ -1,0 +1,98 @@
+package dev.fencecache.cli.postgres;
+
+import dev.fencecache.cli.Console;
+import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.PostgresConfig;
+import dev.fencecache.launcher.config.Secrets;
+import dev.fencecache.launcher.config.Topology;
+import dev.fencecache.postgres.DeploymentCheck.Finding;
+import dev.fencecache.postgres.DeploymentCheck.Severity;
+import dev.fencecache.postgres.PostgresSettings;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A mixin that puts a new cluster in front of PostgreSQL, for {@code up} and {@code init}. */
+public final class PostgresOptions {
+  @Mixin private final StandbyOptions standbys = new StandbyOptions();
+
+  @Option(
+      names = "--postgres-url",
+      paramLabel = "JDBC_URL",
+      description = "Use this PostgreSQL primary instead of the built-in store.")
+  private @Nullable String primaryUrl;
+
+  @Option(
+      names = "--table",
+      paramLabel = "TABLE",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER,
+      description =
+          "A PostgreSQL table that must be installed. Every installed table is served. Repeatable.")
+  private List<String> tableNames = new ArrayList<>();
+
+  /** Returns {@code topology} with one origin per URL, if there are URLs. */
+  public Topology overrideTopology(Topology topology, boolean hasReplicaCount) {
+    List<String> urls = listUrls();
+    if (urls.isEmpty()) {
+      return topology;
+    }
+    if (hasReplicaCount && topology.replicaCount() != urls.size() - 1) {
+      throw new IllegalArgumentException(
+          "--replicas=%d differs from the %d replica URLs given"
+              .formatted(topology.replicaCount(), urls.size() - 1));
+    }
+    return new Topology(
+        1, urls.size() - 1, topology.relayCount(), topology.cacheCount(), topology.gatewayCount());
+  }
+
+  public void overrideSettings(ClusterConfig.Builder builder) {
+    if (!listUrls().isEmpty()) {
+      builder.postgres(
+          new PostgresConfig(
+              standbys.listInstances().stream()
+                  .filter(instance -> !instance.promotable())
+                  .map(PostgresSettings.Instance::nodeId)
+                  .toList()));
+    }
+  }
+
+  /** Checks the deployment, and stores the URLs beside the configuration file of a new cluster. */
+  public void saveUrls(Path configFile) {
+    if (primaryUrl == null) {
+      return;
+    }
+    List<String> errors =
+        standbys.checkDeployment(primaryUrl, tableNames).stream()
+            .filter(finding -> finding.severity() == Severity.ERROR)
+            .map(Finding::message)
+            .map(Console::escapeControlCharacters)
+            .toList();
+    if (!errors.isEmpty()) {
+      throw new IllegalStateException(String.join(System.lineSeparator(), errors));
+    }
+    PostgresConfig.writeUrls(Secrets.locate(configFile), listUrls());
+  }
+
+  /** Returns whether the URLs, if any, are those of the existing cluster. */
+  public boolean matchesUrls(Path configFile) {
+    Deployment deployment = Deployment.load(configFile);
+    return primaryUrl == null
+        || PostgresConfig.listOriginIds(deployment.config()).stream()
+            .map(id -> PostgresConfig.readUrl(deployment.secrets(), id))
+            .toList()
+            .equals(listUrls());
+  }
+
+  private List<String> listUrls() {
+    if (primaryUrl == null && !(standbys.listUrls().isEmpty() && tableNames.isEmpty())) {
+      throw new IllegalArgumentException("--table and replica URLs require --postgres-url");
+    }
+    return Stream.concat(Stream.ofNullable(primaryUrl), standbys.listUrls().stream()).toList();
+  }
+}

@@ -1,0 +1,51 @@
+package dev.fencecache.cli.postgres;
+
+import dev.fencecache.launcher.config.PostgresConfig;
+import dev.fencecache.postgres.DeploymentCheck;
+import dev.fencecache.postgres.DeploymentCheck.Finding;
+import dev.fencecache.postgres.PostgresSettings.Instance;
+import dev.fencecache.postgres.jdbc.JdbcUrl;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** A mixin with the URLs of a primary's standbys. */
+final class StandbyOptions {
+  @Option(
+      names = {"--postgres-replica-url", "--replica-url"},
+      paramLabel = "JDBC_URL",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER,
+      description =
+          "A standby. While it is unreachable it may have been promoted, so reads stop. Repeatable.")
+  private List<String> promotableUrls = new ArrayList<>();
+
+  @Option(
+      names = "--unpromotable-replica-url",
+      paramLabel = "JDBC_URL",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER,
+      description = "A standby that is never made the primary. Repeatable.")
+  private List<String> unpromotableUrls = new ArrayList<>();
+
+  List<String> listUrls() {
+    return Stream.concat(promotableUrls.stream(), unpromotableUrls.stream()).toList();
+  }
+
+  List<Instance> listInstances() {
+    var instances = new ArrayList<Instance>();
+    for (String url : listUrls()) {
+      int number = instances.size() + 1;
+      instances.add(
+          new Instance(
+              PostgresConfig.formatNodeId(number),
+              new JdbcUrl(url),
+              number <= promotableUrls.size()));
+    }
+    return instances;
+  }
+
+  List<Finding> checkDeployment(String primaryUrl, List<String> tableNames) {
+    return DeploymentCheck.checkDeployment(new JdbcUrl(primaryUrl), listInstances(), tableNames);
+  }
+}

@@ -1,0 +1,75 @@
+package dev.fencecache.launcher.config;
+
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.postgres.PostgresSettings.Instance;
+import dev.fencecache.postgres.jdbc.JdbcUrl;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The configuration section whose presence makes PostgreSQL the database. Each origin's JDBC URL is
+ * the secret {@code postgres.NODE_ID.url}.
+ *
+ * @param unpromotableReplicas the ids of the replicas whose standby is never made the primary
+ */
+public record PostgresConfig(List<String> unpromotableReplicas) {
+  static final String SECRET_PREFIX = "postgres.";
+
+  public PostgresConfig {
+    unpromotableReplicas = List.copyOf(unpromotableReplicas);
+  }
+
+  /** Stores the URLs of the primary and then of the replicas, under their conventional ids. */
+  public static void writeUrls(Secrets secrets, List<String> urls) {
+    for (int index = 0; index < urls.size(); index++) {
+      writeUrl(secrets, formatNodeId(index), urls.get(index));
+    }
+  }
+
+  public static void writeUrl(Secrets secrets, String nodeId, String url) {
+    secrets.writeSecret(formatSecretName(nodeId), url);
+  }
+
+  public static String readUrl(Secrets secrets, String nodeId) {
+    return secrets.readSecret(formatSecretName(nodeId));
+  }
+
+  /** Returns the id of the primary for index 0, and otherwise that of a replica. */
+  public static String formatNodeId(int index) {
+    return index == 0
+        ? MemberConfig.formatId(Role.PRIMARY_GROUP, 1)
+        : MemberConfig.formatId(Role.REPLICA, index);
+  }
+
+  /** Returns the ids of the origins, the primary first. */
+  public static List<String> listOriginIds(ClusterConfig config) {
+    return Stream.of(Role.PRIMARY_GROUP, Role.REPLICA)
+        .flatMap(role -> config.getMembers(role).stream())
+        .map(MemberConfig::id)
+        .toList();
+  }
+
+  public List<Instance> loadInstances(Deployment deployment) {
+    return listOriginIds(deployment.config()).stream()
+        .map(
+            id ->
+                new Instance(
+                    id,
+                    new JdbcUrl(readUrl(deployment.secrets(), id)),
+                    !unpromotableReplicas.contains(id)))
+        .toList();
+  }
+
+  void checkMembers(List<MemberConfig> members) {
+    Limits.checkRange(
+        "the primary_group member count of a postgres cluster",
+        members.stream().filter(member -> member.role() == Role.PRIMARY_GROUP).count(),
+        1,
+        1);
+  }
+
+  private static String formatSecretName(String nodeId) {
+    return SECRET_PREFIX + nodeId + ".url";
+  }
+}

@@ -1,0 +1,148 @@
+package dev.fencecache.workload.postgres;
+
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.runtime.InjectedFaults;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.process.Signals;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.local.LocalServer;
+import dev.fencecache.workload.process.ClusterNode;
+import dev.fencecache.workload.process.ManagedProcess;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * An origin and the PostgreSQL server beside it, which are killed and paused together. Network
+ * faults and {@code wipe} affect only the origin.
+ */
+final class PostgresNode implements ManagedProcess {
+  private final ManagedProcess origin;
+  private final LocalServer server;
+  private final Deployment deployment;
+
+  /** Includes the server processes that have exited. */
+  private final Map<Long, Long> cpuNanosByPid = new ConcurrentHashMap<>();
+
+  private boolean isPaused;
+  private long requestedLagMillis;
+  private long appliedLagMillis;
+
+  PostgresNode(ManagedProcess origin, LocalServer server, Deployment deployment) {
+    this.origin = origin;
+    this.server = server;
+    this.deployment = deployment;
+  }
+
+  @Override
+  public String getId() {
+    return origin.getId();
+  }
+
+  @Override
+  public String getRole() {
+    return origin.getRole();
+  }
+
+  @Override
+  public boolean isAlive() {
+    return origin.isAlive();
+  }
+
+  @Override
+  public void killProcess(boolean wipe) {
+    origin.killProcess(wipe);
+    setServerPaused(false);
+    server.crash();
+  }
+
+  @Override
+  public void restartProcess() {
+    server.launch();
+    origin.restartProcess();
+    try {
+      server.start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    applyLag();
+  }
+
+  @Override
+  public void setPaused(boolean paused) {
+    origin.setPaused(paused);
+    setServerPaused(paused);
+    applyLag();
+  }
+
+  @Override
+  public void setFaults(InjectedFaults faults) {
+    origin.setFaults(faults);
+    requestedLagMillis = faults.replicaLagMillis();
+    applyLag();
+  }
+
+  @Override
+  public LogPosition promoteReplica() {
+    try (Connection connection = server.openConnection()) {
+      String headQuery = "SELECT * FROM fencecache.batch %s ORDER BY position DESC LIMIT 1";
+      long historyId = Sql.queryRow(connection, headQuery.formatted("")).getLong("history_id");
+      Sql.runStatements(connection, "SELECT pg_promote()");
+      SqlWriter.redirectWriters(deployment, server);
+      return new LogPosition(
+          historyId,
+          Sql.queryRow(connection, headQuery.formatted("WHERE history_id = ?"), historyId)
+              .getLong("position"));
+    } catch (SQLException e) {
+      throw new IllegalStateException(
+          "node_id=" + getId() + " was not promoted: " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public CompletableFuture<Optional<Sample>> requestSample() {
+    return origin.requestSample().thenApply(sample -> sample.map(this::addServerCpuTime));
+  }
+
+  @Override
+  public long measureDiskBytes() {
+    return ClusterNode.measureDirectory(server.getDirectory());
+  }
+
+  @Override
+  public void close() {
+    setServerPaused(false);
+    origin.close();
+  }
+
+  private Sample addServerCpuTime(Sample sample) {
+    for (ProcessHandle process : server.listProcesses()) {
+      process
+          .info()
+          .totalCpuDuration()
+          .ifPresent(time -> cpuNanosByPid.put(process.pid(), time.toNanos()));
+    }
+    long serverNanos = cpuNanosByPid.values().stream().mapToLong(Long::longValue).sum();
+    return new Sample(
+        sample.pid(), sample.cpuNanos() + serverNanos, sample.residentBytes(), sample.metrics());
+  }
+
+  private void setServerPaused(boolean paused) {
+    if (paused != isPaused) {
+      isPaused = paused;
+      server.listProcesses().forEach(paused ? Signals::pauseProcess : Signals::resumeProcess);
+    }
+  }
+
+  private void applyLag() {
+    if (requestedLagMillis != appliedLagMillis && !isPaused && !server.listProcesses().isEmpty()) {
+      server.changeSetting("recovery_min_apply_delay", requestedLagMillis + "ms");
+      appliedLagMillis = requestedLagMillis;
+    }
+  }
+}

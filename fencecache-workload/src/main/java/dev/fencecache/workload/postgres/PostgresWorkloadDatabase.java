@@ -1,0 +1,69 @@
+package dev.fencecache.workload.postgres;
+
+import dev.fencecache.launcher.LocalCluster;
+import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.PostgresConfig;
+import dev.fencecache.launcher.config.Topology;
+import dev.fencecache.postgres.local.LocalServer;
+import dev.fencecache.workload.database.DatabaseClient;
+import dev.fencecache.workload.database.WorkloadDatabase;
+import dev.fencecache.workload.format.Workload;
+import dev.fencecache.workload.process.ManagedProcess;
+import dev.fencecache.workload.traffic.Table;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a workload on a real PostgreSQL primary and one standby per replica. */
+public final class PostgresWorkloadDatabase implements WorkloadDatabase {
+  private final Workload workload;
+  private final WorkloadTable table;
+  private final ServerGroup group;
+  private @Nullable Deployment deployment;
+
+  public PostgresWorkloadDatabase(Workload workload) {
+    this.workload = workload;
+    this.table = new WorkloadTable(workload);
+    this.group = new ServerGroup(workload.topology().replicaCount());
+  }
+
+  @Override
+  public LocalCluster createCluster(
+      Path dataDirectory, Topology topology, ClusterConfig.Builder settings) {
+    try {
+      LocalServer primary =
+          group.startPrimary(SqlWriter.CONNECTION_COUNT * workload.topology().clientCount());
+      try (Connection connection = primary.openConnection()) {
+        table.createTable(connection, new Table(workload));
+      }
+      group.startStandbys();
+      LocalCluster cluster = group.createCluster(dataDirectory, topology, settings);
+      deployment = cluster.getDeployment();
+      SqlWriter.redirectWriters(deployment, primary);
+      return cluster;
+    } catch (IOException | SQLException e) {
+      throw new IllegalStateException("PostgreSQL could not be prepared: " + e.getMessage(), e);
+    }
+  }
+
+  /** The rows were loaded before the standbys were copied. */
+  @Override
+  public void loadTable(Table rows, DatabaseClient client) {}
+
+  @Override
+  public ManagedProcess wrapNode(ManagedProcess node) {
+    int index =
+        PostgresConfig.listOriginIds(Objects.requireNonNull(deployment).config())
+            .indexOf(node.getId());
+    return index < 0 ? node : new PostgresNode(node, group.getServers().get(index), deployment);
+  }
+
+  @Override
+  public void close() {
+    group.close();
+  }
+}

@@ -1,0 +1,90 @@
+package dev.fencecache.workload.postgres;
+
+import dev.fencecache.launcher.Lifetime;
+import dev.fencecache.launcher.LocalCluster;
+import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.PostgresConfig;
+import dev.fencecache.launcher.config.Topology;
+import dev.fencecache.launcher.process.OwnedProcesses;
+import dev.fencecache.launcher.process.PortReservation;
+import dev.fencecache.postgres.local.LocalServer;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A local PostgreSQL primary and its asynchronous standbys, which end with this process. */
+final class ServerGroup implements AutoCloseable {
+  private static final List<String> SETTINGS =
+      List.of(
+          "shared_buffers = 1GB",
+          "max_wal_size = 2GB",
+          "max_slot_wal_keep_size = 8GB",
+          "hot_standby_feedback = on",
+          // Feedback must arrive while a standby delays its replay.
+          "wal_receiver_status_interval = 1s",
+          "wal_retrieve_retry_interval = 200ms");
+
+  private final PortReservation ports;
+  private final List<LocalServer> servers = new CopyOnWriteArrayList<>();
+
+  ServerGroup(int standbyCount) {
+    ports = PortReservation.reserve(1 + standbyCount);
+    // Deletes the data directories after Ctrl-C too.
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  /** Returns the primary, followed by the standbys. */
+  List<LocalServer> getServers() {
+    return servers;
+  }
+
+  synchronized LocalServer startPrimary(int extraConnectionCount) throws IOException {
+    int senderCount = 2 * ports.getPorts().size();
+    var settings = new ArrayList<>(SETTINGS);
+    settings.add("max_connections = " + (100 + extraConnectionCount));
+    settings.add("max_wal_senders = " + senderCount);
+    settings.add("max_replication_slots = " + senderCount);
+    servers.add(
+        LocalServer.createPrimary(OwnedProcesses::start, ports.getPorts().getFirst(), settings));
+    servers.getFirst().start();
+    return servers.getFirst();
+  }
+
+  synchronized void startStandbys() throws IOException {
+    for (int port : ports.getPorts().subList(1, ports.getPorts().size())) {
+      servers.add(servers.getFirst().createStandby(port));
+      servers.getLast().start();
+    }
+    // Otherwise the kernel would write the copies back during the first measurements.
+    servers.forEach(server -> server.runProgram("initdb", "--sync-only"));
+  }
+
+  /** Creates, without starting it, a cluster with an origin for each server. */
+  LocalCluster createCluster(
+      Path dataDirectory, Topology topology, ClusterConfig.Builder settings) {
+    LocalCluster cluster =
+        LocalCluster.create(
+            dataDirectory,
+            new Topology(
+                1,
+                servers.size() - 1,
+                topology.relayCount(),
+                topology.cacheCount(),
+                topology.gatewayCount()),
+            settings.postgres(new PostgresConfig(List.of())),
+            Lifetime.OWNED);
+    PostgresConfig.writeUrls(
+        cluster.getDeployment().secrets(), servers.stream().map(LocalServer::getUrl).toList());
+    return cluster;
+  }
+
+  @Override
+  public synchronized void close() {
+    while (!servers.isEmpty()) {
+      servers.removeLast().close();
+    }
+    ports.close();
+  }
+}
