@@ -2,6 +2,7 @@ package dev.fencecache.launcher;
 
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.node.AotCache;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -42,6 +43,9 @@ public final class JvmOptions {
                   "-Xmx512m",
                   "-XX:ActiveProcessorCount=1");
         });
+    if (role == Role.CACHE) {
+      options.addAll(AotCache.getOptions(List.copyOf(options)));
+    }
     options.addAll(config.jvmOptions().getOrDefault(role, List.of()));
     return options;
   }

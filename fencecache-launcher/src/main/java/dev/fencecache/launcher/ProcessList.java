@@ -10,7 +10,6 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,12 +52,7 @@ record ProcessList(List<Node> nodes) {
   /** Rewrites the file with {@code startedPids}, keeping the pids that other commands recorded. */
   static synchronized void recordPids(
       ClusterDirectory directory, List<MemberConfig> members, Map<String, Long> startedPids) {
-    try (var lockFile =
-            FileChannel.open(
-                directory.root().resolve(".cluster.lock"),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.WRITE);
-        var _ = lockFile.lock()) {
+    try (FileChannel _ = FileOperations.lockFile(directory.root().resolve(".cluster.lock"))) {
       Map<String, Long> pids = readPids(directory);
       pids.putAll(startedPids);
       List<Node> nodes =

@@ -2,9 +2,11 @@ package dev.fencecache.launcher.config;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.stream.Stream;
@@ -31,6 +33,27 @@ public final class FileOperations {
       Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Creates a temporary directory that only this user can read. */
+  public static Path createTemporaryDirectory() {
+    try {
+      return Files.createTempDirectory("fencecache");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Waits until no other process holds the file's lock. Closing the result releases the lock. */
+  public static FileChannel lockFile(Path file) throws IOException {
+    FileChannel channel =
+        FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      return channel.lock().channel();
+    } catch (IOException e) {
+      channel.close();
+      throw e;
     }
   }
 

@@ -1,28 +1,13 @@
 package dev.fencecache.launcher.node;
 
 import dev.fencecache.client.FenceCacheClient;
-import dev.fencecache.core.cluster.Role;
-import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.ClusterConfig;
-import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.FileOperations;
-import dev.fencecache.launcher.config.MemberConfig;
-import dev.fencecache.launcher.config.Topology;
-import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.launcher.process.PortReservation;
-import dev.fencecache.server.admin.NodeState;
-import dev.fencecache.store.StoreNode;
-import dev.fencecache.store.instance.StoreSettings;
-import dev.fencecache.transport.NettyRuntime;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 
 /**
@@ -36,37 +21,32 @@ import java.util.List;
  * }</pre>
  */
 public final class InProcessServer implements AutoCloseable {
-  private static final Topology TOPOLOGY = new Topology(1, 0, 1, 1, 0);
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
-
-  private final PortReservation ports = PortReservation.reserve(TOPOLOGY.countPorts());
-  private final Deque<Node> nodes = new ArrayDeque<>();
-  private final Path directory;
+  private final Path directory = FileOperations.createTemporaryDirectory();
+  private final PortReservation ports =
+      PortReservation.reserve(InProcessNodes.TOPOLOGY.countPorts());
   private final Deployment deployment;
+  private final InProcessNodes nodes;
 
-  private InProcessServer(ClusterConfig.Builder settings) throws IOException {
-    ClusterConfig config =
-        settings.members(TOPOLOGY.createLoopbackMembers(ports.getPorts().iterator())).build();
-    directory = Files.createTempDirectory("fencecache-server");
-    deployment = Deployment.save(directory.resolve(ConfigFile.DEFAULT_NAME), config);
+  private InProcessServer(ClusterConfig.Builder settings) {
+    try {
+      deployment = InProcessNodes.createDeployment(directory, settings, ports);
+      nodes = new InProcessNodes(deployment);
+    } catch (RuntimeException e) {
+      releaseResources();
+      throw e;
+    }
   }
 
   /** Starts a server with the default settings, and returns when it serves. */
   public static InProcessServer start() {
-    return start(ClusterConfig.builder());
+    return start(ClusterConfig.builder().cacheMemory(ByteSize.ofMebibytes(16)));
   }
 
   /**
    * Starts a server with {@code settings}, such as uncached prefixes, and returns when it serves.
    */
   public static InProcessServer start(ClusterConfig.Builder settings) {
-    try {
-      var server = new InProcessServer(settings);
-      server.startNodes();
-      return server;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return new InProcessServer(settings);
   }
 
   /** Returns the {@code host:port} addresses for {@link FenceCacheClient.Builder#seeds}. */
@@ -76,50 +56,20 @@ public final class InProcessServer implements AutoCloseable {
 
   /** Returns a new connected client, which the caller closes. */
   public FenceCacheClient createClient() {
-    return deployment.createClientBuilder(Permission.COMMIT).connectTimeout(START_TIMEOUT).build();
+    return deployment
+        .createClientBuilder(Permission.COMMIT)
+        .connectTimeout(InProcessNodes.START_TIMEOUT)
+        .build();
   }
 
   @Override
   public synchronized void close() {
-    while (!nodes.isEmpty()) {
-      nodes.removeLast().close();
-    }
+    nodes.close();
+    releaseResources();
+  }
+
+  private void releaseResources() {
     ports.close();
     FileOperations.deleteRecursively(directory);
-  }
-
-  private synchronized void startNodes() {
-    try {
-      for (MemberConfig member : deployment.config().members()) {
-        nodes.add(
-            new Node(
-                deployment,
-                member.id(),
-                directory,
-                InjectedFaults.NONE,
-                InProcessServer::startServer));
-      }
-      if (!Polling.waitUntil(
-          START_TIMEOUT,
-          () -> nodes.stream().allMatch(node -> node.getState() == NodeState.SERVING))) {
-        throw new IllegalStateException(
-            "the server is not serving after timeout=" + START_TIMEOUT.toSeconds() + " s");
-      }
-    } catch (RuntimeException e) {
-      close();
-      throw e;
-    }
-  }
-
-  private static RoleServer startServer(NodeEnvironment environment) {
-    if (environment.member().role() != Role.PRIMARY_GROUP) {
-      return RoleFactory.startServer(environment);
-    }
-    NettyRuntime runtime = environment.runtime();
-    StoreSettings settings =
-        StoreSettings.withReadCapacity(environment.getConfig().primaryReadsPerS());
-    return new OriginServer(
-        environment,
-        RoleFactory.adaptStore(runtime.call(() -> StoreNode.startInMemory(runtime, settings))));
   }
 }
