@@ -60,6 +60,7 @@ import picocli.CommandLine.Command;
       DemoCommand.class,
       RunCommand.class,
       WorkloadCommand.class,
+      SimulateCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class FenceCacheCommand {

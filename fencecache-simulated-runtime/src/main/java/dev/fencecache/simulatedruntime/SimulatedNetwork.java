@@ -20,6 +20,7 @@ public final class SimulatedNetwork {
   private LinkBehavior linkBehavior = new LinkBehavior() {};
   private long nowNanos;
   private long nextSequence;
+  private long maxTaskCount = Long.MAX_VALUE;
 
   public SimulatedNetwork(long seed) {
     random = new SplittableRandom(seed);
@@ -41,6 +42,16 @@ public final class SimulatedNetwork {
   /** Returns true time since the start, unaffected by any process's clock faults. */
   public long getNowNanos() {
     return nowNanos;
+  }
+
+  /** Returns the number of tasks scheduled so far. */
+  public long getTaskCount() {
+    return nextSequence;
+  }
+
+  /** Makes a run throw once it has scheduled this many tasks, so that a livelock ends. */
+  public void setMaxTaskCount(long maxTaskCount) {
+    this.maxTaskCount = maxTaskCount;
   }
 
   public void setLinkBehavior(LinkBehavior linkBehavior) {
@@ -66,6 +77,9 @@ public final class SimulatedNetwork {
       if (task == null || task.dueNanos > endNanos) {
         nowNanos = endNanos;
         return false;
+      }
+      if (nextSequence > maxTaskCount) {
+        throw new IllegalStateException("the run exceeded maxTaskCount=" + maxTaskCount);
       }
       tasks.remove();
       nowNanos = task.dueNanos;

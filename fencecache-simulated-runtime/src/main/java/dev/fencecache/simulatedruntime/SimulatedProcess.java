@@ -11,6 +11,7 @@ import dev.fencecache.core.runtime.Timer;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,8 @@ public final class SimulatedProcess implements NodeContext, Clock {
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final ArrayDeque<ScheduledTask> dueTasks = new ArrayDeque<>();
   // Arbitrary, like that of System.nanoTime, so that code comparing absolute readings fails.
-  private final long clockOriginNanos;
+  private long clockOriginNanos;
+  private OptionalLong suspendedAtNanos = OptionalLong.empty();
   private InjectedFaults faults = InjectedFaults.NONE;
   private @Nullable ConnectionHandler listener;
   private double clockRate = 1;
@@ -64,7 +66,17 @@ public final class SimulatedProcess implements NodeContext, Clock {
     paused = true;
   }
 
+  /** Like {@link #pause}, but the monotonic clock also stops, as in a suspended machine. */
+  public void suspend() {
+    pause();
+    if (suspendedAtNanos.isEmpty()) {
+      suspendedAtNanos = OptionalLong.of(readLocalNanos());
+    }
+  }
+
   public void resume() {
+    clockOriginNanos -= readLocalNanos() - suspendedAtNanos.orElse(readLocalNanos());
+    suspendedAtNanos = OptionalLong.empty();
     paused = false;
     execute(() -> {});
   }

@@ -44,10 +44,10 @@ public record LogEntry(byte[] bytes) {
           + Limits.MAX_TRANSACTION_BYTES;
 
   /** A transaction whose request id, followed by its digest, is at {@code requestOffset}. */
-  record EncodedTransaction(int requestOffset, EncodedWrite[] writes) {}
+  public record EncodedTransaction(int requestOffset, EncodedWrite[] writes) {}
 
   /** A write whose value is still in the entry; {@link Row#NO_VALUE} is the length of a delete. */
-  record EncodedWrite(Key key, long expectedVersion, int valueOffset, int valueLength) {}
+  public record EncodedWrite(Key key, long expectedVersion, int valueOffset, int valueLength) {}
 
   public LogEntry {
     Limits.checkRange("entry_bytes", bytes.length, HEADER_BYTES, MAX_BYTES);
@@ -106,7 +106,7 @@ public record LogEntry(byte[] bytes) {
     return Bytes.getLong(bytes, TRUNCATE_THROUGH_OFFSET);
   }
 
-  List<EncodedTransaction> decodeTransactions() {
+  public List<EncodedTransaction> decodeTransactions() {
     var transactions = new ArrayList<EncodedTransaction>();
     ByteBuffer buffer = ByteBuffer.wrap(bytes).position(HEADER_BYTES);
     while (buffer.hasRemaining()) {

@@ -1,0 +1,71 @@
+package dev.fencecache.simulator;
+
+import dev.fencecache.client.engine.ClientSettings;
+import dev.fencecache.server.cache.CacheSettings;
+import dev.fencecache.server.cache.entries.MemoryAllocator;
+import dev.fencecache.server.origin.OriginSettings;
+import dev.fencecache.server.relay.RelaySettings;
+import dev.fencecache.simulator.cluster.ClusterPlan;
+import dev.fencecache.simulator.cluster.DatabaseKind;
+import dev.fencecache.store.instance.StoreSettings;
+import java.util.List;
+
+/** Draws a cluster's shape and settings. Each limit is often tiny, so that runs reach it. */
+final class PlanGenerator {
+  private static final int LARGE_CLUSTER_CACHE_COUNT = 20;
+
+  private PlanGenerator() {}
+
+  /** Draws a plan with {@code cacheCount} cache nodes, or a few if that is 0. */
+  static ClusterPlan drawPlan(Choices choices, int cacheCount) {
+    int readsPerSecond = choices.chooseInt(30, 200, 30_000, 30_000);
+    return new ClusterPlan(
+        choices.chooseElement(List.of(DatabaseKind.values())),
+        drawShape(choices, cacheCount == 0 ? choices.chooseInt(1, 2, 2, 3, 5) : cacheCount),
+        choices.chooseMillis(0, 1, 1, 20),
+        drawStoreSettings(choices, readsPerSecond),
+        new OriginSettings(
+            readsPerSecond,
+            OriginSettings.DEFAULTS.maxQueueWait(),
+            choices.chooseInt(4, 50_000, 50_000),
+            choices.chooseInt(1024, 1 << 20),
+            choices.chooseInt(1, 3, 4096)),
+        new RelaySettings(
+            choices.chooseMillis(500, 75_000),
+            choices.chooseInt(2048, 1 << 20),
+            choices.chooseMillis(25, 100, 200),
+            choices.chooseInt(1, 3, 4096)),
+        CacheSettings.of(choices.chooseInt(4096, 8192, 65_536))
+            .withAllocator(MemoryAllocator.HEAP)
+            .withFenceCapacity(choices.chooseInt(1, 2, 64))
+            .withMaxLeaseCount(choices.chooseInt(2, 16_384, 16_384)),
+        ClientSettings.DEFAULTS
+            .withTimeout(choices.chooseMillis(1000, 3000, 10_000))
+            .withProbeInterval(choices.chooseMillis(100, 500, 2000))
+            .withLimits(choices.chooseInt(32, 65_536), 1 << 20, choices.chooseInt(1, 2, 1024)));
+  }
+
+  private static ClusterPlan.Shape drawShape(Choices choices, int cacheCount) {
+    int copyCount = choices.chooseInt(1, 2, 2, 3);
+    return cacheCount >= LARGE_CLUSTER_CACHE_COUNT
+        ? new ClusterPlan.Shape(6, 3, cacheCount, 16, copyCount)
+        : new ClusterPlan.Shape(
+            choices.chooseInt(0, 1, 2, 2),
+            choices.chooseInt(1, 2, 2, 3),
+            cacheCount,
+            choices.chooseBetween(2, 4),
+            copyCount);
+  }
+
+  private static StoreSettings drawStoreSettings(Choices choices, int readsPerSecond) {
+    return new StoreSettings(
+        readsPerSecond,
+        choices.chooseMillis(2000, 75_000),
+        choices.chooseInt(4096, 1 << 20),
+        choices.chooseMillis(1, 5),
+        choices.chooseInt(512, 65_536),
+        1 << 20,
+        choices.chooseInt(4096, 1 << 20),
+        choices.chooseInt(4096, 1 << 20));
+  }
+}

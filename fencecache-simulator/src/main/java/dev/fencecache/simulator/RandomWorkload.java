@@ -1,0 +1,158 @@
+package dev.fencecache.simulator;
+
+import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.simulator.cluster.CheckedSession;
+import dev.fencecache.simulator.cluster.ClusterPlan;
+import dev.fencecache.simulator.cluster.SimulatedClient;
+import dev.fencecache.simulator.cluster.SimulatedCluster;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Open-loop reads, commits and session hand-overs on a few keys, so that they race often. */
+final class RandomWorkload {
+  private static final int SESSIONS_PER_CLIENT = 2;
+  // Keys that share a slot exercise fence floors and slot sequences together.
+  private static final List<Key> KEYS_OF_FOUR_SLOTS =
+      generateKeys().filter(key -> key.getSlot() < 4).limit(32).toList();
+
+  private final SimulatedCluster cluster;
+  private final Choices choices;
+  private final List<Key> keys;
+  private final List<CheckedSession> sessions = new ArrayList<>();
+  private final int callsPerSecond;
+  private final int writePercent;
+  private final int deletePercent;
+  private final int bypassWritePercent;
+  private final int maxValueBytes;
+  private long valueCount;
+  private boolean stopped;
+
+  RandomWorkload(SimulatedCluster cluster, Choices choices) {
+    ClusterPlan.Shape shape = cluster.getPlan().shape();
+    this.cluster = cluster;
+    this.choices = choices;
+    this.keys =
+        shape.cacheCount() > KEYS_OF_FOUR_SLOTS.size()
+            ? generateKeys().limit(shape.cacheCount()).toList()
+            : KEYS_OF_FOUR_SLOTS.subList(0, choices.chooseInt(2, 4, 12, 32));
+    this.callsPerSecond = shape.clientCount() * choices.chooseInt(8, 20, 50);
+    this.writePercent = choices.chooseInt(3, 10, 30);
+    this.deletePercent = choices.chooseInt(0, 10, 40);
+    this.bypassWritePercent = choices.chooseInt(0, 0, 10, 50);
+    this.maxValueBytes = choices.chooseInt(16, 400);
+    for (int index = 0; index < SESSIONS_PER_CLIENT; index++) {
+      cluster.getClients().forEach(client -> sessions.add(client.openSession()));
+    }
+  }
+
+  List<Key> getKeys() {
+    return keys;
+  }
+
+  void start() {
+    cluster
+        .getNetwork()
+        .schedule(
+            choices.drawIntervalNanos(callsPerSecond),
+            () -> {
+              if (!stopped) {
+                startCalls();
+                start();
+              }
+            });
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  /** Returns unconditional writes to distinct keys, each with a value that no other write has. */
+  List<Write> drawWrites() {
+    return drawKeys().stream().distinct().map(this::drawWrite).toList();
+  }
+
+  private void startCalls() {
+    Key key = drawKey();
+    if (choices.drawChance(2)) {
+      // Calls on one key within a few network round trips race with each other.
+      for (int index = 0; index < 8; index++) {
+        cluster
+            .getNetwork()
+            .schedule(choices.drawIntervalNanos(500), () -> startCall(List.of(key), 30));
+      }
+    } else {
+      startCall(drawKeys(), writePercent);
+    }
+  }
+
+  private void startCall(List<Key> callKeys, int callWritePercent) {
+    CheckedSession session = drawSession();
+    if (stopped || !isRunning(session.getClient())) {
+      return;
+    }
+    if (!choices.drawChance(callWritePercent)) {
+      session.readKeys(callKeys, drawRequirement(), _ -> {});
+      return;
+    }
+    List<Write> writes = callKeys.stream().distinct().map(this::drawWrite).toList();
+    if (choices.drawChance(bypassWritePercent)) {
+      cluster.getBackend().commitWrites(writes);
+    } else {
+      session.commitWrites(
+          writes,
+          _ -> {
+            if (!stopped && choices.drawChance(30)) {
+              session.readKeys(callKeys, ReadRequirement.DEFAULT, _ -> {});
+            }
+          });
+    }
+  }
+
+  /** Returns a session, sometimes after moving it to another client, as a load balancer does. */
+  private CheckedSession drawSession() {
+    int index = choices.chooseBetween(0, sessions.size() - 1);
+    CheckedSession session = sessions.get(index);
+    boolean orphaned = !session.getClient().getProcess().isAlive();
+    if (orphaned || (session.isIdle() && choices.drawChance(5))) {
+      SimulatedClient target = choices.chooseElement(cluster.getClients());
+      if (isRunning(target)) {
+        sessions.set(index, session.isIdle() ? session.resumeOn(target) : target.openSession());
+      }
+    }
+    return sessions.get(index);
+  }
+
+  private ReadRequirement drawRequirement() {
+    if (choices.drawChance(85)) {
+      return ReadRequirement.DEFAULT;
+    }
+    long maxStalenessNanos = choices.chooseMillis(0, 50, 1000, 5000).toNanos();
+    return new ReadRequirement(maxStalenessNanos, choices.drawChance(20), 0, null);
+  }
+
+  private List<Key> drawKeys() {
+    return Stream.generate(this::drawKey).limit(choices.chooseInt(1, 1, 1, 1, 2, 4)).toList();
+  }
+
+  private Key drawKey() {
+    return keys.get(choices.chooseBetween(0, choices.chooseBetween(0, keys.size() - 1)));
+  }
+
+  private Write drawWrite(Key key) {
+    int valueBytes = choices.chooseBetween(Long.BYTES, maxValueBytes);
+    byte[] value = ByteBuffer.allocate(valueBytes).putLong(++valueCount).array();
+    return new Write(key, choices.drawChance(deletePercent) ? null : value, Write.ANY_VERSION);
+  }
+
+  private static boolean isRunning(SimulatedClient client) {
+    return client.getProcess().isAlive() && !client.getProcess().isPaused();
+  }
+
+  private static Stream<Key> generateKeys() {
+    return Stream.iterate(0, id -> id + 1).map(id -> Key.of("product:" + id));
+  }
+}

@@ -1,0 +1,27 @@
+package dev.fencecache.simulator.check;
+
+/** The properties that a simulation checks. */
+public enum Invariant {
+  /** P1: every acknowledged write is in the database, at or before its receipt's position. */
+  ACKNOWLEDGED_WRITE_IS_COMMITTED,
+  /** P1: every answer is a state that the database committed, with that state's version. */
+  ANSWER_IS_COMMITTED,
+  /** P2: no read misses a write older than 5 s, its {@code maxStaleness} or its reported age. */
+  BOUNDED_STALENESS,
+  /** P3: a session's read reflects the writes that were acknowledged to it before the read. */
+  READ_YOUR_WRITES,
+  /** P4: a session's read is no older than its reads that ended before this one began. */
+  MONOTONIC_READS,
+  /** P5: the {@code validFrom} and {@code validThrough} of every answer on any link are true. */
+  ANSWER_IS_PROVEN,
+  /** A session that moves to another history fails once, explicitly. */
+  HISTORY_CHANGE_IS_REPORTED,
+  /** No database instance is asked for more than its read capacity. */
+  READ_CAPACITY_IS_RESPECTED,
+  /** Every call of a running client completes exactly once. */
+  CALL_COMPLETES_ONCE,
+  /** No state machine throws an exception or runs without end. */
+  STATE_MACHINES_RUN,
+  /** After the faults stop, calls succeed again, streams catch up and caches serve hits. */
+  RECOVERY
+}

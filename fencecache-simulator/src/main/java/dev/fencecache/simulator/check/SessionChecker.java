@@ -1,0 +1,115 @@
+package dev.fencecache.simulator.check;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.Write;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Checks the results that one session receives, in true time. */
+public final class SessionChecker {
+  private static final long STALENESS_BOUND_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private final AnswerChecker answers;
+  private final String clientId;
+  private final long clientStartedAtNanos;
+  private final Map<Key, State> writtenStates = new HashMap<>();
+  private final Map<Key, State> readStates = new HashMap<>();
+  private long historyId = LogPosition.NO_HISTORY;
+  private boolean historyChangeUnreported;
+
+  /** A state of a key that the session has written or read. */
+  public record State(long historyId, int writeCount) {
+    private static final State NONE = new State(LogPosition.NO_HISTORY, 0);
+
+    private State merge(State later) {
+      return later.historyId == historyId && later.writeCount < writeCount ? this : later;
+    }
+
+    private int getMinWriteCount(Answer answer) {
+      return answer.historyId() == historyId ? writeCount : 0;
+    }
+  }
+
+  /** What a read must reflect, fixed when it begins. */
+  public record Obligation(Key key, long freshAsOfNanos, State written, State read) {}
+
+  public SessionChecker(AnswerChecker answers, String clientId, long clientStartedAtNanos) {
+    this.answers = answers;
+    this.clientId = clientId;
+    this.clientStartedAtNanos = clientStartedAtNanos;
+  }
+
+  /** Takes over the obligations of {@code source}, whose token this session was resumed from. */
+  public void inheritObligations(SessionChecker source) {
+    writtenStates.putAll(source.writtenStates);
+    readStates.putAll(source.readStates);
+    historyId = source.historyId;
+  }
+
+  public Obligation beginRead(Key key, long maxStalenessNanos, long nowNanos) {
+    return new Obligation(
+        key,
+        // A new client reflects all earlier writes, so P3 and P4 survive a restart without a token.
+        Math.max(clientStartedAtNanos, nowNanos - maxStalenessNanos),
+        writtenStates.getOrDefault(key, State.NONE),
+        readStates.getOrDefault(key, State.NONE));
+  }
+
+  /** Checks an answer that is returned at {@code nowNanos} with the reported {@code ageNanos}. */
+  public void checkRead(Obligation obligation, Answer answer, long ageNanos, long nowNanos) {
+    Key key = obligation.key();
+    long freshAsOfNanos =
+        Math.max(obligation.freshAsOfNanos(), nowNanos - Math.min(ageNanos, STALENESS_BOUND_NANOS));
+    int freshCount = answers.countWritesBefore(answer.historyId(), key, freshAsOfNanos);
+    requireWriteCount(Invariant.ANSWER_IS_COMMITTED, key, answer, 0);
+    requireWriteCount(Invariant.BOUNDED_STALENESS, key, answer, freshCount);
+    requireWriteCount(
+        Invariant.READ_YOUR_WRITES, key, answer, obligation.written().getMinWriteCount(answer));
+    requireWriteCount(
+        Invariant.MONOTONIC_READS, key, answer, obligation.read().getMinWriteCount(answer));
+    var state = new State(answer.historyId(), answers.checkAnswer(clientId, key, answer));
+    readStates.merge(key, state, State::merge);
+    historyChangeUnreported |=
+        historyId != LogPosition.NO_HISTORY && historyId != state.historyId();
+    historyId = state.historyId();
+  }
+
+  public void checkCommit(List<Write> writes, Receipt receipt) {
+    for (int index = 0; index < writes.size(); index++) {
+      Write write = writes.get(index);
+      var state = new State(receipt.historyId(), answers.checkReceipt(receipt, index, write));
+      writtenStates.merge(write.key(), state, State::merge);
+    }
+    if (historyId == LogPosition.NO_HISTORY) {
+      historyId = receipt.historyId();
+    }
+  }
+
+  /**
+   * Checks the calls since the session was last idle, which can have completed in any order.
+   *
+   * @param historyChangeReported whether one of them failed because the history changed
+   */
+  public void checkIdleSession(boolean historyChangeReported) {
+    if (historyChangeReported) {
+      historyId = LogPosition.NO_HISTORY;
+      historyChangeUnreported = false;
+    } else if (historyChangeUnreported) {
+      throw new InvariantViolationException(
+          Invariant.HISTORY_CHANGE_IS_REPORTED,
+          "a session of client=%s moved to historyId=%d with no error"
+              .formatted(clientId, historyId));
+    }
+  }
+
+  private void requireWriteCount(Invariant invariant, Key key, Answer answer, int minCount) {
+    if (answers.findWriteCount(key, answer, minCount) < 0) {
+      throw answers.createViolation(invariant, clientId, key, answer);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package dev.fencecache.simulator.cluster;
+
+import dev.fencecache.client.engine.ClientSettings;
+import dev.fencecache.server.cache.CacheSettings;
+import dev.fencecache.server.cache.entries.MemoryAllocator;
+import dev.fencecache.server.origin.OriginSettings;
+import dev.fencecache.server.relay.RelaySettings;
+import dev.fencecache.store.instance.StoreSettings;
+import java.time.Duration;
+
+/** The shape and the settings of a simulated cluster. */
+public record ClusterPlan(
+    DatabaseKind database,
+    Shape shape,
+    Duration maxDatabaseLatency,
+    StoreSettings store,
+    OriginSettings origin,
+    RelaySettings relay,
+    CacheSettings cache,
+    ClientSettings client) {
+  static final int PRIMARY_GROUP_SIZE = 3;
+
+  /** The process counts besides the primary group, and the number of copies of each entry. */
+  public record Shape(
+      int replicaCount, int relayCount, int cacheCount, int clientCount, int copyCount) {}
+
+  /** Returns a small cluster with the product's default settings. */
+  public static ClusterPlan createDefault(
+      DatabaseKind database, int cacheCount, double readsPerSecond) {
+    return new ClusterPlan(
+        database,
+        new Shape(2, 2, cacheCount, 3, Math.min(2, cacheCount)),
+        Duration.ofNanos(200_000),
+        StoreSettings.withReadCapacity(readsPerSecond),
+        OriginSettings.DEFAULTS.withReadsPerSecond(readsPerSecond),
+        RelaySettings.DEFAULTS,
+        CacheSettings.of(1 << 20).withAllocator(MemoryAllocator.HEAP),
+        ClientSettings.DEFAULTS);
+  }
+
+  public ClusterPlan withCache(CacheSettings newCache) {
+    return new ClusterPlan(
+        database, shape, maxDatabaseLatency, store, origin, relay, newCache, client);
+  }
+}

@@ -1,0 +1,63 @@
+package dev.fencecache.simulator.cluster;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.simulator.check.AnswerChecker;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Checks every answer that a node sends. A false proof then fails the run at once, even where it
+ * would take a further fault to turn it into a stale read.
+ */
+final class MessageChecker implements UnreliableLinks.Interceptor {
+  private final AnswerChecker answers;
+  private final Map<CallId, Optional<List<Key>>> requestedKeys = new HashMap<>();
+
+  private record CallId(String callerId, String calleeId, long callId) {}
+
+  MessageChecker(AnswerChecker answers) {
+    this.answers = answers;
+  }
+
+  @Override
+  public boolean interceptMessage(String senderId, String receiverId, Message message) {
+    switch (message) {
+      case CacheMessage.Get get ->
+          recordRequest(new CallId(senderId, receiverId, get.callId()), List.of(get.key()));
+      case OriginMessage.ReadRequest read ->
+          recordRequest(new CallId(senderId, receiverId, read.callId()), read.keys());
+      case CacheMessage.Hit hit ->
+          checkReply(new CallId(receiverId, senderId, hit.callId()), 0, hit.answer());
+      case OriginMessage.ReadReply reply -> {
+        for (int index = 0; index < reply.answers().size(); index++) {
+          SignedAnswer signed = reply.answers().get(index);
+          if (signed != null) {
+            checkReply(new CallId(receiverId, senderId, reply.callId()), index, signed.answer());
+          }
+        }
+      }
+      case CacheMessage.Fill fill ->
+          answers.checkAnswer(senderId, fill.key(), fill.answer().answer());
+      default -> {}
+    }
+    return true;
+  }
+
+  private void recordRequest(CallId id, List<Key> keys) {
+    // A restarted caller can repeat an id, after which replies cannot be attributed to a key.
+    requestedKeys.merge(id, Optional.of(keys), (_, _) -> Optional.empty());
+  }
+
+  private void checkReply(CallId id, int index, Answer answer) {
+    requestedKeys
+        .getOrDefault(id, Optional.empty())
+        .ifPresent(keys -> answers.checkAnswer(id.calleeId(), keys.get(index), answer));
+  }
+}

@@ -1,0 +1,229 @@
+package dev.fencecache.simulator.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.fencecache.client.engine.ClientEngine;
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.core.database.Database;
+import dev.fencecache.core.metrics.MetricId;
+import dev.fencecache.core.signing.Signer;
+import dev.fencecache.server.cache.CacheNode;
+import dev.fencecache.server.origin.Origin;
+import dev.fencecache.server.relay.Relay;
+import dev.fencecache.simulatedruntime.SimulatedNetwork;
+import dev.fencecache.simulatedruntime.SimulatedProcess;
+import dev.fencecache.simulator.check.AnswerChecker;
+import dev.fencecache.simulator.check.Invariant;
+import dev.fencecache.simulator.check.InvariantViolationException;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The production state machines of every role, on one simulated network. */
+public final class SimulatedCluster {
+  private static final String CLIENT_PREFIX = "client-";
+
+  private final ClusterPlan plan;
+  private final SimulatedNetwork network;
+  private final UnreliableLinks links;
+  private final AnswerChecker answers = new AnswerChecker();
+  private final DatabaseBackend backend;
+  private final Signer signer = new Signer(new byte[Signer.SECRET_BYTES]);
+  // Each node restarts with the view that it was first started with, as from a configuration file.
+  private final Map<String, ClusterView> configuredViews = new LinkedHashMap<>();
+  private final Map<String, SimulatedClient> clients = new TreeMap<>();
+  private final Map<String, Database> databases = new HashMap<>();
+  private final Map<String, Long> endedProcessCounts = new TreeMap<>();
+  private ClusterView view;
+
+  /** Starts every process of {@code plan}. */
+  public SimulatedCluster(ClusterPlan plan, SplittableRandom random) {
+    this.plan = plan;
+    this.network = new SimulatedNetwork(random.nextLong());
+    this.links = new UnreliableLinks(random.split());
+    this.backend =
+        plan.database() == DatabaseKind.STORE
+            ? new StoreBackend(network, plan, random.split(), answers)
+            : new ModelBackend(network, plan, random.split(), answers);
+    this.view = createView(plan.shape());
+    network.setLinkBehavior(links);
+    links.addInterceptor(new MessageChecker(answers));
+    backend.setPrimaryId(view.members().getFirst().id());
+    view.members().forEach(member -> configuredViews.put(member.id(), view));
+    for (int number = 1; number <= plan.shape().clientCount(); number++) {
+      configuredViews.put(CLIENT_PREFIX + number, view);
+    }
+    getProcessIds().forEach(this::startProcess);
+  }
+
+  public static Member createMember(Role role, int number) {
+    String prefix = role == Role.PRIMARY_GROUP ? "primary" : role.name().toLowerCase(Locale.ROOT);
+    return new Member(prefix + "-" + number, role, prefix + "-" + number, 1);
+  }
+
+  public ClusterPlan getPlan() {
+    return plan;
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public UnreliableLinks getLinks() {
+    return links;
+  }
+
+  public DatabaseBackend getBackend() {
+    return backend;
+  }
+
+  public ClusterView getView() {
+    return view;
+  }
+
+  /** Returns the ids of all nodes and clients, whether or not they are running. */
+  public List<String> getProcessIds() {
+    return List.copyOf(configuredViews.keySet());
+  }
+
+  public List<String> getNodeIds(Role role) {
+    return view.getMembers(role).stream().map(Member::id).toList();
+  }
+
+  /** Returns the latest incarnation of each client. */
+  public List<SimulatedClient> getClients() {
+    return List.copyOf(clients.values());
+  }
+
+  /** Returns the database instance of the latest incarnation of an origin. */
+  public Database getDatabase(String id) {
+    return requireNonNull(databases.get(id));
+  }
+
+  public Optional<SimulatedProcess> findProcess(String id) {
+    return Optional.ofNullable(network.findProcess(id));
+  }
+
+  /** Starts the process with empty memory, unless it is running or has been removed. */
+  public void startProcess(String id) {
+    ClusterView configuredView = configuredViews.get(id);
+    if (configuredView == null || network.findProcess(id) != null) {
+      return;
+    }
+    SimulatedProcess process = network.startProcess(id);
+    configuredView
+        .findMember(id)
+        .ifPresentOrElse(
+            member -> startNode(process, member.role(), configuredView),
+            () -> startClient(process, configuredView));
+  }
+
+  public void killProcess(String id) {
+    findProcess(id)
+        .ifPresent(
+            process -> {
+              addCounts(process, endedProcessCounts);
+              process.kill();
+            });
+  }
+
+  /** Starts {@code member} and commits a member list that has it. */
+  public void addMember(Member member) {
+    publishView(Stream.concat(view.members().stream(), Stream.of(member)).toList());
+    configuredViews.putIfAbsent(member.id(), view);
+    startProcess(member.id());
+  }
+
+  /** Commits a member list without {@code member}, whose process keeps running. */
+  public void removeMember(Member member) {
+    publishView(view.members().stream().filter(other -> !other.equals(member)).toList());
+  }
+
+  /** Commits {@code members} as the next version of the member list. */
+  public void publishView(List<Member> members) {
+    view = new ClusterView(view.version() + 1, members, view.copyCount(), view.uncachedPrefixes());
+    byte[] row = ClusterViewCodec.encodeView(view);
+    backend.commitWrites(List.of(new Write(ClusterView.ROW_KEY, row, Write.ANY_VERSION)));
+  }
+
+  /**
+   * Returns the sum of each counter over all incarnations of a role's processes, under names such
+   * as {@code cache fills_total outcome stored}.
+   */
+  public Map<String, Long> collectCounts() {
+    var counts = new TreeMap<>(endedProcessCounts);
+    getProcessIds().forEach(id -> findProcess(id).ifPresent(process -> addCounts(process, counts)));
+    return counts;
+  }
+
+  public void checkReadCapacity() {
+    collectCounts()
+        .forEach(
+            (name, count) -> {
+              if (name.endsWith("over_capacity_reads_total") && count > 0) {
+                throw new InvariantViolationException(
+                    Invariant.READ_CAPACITY_IS_RESPECTED, name + "=" + count);
+              }
+            });
+  }
+
+  private static void addCounts(SimulatedProcess process, Map<String, Long> counts) {
+    String role = process.getNodeId().substring(0, process.getNodeId().indexOf('-'));
+    for (var entry : process.getMetrics().getCounters().entrySet()) {
+      MetricId id = entry.getKey();
+      String name = (role + " " + id.name() + " " + String.join(" ", id.labels())).strip();
+      counts.merge(name, entry.getValue().getCount(), Long::sum);
+    }
+  }
+
+  private void startNode(SimulatedProcess process, Role role, ClusterView configuredView) {
+    if (role == Role.CACHE) {
+      var cache = new CacheNode(process, configuredView, signer, plan.cache());
+      process.listen(cache);
+      cache.start();
+    } else if (role == Role.RELAY) {
+      var relay = new Relay(process, configuredView, plan.relay());
+      process.listen(relay);
+      relay.start();
+    } else {
+      DatabaseBackend.Instance instance = backend.openInstance(process, role, configuredView);
+      var origin = new Origin(process, configuredView, instance.database(), signer, plan.origin());
+      databases.put(process.getNodeId(), instance.database());
+      process.listen(instance.handlerWrapper().apply(origin));
+      origin.start();
+    }
+  }
+
+  private void startClient(SimulatedProcess process, ClusterView configuredView) {
+    var engine = new ClientEngine(process, configuredView.members(), plan.client());
+    clients.put(process.getNodeId(), new SimulatedClient(network, process, engine, answers));
+    engine.start();
+  }
+
+  private static ClusterView createView(ClusterPlan.Shape shape) {
+    var counts = new EnumMap<Role, Integer>(Role.class);
+    counts.put(Role.PRIMARY_GROUP, ClusterPlan.PRIMARY_GROUP_SIZE);
+    counts.put(Role.REPLICA, shape.replicaCount());
+    counts.put(Role.RELAY, shape.relayCount());
+    counts.put(Role.CACHE, shape.cacheCount());
+    var members = new ArrayList<Member>();
+    counts.forEach(
+        (role, count) ->
+            IntStream.rangeClosed(1, count)
+                .forEach(number -> members.add(createMember(role, number))));
+    return new ClusterView(0, members, shape.copyCount(), List.of());
+  }
+}

@@ -1,0 +1,70 @@
+package dev.fencecache.simulator.cluster;
+
+import dev.fencecache.core.message.Message;
+import dev.fencecache.simulatedruntime.LinkBehavior;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/** Loses, duplicates and delays messages, and shows each one to the registered interceptors. */
+public final class UnreliableLinks implements LinkBehavior {
+  private static final long MIN_DELAY_NANOS = 50_000;
+  private static final long MAX_HEALTHY_DELAY_NANOS = 500_000;
+
+  /** Sees a message as it is sent. */
+  @FunctionalInterface
+  public interface Interceptor {
+    /** Returns false to lose the message. */
+    boolean interceptMessage(String senderId, String receiverId, Message message);
+  }
+
+  private final RandomGenerator random;
+  private List<Interceptor> interceptors = List.of();
+  private double lossShare;
+  private double duplicateShare;
+  private long maxExtraDelayNanos;
+
+  UnreliableLinks(RandomGenerator random) {
+    this.random = random;
+  }
+
+  /** Registers {@code interceptor}, and returns the action that removes it. */
+  public Runnable addInterceptor(Interceptor interceptor) {
+    interceptors = Stream.concat(interceptors.stream(), Stream.of(interceptor)).toList();
+    return () ->
+        interceptors = interceptors.stream().filter(other -> !other.equals(interceptor)).toList();
+  }
+
+  public void setLossShare(double share) {
+    lossShare = share;
+  }
+
+  public void setDuplicateShare(double share) {
+    duplicateShare = share;
+  }
+
+  /** Delays one message in eight, and those behind it, by up to {@code delayNanos}. */
+  public void setMaxExtraDelay(long delayNanos) {
+    maxExtraDelayNanos = delayNanos;
+  }
+
+  @Override
+  public long drawDelayNanos(String senderId, String receiverId) {
+    long delayNanos = random.nextLong(MIN_DELAY_NANOS, MAX_HEALTHY_DELAY_NANOS);
+    return maxExtraDelayNanos > 0 && random.nextInt(8) == 0
+        ? delayNanos + random.nextLong(maxExtraDelayNanos)
+        : delayNanos;
+  }
+
+  @Override
+  public int drawDeliveryCount(String senderId, String receiverId, Message message) {
+    boolean delivered = true;
+    for (Interceptor interceptor : interceptors) {
+      delivered &= interceptor.interceptMessage(senderId, receiverId, message);
+    }
+    if (!delivered || random.nextDouble() < lossShare) {
+      return 0;
+    }
+    return random.nextDouble() < duplicateShare ? 2 : 1;
+  }
+}
