@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -201,7 +202,7 @@ class StoreFaultIT {
     String receiverId = followerIds.getFirst();
     File transferDirectory = getGroupDirectory(receiverId).resolve("tmp").toFile();
     BooleanSupplier isTransferring =
-        () -> transferDirectory.list() instanceof String[] names && names.length > 0;
+        () -> Stream.ofNullable(transferDirectory.list()).anyMatch(names -> names.length > 0);
     double snapshotCount = getMetric(leaderId, "raft_snapshots_total");
     waitUntil(() -> getMetric(leaderId, "raft_snapshots_total") > snapshotCount);
     cluster.killNode(receiverId);
