@@ -10,6 +10,7 @@ import dev.fencecache.simulatedruntime.SimulatedNetwork;
 import dev.fencecache.simulatedruntime.SimulatedProcess;
 import dev.fencecache.simulator.cluster.DatabaseBackend;
 import dev.fencecache.simulator.cluster.DatabaseKind;
+import dev.fencecache.simulator.cluster.FaultyClient;
 import dev.fencecache.simulator.cluster.SimulatedCluster;
 import dev.fencecache.simulator.cluster.UnreliableLinks;
 import java.util.ArrayList;
@@ -40,6 +41,7 @@ final class FaultInjector {
   private final RandomWorkload workload;
   private final EventTrace trace;
   private final ProcessFaults processFaults;
+  private final FaultyClient faultyClient;
   private final List<FaultType> enabledTypes = new ArrayList<>();
   private final double faultsPerSecond;
   private final Map<Integer, Runnable> undoActions = new LinkedHashMap<>();
@@ -57,6 +59,7 @@ final class FaultInjector {
     this.workload = workload;
     this.trace = trace;
     this.processFaults = new ProcessFaults(cluster);
+    this.faultyClient = new FaultyClient(cluster);
     this.faultsPerSecond = choices.chooseInt(4, 10, 25) / 10.0;
     int typePercent = choices.chooseInt(20, 50, 100);
     while (enabledTypes.isEmpty()) {
@@ -157,6 +160,7 @@ final class FaultInjector {
           links.addInterceptor(
               (_, _, message) ->
                   !(message instanceof CacheMessage.Delete) || choices.drawChance(30));
+      case FAULTY_FILLS -> links.addInterceptor(faultyClient);
       case CLOCK_STEP ->
           processFaults.stepClocks(
               drawTargets(), choices.chooseInt(-3_600_000, -6000, -300, 300, 6000));

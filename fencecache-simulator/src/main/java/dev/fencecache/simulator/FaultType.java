@@ -17,6 +17,8 @@ enum FaultType {
   MESSAGE_DELAY,
   /** Writers' deletes are lost. */
   DELETE_LOSS,
+  /** A defective client sends outdated and altered fills. */
+  FAULTY_FILLS,
   /** Wall clocks jump forward or backward. */
   CLOCK_STEP,
   /** Clocks run fast or slow: a client's at most 1% slow, a node's by a factor of two. */

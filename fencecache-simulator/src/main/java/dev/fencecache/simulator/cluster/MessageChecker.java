@@ -43,7 +43,7 @@ final class MessageChecker implements UnreliableLinks.Interceptor {
           }
         }
       }
-      case CacheMessage.Fill fill ->
+      case CacheMessage.Fill fill when !senderId.equals(FaultyClient.ID) ->
           answers.checkAnswer(senderId, fill.key(), fill.answer().answer());
       default -> {}
     }
