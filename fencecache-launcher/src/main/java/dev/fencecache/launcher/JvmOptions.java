@@ -44,7 +44,7 @@ public final class JvmOptions {
                   "-XX:ActiveProcessorCount=1");
         });
     if (role == Role.CACHE) {
-      options.addAll(AotCache.getOptions(List.copyOf(options)));
+      options.addAll(AotCache.getOptions(List.copyOf(options), config.tls()));
     }
     options.addAll(config.jvmOptions().getOrDefault(role, List.of()));
     return options;

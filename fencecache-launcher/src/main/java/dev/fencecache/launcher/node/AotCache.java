@@ -2,13 +2,10 @@ package dev.fencecache.launcher.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.fencecache.launcher.config.ByteSize;
-import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.process.JavaCommand;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
-import dev.fencecache.launcher.process.PortReservation;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -18,11 +15,12 @@ import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,94 +38,72 @@ public final class AotCache {
   private static final List<String> FORMAT_OPTIONS =
       List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching");
 
-  private static @Nullable List<String> usageOptions;
+  private static final Map<List<String>, List<String>> OPTIONS_BY_TRAINING_ARGUMENTS =
+      new HashMap<>();
 
   private AotCache() {}
 
   /**
-   * Returns the JVM options that use the cache, or none if it cannot be created.
-   *
-   * @param trainingOptions the options of the JVMs that will use it; the same in every call
+   * Returns the options that add the cache to {@code jvmOptions}, or none if it cannot be created.
    */
-  public static synchronized List<String> getOptions(List<String> trainingOptions) {
-    if (usageOptions == null) {
-      String directory = System.getProperty(DIRECTORY_PROPERTY);
-      try {
-        usageOptions =
-            directory == null
-                ? List.of()
-                : appendFormatOptions(
-                    List.of(
-                        "-XX:AOTCache=" + findOrCreateFile(Path.of(directory), trainingOptions)));
-      } catch (IOException e) {
-        LOGGER.warn(
-            "Cache nodes start more slowly without the ahead-of-time cache: {}", e.toString());
-        usageOptions = List.of();
-      }
+  public static synchronized List<String> getOptions(List<String> jvmOptions, boolean tls) {
+    String directory = System.getProperty(DIRECTORY_PROPERTY);
+    if (directory == null) {
+      return List.of();
     }
-    return usageOptions;
+    List<String> trainingArguments =
+        Stream.concat(Stream.of(String.valueOf(tls)), jvmOptions.stream()).toList();
+    return OPTIONS_BY_TRAINING_ARGUMENTS.computeIfAbsent(
+        trainingArguments, arguments -> prepareFile(Path.of(directory), arguments));
   }
 
-  private static Path findOrCreateFile(Path directory, List<String> trainingOptions)
-      throws IOException {
-    Path file = directory.resolve(computeFingerprint(trainingOptions) + ".aot");
-    if (!Files.exists(file)) {
-      try (FileChannel _ =
-          FileOperations.lockFile(Files.createDirectories(directory).resolve(".lock"))) {
-        if (!Files.exists(file)) {
-          createFile(file, trainingOptions);
-        }
+  private static List<String> prepareFile(Path directory, List<String> trainingArguments) {
+    Path file = directory.resolve(computeFingerprint(trainingArguments) + ".aot");
+    try (FileChannel _ =
+        FileOperations.lockFile(Files.createDirectories(directory).resolve(".lock"))) {
+      if (!Files.exists(file)) {
+        createFile(file, trainingArguments);
       }
+      return appendFormatOptions(List.of("-XX:AOTCache=" + file));
+    } catch (IOException e) {
+      LOGGER.warn(
+          "Cache nodes start more slowly without the ahead-of-time cache: {}", e.toString());
+      return List.of();
     }
-    return file;
   }
 
   /** Returns a hash of everything whose change makes the JVM reject the file. */
-  private static UUID computeFingerprint(List<String> trainingOptions) {
+  private static UUID computeFingerprint(List<String> trainingArguments) {
     String jars =
         Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
             .map(jar -> jar + "@" + new File(jar).lastModified())
             .collect(Collectors.joining());
     return UUID.nameUUIDFromBytes(
-        (System.getProperty("java.home") + Runtime.version() + trainingOptions + jars)
+        (System.getProperty("java.home") + Runtime.version() + trainingArguments + jars)
             .getBytes(UTF_8));
   }
 
-  private static void createFile(Path file, List<String> trainingOptions) throws IOException {
+  private static void createFile(Path file, List<String> trainingArguments) throws IOException {
     System.err.println("Creating the start-up cache, once for this build");
     Path partialFile = Path.of(file + ".partial");
     Path logFile = file.resolveSibling("training.log");
-    var options = new ArrayList<>(appendFormatOptions(trainingOptions));
-    options.add("-XX:AOTCacheOutput=" + partialFile);
-    Path directory = FileOperations.createTemporaryDirectory();
-    try (var ports = PortReservation.reserve(InProcessNodes.TOPOLOGY.countPorts())) {
-      // The certificates are generated in this JVM: if the cache held a class of the certificate
-      // library, every node would verify that jar's signature as it starts.
-      List<String> configFiles =
-          Stream.of(true, false)
-              .map(
-                  tls ->
-                      InProcessNodes.createDeployment(
-                              directory.resolve("tls-" + tls),
-                              ClusterConfig.builder().tls(tls).cacheMemory(new ByteSize(512 << 10)),
-                              ports)
-                          .configFile()
-                          .toString())
-              .toList();
-      Process process =
-          OwnedProcesses.start(
-              JavaCommand.create(options, TrainingRun.class, configFiles)
-                  .redirectErrorStream(true)
-                  .redirectOutput(logFile.toFile()));
-      if (!Polling.waitUntil(TRAINING_TIMEOUT, () -> !process.isAlive())
-          || process.exitValue() != 0) {
-        process.destroyForcibly();
-        throw new IOException("the training run failed; see log_file=" + logFile);
-      }
-      Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
-    } finally {
-      FileOperations.deleteRecursively(directory);
+    var arguments = new ArrayList<>(appendFormatOptions(trainingArguments));
+    arguments.add("-XX:AOTCacheOutput=" + partialFile);
+    Process process =
+        OwnedProcesses.start(
+            JavaCommand.create(
+                    List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xmn16m"),
+                    TrainingRun.class,
+                    arguments)
+                .redirectErrorStream(true)
+                .redirectOutput(logFile.toFile()));
+    if (!Polling.waitUntil(TRAINING_TIMEOUT, () -> !process.isAlive())
+        || process.exitValue() != 0
+        || !Files.exists(partialFile)) {
+      process.destroyForcibly();
+      throw new IOException("the training run failed; see log_file=" + logFile);
     }
+    Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static List<String> appendFormatOptions(List<String> options) {

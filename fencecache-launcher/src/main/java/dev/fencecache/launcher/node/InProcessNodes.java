@@ -17,25 +17,28 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Set;
 
-/** Runs every member of a deployment in this JVM, with an in-memory database as the primary. */
+/** Runs members of a deployment in this JVM, with an in-memory database as the primary. */
 final class InProcessNodes implements AutoCloseable {
   static final Topology TOPOLOGY = new Topology(1, 0, 1, 1, 0);
   static final Duration START_TIMEOUT = Duration.ofSeconds(60);
 
   private final Deque<Node> nodes = new ArrayDeque<>();
 
-  /** Starts the nodes and waits until they serve. */
-  InProcessNodes(Deployment deployment) {
+  /** Starts the members that have one of {@code roles}, and waits until they serve. */
+  InProcessNodes(Deployment deployment, Set<Role> roles) {
     try {
       for (MemberConfig member : deployment.config().members()) {
-        nodes.add(
-            new Node(
-                deployment,
-                member.id(),
-                deployment.configFile().resolveSibling(member.id()),
-                InjectedFaults.NONE,
-                InProcessNodes::startServer));
+        if (roles.contains(member.role())) {
+          nodes.add(
+              new Node(
+                  deployment,
+                  member.id(),
+                  deployment.configFile().resolveSibling(member.id()),
+                  InjectedFaults.NONE,
+                  InProcessNodes::startServer));
+        }
       }
       if (!Polling.waitUntil(
           START_TIMEOUT,

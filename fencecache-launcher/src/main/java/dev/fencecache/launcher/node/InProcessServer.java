@@ -1,6 +1,7 @@
 package dev.fencecache.launcher.node;
 
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.ClusterConfig;
@@ -8,6 +9,7 @@ import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.process.PortReservation;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 
 /**
@@ -30,7 +32,7 @@ public final class InProcessServer implements AutoCloseable {
   private InProcessServer(ClusterConfig.Builder settings) {
     try {
       deployment = InProcessNodes.createDeployment(directory, settings, ports);
-      nodes = new InProcessNodes(deployment);
+      nodes = new InProcessNodes(deployment, EnumSet.allOf(Role.class));
     } catch (RuntimeException e) {
       releaseResources();
       throw e;

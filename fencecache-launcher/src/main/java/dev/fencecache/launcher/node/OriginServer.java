@@ -1,13 +1,19 @@
 package dev.fencecache.launcher.node;
 
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.database.Database;
+import dev.fencecache.core.database.DatabaseState;
+import dev.fencecache.core.link.FailoverProber;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.signing.Signer;
 import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.server.control.FreshnessMonitor;
 import dev.fencecache.server.origin.Origin;
 import dev.fencecache.server.origin.OriginSettings;
 import dev.fencecache.transport.NettyRuntime;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -45,8 +51,24 @@ final class OriginServer implements RoleServer {
         () -> {
           origin.setViewListener(instance.viewListener());
           origin.start();
+          if (environment.member().role() == Role.REPLICA) {
+            startFreshnessMonitor();
+          }
         });
     environment.startListener(instance.handlerDecorator().apply(origin));
+  }
+
+  private void startFreshnessMonitor() {
+    var prober =
+        new FailoverProber(
+            environment.runtime(), origin.getView(), List.of(Role.RELAY, Role.PRIMARY_GROUP));
+    origin.setViewListener(instance.viewListener().andThen(prober::updateView));
+    new FreshnessMonitor(environment.runtime(), prober, this::hasReached).start();
+  }
+
+  private boolean hasReached(LogPosition position) {
+    DatabaseState state = instance.database().getState();
+    return state.historyId() == position.historyId() && state.position() >= position.position();
   }
 
   @Override

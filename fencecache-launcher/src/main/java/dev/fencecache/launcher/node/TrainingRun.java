@@ -1,41 +1,91 @@
 package dev.fencecache.launcher.node;
 
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.AdminClient;
+import dev.fencecache.launcher.config.ByteSize;
+import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.FileOperations;
+import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.process.JavaCommand;
+import dev.fencecache.launcher.process.OwnedProcesses;
+import dev.fencecache.launcher.process.Polling;
+import dev.fencecache.launcher.process.PortReservation;
+import dev.fencecache.server.admin.NodeState;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * The program whose loaded classes and method profiles the {@link AotCache} records. For each
- * configuration file in its arguments, it sends typical traffic through every role.
+ * Sends typical traffic to a cache node process that records the {@link AotCache}. The other roles
+ * and the client run in this JVM, because the node would load every recorded class at each start.
  */
 final class TrainingRun {
   private static final int ROW_COUNT = 4000;
   private static final int MAX_READS_PER_ROUND = 24;
   private static final int MAX_VALUE_BYTES = 4096;
-  private static final int ROUND_COUNT = 1000;
+  private static final int ROUND_COUNT = 600;
+
+  // Less than the rows need, so that eviction runs too.
+  private static final ByteSize CACHE_MEMORY = new ByteSize(256 << 10);
 
   private TrainingRun() {}
 
+  /** The first argument says whether to use TLS, and the others are the node's JVM options. */
   public static void main(String[] arguments) {
-    for (String configFile : arguments) {
-      Deployment deployment = Deployment.load(Path.of(configFile));
-      try (var nodes = new InProcessNodes(deployment);
-          FenceCacheClient client =
-              deployment
-                  .createClientBuilder(Permission.COMMIT)
-                  .timeout(InProcessNodes.START_TIMEOUT)
-                  .connectTimeout(InProcessNodes.START_TIMEOUT)
-                  .build();
-          var adminClient = new AdminClient(deployment)) {
-        nodes.startAdminServers();
-        sendRequests(client);
-        adminClient.fetchStatuses(deployment.config().members(), InProcessNodes.START_TIMEOUT);
+    Path directory = FileOperations.createTemporaryDirectory();
+    try (var ports = PortReservation.reserve(InProcessNodes.TOPOLOGY.countPorts())) {
+      ClusterConfig.Builder settings =
+          ClusterConfig.builder().tls(Boolean.parseBoolean(arguments[0])).cacheMemory(CACHE_MEMORY);
+      trainNode(
+          InProcessNodes.createDeployment(directory, settings, ports),
+          List.of(arguments).subList(1, arguments.length));
+    } finally {
+      FileOperations.deleteRecursively(directory);
+    }
+  }
+
+  private static void trainNode(Deployment deployment, List<String> jvmOptions) {
+    MemberConfig member = deployment.config().getMembers(Role.CACHE).getFirst();
+    List<String> nodeArguments =
+        NodeMain.createArguments(
+            deployment.configFile(),
+            member.id(),
+            deployment.configFile().resolveSibling(member.id()));
+    Process process =
+        OwnedProcesses.start(
+            JavaCommand.create(jvmOptions, NodeMain.class, nodeArguments)
+                .redirectErrorStream(true)
+                .redirectOutput(ProcessBuilder.Redirect.INHERIT));
+    Duration timeout = InProcessNodes.START_TIMEOUT;
+    try (var _ = new InProcessNodes(deployment, EnumSet.of(Role.PRIMARY_GROUP, Role.RELAY));
+        FenceCacheClient client =
+            deployment
+                .createClientBuilder(Permission.COMMIT)
+                .timeout(timeout)
+                .connectTimeout(timeout)
+                .build();
+        var adminClient = new AdminClient(deployment)) {
+      if (!Polling.waitUntil(
+          timeout,
+          () ->
+              adminClient
+                  .fetchStatus(member)
+                  .join()
+                  .filter(status -> status.state() == NodeState.SERVING)
+                  .isPresent())) {
+        throw new IllegalStateException("node_id=" + member.id() + " is not serving");
       }
+      sendRequests(client);
+    } finally {
+      process.destroy();
+      process.onExit().join();
     }
   }
 

@@ -15,6 +15,7 @@ import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.signing.Signer;
 import dev.fencecache.server.control.ControlService;
+import dev.fencecache.server.control.FreshnessMonitor;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

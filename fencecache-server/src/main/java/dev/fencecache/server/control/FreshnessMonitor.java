@@ -1,4 +1,4 @@
-package dev.fencecache.server.cache;
+package dev.fencecache.server.control;
 
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.database.Callback;
@@ -11,10 +11,10 @@ import java.util.Deque;
 import java.util.function.Predicate;
 
 /**
- * Exports {@code freshness_age_seconds}: the time since the latest probe whose position every
- * tracked slot has reached. It serves monitoring only; clients prove freshness themselves.
+ * Exports {@code freshness_age_seconds}: the time since the latest probe whose position the node
+ * has reached. It serves monitoring only; clients prove freshness themselves.
  */
-final class FreshnessMonitor {
+public final class FreshnessMonitor {
   private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   private static final long CHECK_DELAY_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MAX_SAMPLE_COUNT = 1024;
@@ -28,7 +28,7 @@ final class FreshnessMonitor {
 
   private record Sample(long sentAtNanos, LogPosition position) {}
 
-  FreshnessMonitor(
+  public FreshnessMonitor(
       NodeContext context, ProbeSource probeSource, Predicate<LogPosition> hasReached) {
     this.context = context;
     this.clock = context.getClock();
@@ -36,7 +36,7 @@ final class FreshnessMonitor {
     this.hasReached = hasReached;
   }
 
-  void start() {
+  public void start() {
     provenAtNanos = clock.readNanos();
     context
         .getMetrics()
