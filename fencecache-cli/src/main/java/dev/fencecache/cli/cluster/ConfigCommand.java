@@ -5,6 +5,8 @@ import dev.fencecache.cli.Console;
 import dev.fencecache.launcher.Membership;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.server.admin.Json;
+import java.util.List;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -29,6 +31,17 @@ public final class ConfigCommand {
     console.printLine(
         "The published version is %d",
         Membership.publishConfig(deployment, deployment.config()).config().publishedVersion());
+  }
+
+  @Command(
+      name = "targets",
+      description = "Print the admin addresses for Prometheus's file-based service discovery.")
+  void printTargets(@Mixin ConfigOptions options) {
+    List<String> targets =
+        options.loadDeployment().config().members().stream()
+            .map(member -> member.formatAddress(member.adminPort()))
+            .toList();
+    console.printJsonLine(List.of(Map.of("targets", targets)));
   }
 
   @Command(
