@@ -12,6 +12,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -153,6 +154,16 @@ class SessionTest {
         .hasCauseInstanceOf(HistoryChangedException.class);
     assertThat(cluster.awaitResult(client.commitAsync(transaction)).getHistoryId()).isEqualTo(2);
     assertThat(cluster.readText(client, "a")).isEqualTo("new");
+  }
+
+  @Test
+  void reportsHistoryThatChangedWhileCommitWasInFlight() {
+    cluster.readText(client, "a");
+    cluster.database.restoreEmptyBackup();
+    cluster.getPrimary().replyDelay = Duration.ofMillis(500);
+
+    assertThat(cluster.awaitFailure(client.commitDeleteAsync("b")))
+        .hasCauseInstanceOf(HistoryChangedException.class);
   }
 
   /** Makes every source but the primary offer the first version, whatever the floor. */

@@ -111,7 +111,9 @@ final class CommitOperation extends Operation {
   }
 
   private void acknowledgeCommit(OriginMessage.CommitReply reply, ProbeWindow window) {
-    if (tryFinish()) {
+    if (!isFinished() && session.takeHistoryChange(window)) {
+      failWithHistoryChange(window);
+    } else if (tryFinish()) {
       for (Write write : transaction.writes()) {
         session.recordWrite(write.key(), reply.receipt().position(), window);
       }

@@ -18,9 +18,8 @@ public final class SessionState {
   private long historyId;
   private KeyFloors floors;
 
-  // While either field is set, the session accepts no answer.
+  // While this is set, the session accepts no answer.
   private @Nullable LogPosition unverifiedFloor;
-  private boolean historyChangeUnreported;
 
   /** Opens a session with no past. */
   SessionState(ProbeWindow window, int maxKeyCount) {
@@ -72,9 +71,8 @@ public final class SessionState {
     }
   }
 
-  /** Records the session's own write at {@code position}, in the history of {@code window}. */
+  /** Records the session's own write at {@code position}, in the session's history. */
   void recordWrite(Key key, long position, ProbeWindow window) {
-    enterHistory(window);
     long stamp = lock.writeLock();
     try {
       floors.raiseFloor(key.getHash(), position, window.getOldestPosition());
@@ -106,14 +104,18 @@ public final class SessionState {
    * discarded floors; the caller must report it.
    */
   boolean takeHistoryChange(ProbeWindow window) {
-    enterHistory(window);
-    if (!historyChangeUnreported) {
+    if (historyId == window.historyId) {
       return false;
     }
+    boolean hadHistory = historyId != LogPosition.NO_HISTORY;
     long stamp = lock.writeLock();
-    historyChangeUnreported = false;
-    lock.unlockWrite(stamp);
-    return true;
+    try {
+      historyId = window.historyId;
+      floors = new KeyFloors(window.openingPosition, maxKeyCount);
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+    return hadHistory;
   }
 
   SessionToken createToken(ProbeWindow window, @Nullable LogPosition minimum) {
@@ -131,24 +133,9 @@ public final class SessionState {
     }
   }
 
-  private void enterHistory(ProbeWindow window) {
-    if (historyId == window.historyId) {
-      return;
-    }
-    long stamp = lock.writeLock();
-    try {
-      historyChangeUnreported = historyId != LogPosition.NO_HISTORY;
-      historyId = window.historyId;
-      floors = new KeyFloors(window.openingPosition, maxKeyCount);
-    } finally {
-      lock.unlockWrite(stamp);
-    }
-  }
-
   private boolean isAcceptable(Answer answer, long floor) {
     return answer.validThrough() >= floor
         && answer.historyId() == historyId
-        && unverifiedFloor == null
-        && !historyChangeUnreported;
+        && unverifiedFloor == null;
   }
 }
