@@ -30,6 +30,7 @@ final class LeaseTable {
   private static final int MAX_LEASES_PER_KEY = 4;
   private static final int EXPIRY_TIMEOUT_COUNT = 10;
   private static final long MAX_WAIT_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(10).toNanos();
 
   // After the database refuses a holder, older waiters share the refusal and a newer one retries.
   private static final long MAX_RETRY_WAIT_NANOS = Duration.ofMillis(20).toNanos();
@@ -117,6 +118,7 @@ final class LeaseTable {
             return;
           }
           countEndedLeases("released", 1);
+          keyLeases.pauseGrants();
           if (release.error().code() == ErrorCode.OVERLOADED) {
             keyLeases.refuseWaiters(MAX_RETRY_WAIT_NANOS, release.error());
           }
@@ -173,7 +175,7 @@ final class LeaseTable {
     if (keyLeases != null) {
       update.accept(keyLeases);
       keyLeases.removeWaiters(keyLeases::grantIfUncovered);
-      if (keyLeases.leases.isEmpty()) {
+      if (keyLeases.leases.isEmpty() && !keyLeases.paused) {
         leasesByKey.remove(key);
       }
     }
@@ -194,19 +196,28 @@ final class LeaseTable {
     return context.getClock().readNanos();
   }
 
-  /** One key's leases and waiters, oldest first. A key with waiters has a lease. */
+  /** One key's leases and waiters, oldest first. A key with waiters has a lease or is paused. */
   private final class KeyLeases {
     private final Key key;
     private final List<Lease> leases = new ArrayList<>(1);
     private final List<Waiter> waiters = new ArrayList<>();
+    private boolean paused;
 
     KeyLeases(Key key) {
       this.key = key;
     }
 
+    /** Keeps a hot key whose reads fail from retrying them at network speed. */
+    void pauseGrants() {
+      if (!paused) {
+        paused = true;
+        context.schedule(RETRY_DELAY_NANOS, () -> updateKey(key, _ -> paused = false));
+      }
+    }
+
     boolean grantIfUncovered(Waiter waiter) {
       long nowNanos = readNanos();
-      if (leases.size() >= MAX_LEASES_PER_KEY || isCovered(waiter, nowNanos)) {
+      if (paused || leases.size() >= MAX_LEASES_PER_KEY || isCovered(waiter, nowNanos)) {
         return false;
       }
       long appliedPosition = state.getAppliedPosition(key.getSlot());

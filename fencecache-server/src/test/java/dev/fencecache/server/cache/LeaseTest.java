@@ -106,6 +106,8 @@ class LeaseTest {
     node.sendMessage(new CacheMessage.ReleaseLease(KEY, holder.getLease().leaseId(), error));
 
     assertThat(waiter.getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(newWaiter.isWaiting()).isTrue();
+    fixture.advanceMillis(11);
     assertThat(newWaiter.getLease().leaseFloor()).isEqualTo(1);
   }
 
