@@ -56,14 +56,14 @@ class PipelineTest {
   @Test
   void readsAgainWhenAnswerExpiresBehindSlowerKey() {
     client.paused = true;
-    caller.sendCommands("MGET a b");
+    caller.sendCommands("MGET a a");
     client.pendingCalls.removeFirst().run();
     client.putRow("a", "2");
     client.stalenessFloor = 2;
 
     client.resume();
 
-    assertThat(caller.receiveText()).isEqualTo(joinLines("*2", "$1", "2", "$-1"));
+    assertThat(caller.receiveText()).isEqualTo(joinLines("*2", "$1", "2", "$1", "2"));
   }
 
   @Test

@@ -8,6 +8,8 @@ import dev.fencecache.gateway.EmbeddedGateway.Caller;
 import dev.fencecache.gateway.resp.RedisWriteMode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResourceLimitTest {
   private static final String LARGEST_VALUE = "v".repeat(Limits.MAX_VALUE_BYTES);
@@ -77,8 +79,26 @@ class ResourceLimitTest {
     client.paused = true;
     caller.exchange("GET a\r\n".repeat(1000));
 
-    assertThat(client.pendingCalls).hasSize(256);
     assertThat(caller.channel().config().isAutoRead()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 512", "1048576, 2"})
+  void pacesReadsBySizeOfEarlierValues(int valueBytes, int expectedReadCount) {
+    client.putRow("a", "v".repeat(valueBytes));
+    caller.exchange("EXISTS a\r\n".repeat(20));
+    client.paused = true;
+
+    caller.sendCommands("EXISTS" + " a".repeat(1000));
+
+    assertThat(client.pendingCalls).hasSize(expectedReadCount);
+  }
+
+  @Test
+  void countsIncompleteHttpHeaders() {
+    gateway.openHttp().exchange("GET / HTTP/1.1\r\n" + "a:\r\n".repeat(3000));
+
+    assertThat(gateway.getBufferedBytes()).isGreaterThan(300_000);
   }
 
   @Test

@@ -22,16 +22,17 @@ public final class CommandQueue {
 
   private final ClusterClient client;
   private final ConnectionFloor floor;
+  private final ReadWindow readWindow;
   private final Output output;
   private final ArrayDeque<Command> started = new ArrayDeque<>();
   private final ArrayDeque<Command> waiting = new ArrayDeque<>();
   private long byteCount;
   private long replyCount;
-  private int startedKeyCount;
   private boolean advancing;
   private boolean advanceRequested;
 
-  public CommandQueue(ClusterClient client, Output output) {
+  public CommandQueue(ClusterClient client, ReadWindow.Total readTotal, Output output) {
+    this.readWindow = new ReadWindow(readTotal);
     this.client = client;
     this.floor = new ConnectionFloor(client);
     this.output = output;
@@ -54,7 +55,9 @@ public final class CommandQueue {
       while (advanceRequested) {
         advanceRequested = false;
         writeReplies();
-        advanceRequested |= startNextCommand();
+        boolean commandStarted = startNextCommand();
+        boolean readSent = readWindow.sendNextRead(exceedsByteLimit());
+        advanceRequested |= commandStarted || readSent;
       }
     } finally {
       advancing = false;
@@ -89,6 +92,7 @@ public final class CommandQueue {
     started.forEach(Command::cancel);
     started.clear();
     waiting.clear();
+    readWindow.discardUnsentReads();
     byteCount = 0;
   }
 
@@ -98,6 +102,10 @@ public final class CommandQueue {
 
   ConnectionFloor getFloor() {
     return floor;
+  }
+
+  ReadWindow getReadWindow() {
+    return readWindow;
   }
 
   boolean isFirst(Command command) {
@@ -120,17 +128,12 @@ public final class CommandQueue {
       }
       replyCount++;
       byteCount -= command.getByteCount();
-      if (command instanceof ReadCommand read) {
-        startedKeyCount -= read.getKeyCount();
-      }
     }
   }
 
   private boolean startNextCommand() {
     Command command = waiting.peekFirst();
-    if (command == null
-        || startedKeyCount >= Limits.MAX_READ_KEY_COUNT
-        || started.peekLast() instanceof CommitCommand) {
+    if (command == null || started.peekLast() instanceof CommitCommand) {
       return false;
     }
     if (command instanceof CommitCommand) {
@@ -138,7 +141,6 @@ public final class CommandQueue {
     }
     started.add(waiting.removeFirst());
     if (command instanceof ReadCommand read) {
-      startedKeyCount += read.getKeyCount();
       read.start();
     }
     return true;

@@ -17,6 +17,7 @@ public final class KeyRead implements ReadCallback {
   private @Nullable Answer answer;
   private @Nullable FenceCacheException error;
   private long ageNanos;
+  private int chargedBytes;
 
   KeyRead(ReadCommand command, Key key) {
     this.command = command;
@@ -43,6 +44,7 @@ public final class KeyRead implements ReadCallback {
 
   @Override
   public void onAnswer(Answer newAnswer, long newAgeNanos) {
+    command.getQueue().getReadWindow().completeRead(chargedBytes, countValueBytes(newAnswer));
     if (command.tryReserve(countValueBytes(newAnswer))) {
       answer = newAnswer;
       ageNanos = newAgeNanos;
@@ -52,6 +54,7 @@ public final class KeyRead implements ReadCallback {
 
   @Override
   public void onFailure(FenceCacheException failure) {
+    command.getQueue().getReadWindow().completeRead(chargedBytes, chargedBytes);
     if (failure instanceof HistoryChangedException) {
       command.recordHistoryChange();
     } else {
@@ -62,6 +65,15 @@ public final class KeyRead implements ReadCallback {
 
   public boolean hasAnswer() {
     return answer != null;
+  }
+
+  boolean isNextToReply() {
+    return command.getQueue().isFirst(command);
+  }
+
+  void send(int expectedBytes) {
+    chargedBytes = expectedBytes;
+    command.sendRead(this);
   }
 
   boolean needsRead() {

@@ -152,6 +152,18 @@ public final class ReadCommand extends Command {
     return true;
   }
 
+  CommandQueue getQueue() {
+    return queue;
+  }
+
+  void sendRead(KeyRead read) {
+    if (failure == null) {
+      queue.getClient().read(read.getKey(), requirement, read);
+    } else {
+      read.onFailure(failure);
+    }
+  }
+
   void recordHistoryChange() {
     historyChanged = true;
   }
@@ -196,7 +208,7 @@ public final class ReadCommand extends Command {
     for (KeyRead read : reads) {
       if (failure == null && read.needsRead()) {
         pendingStepCount++;
-        queue.getClient().read(read.getKey(), requirement, read);
+        queue.getReadWindow().addRead(read);
       }
     }
     completeStep();

@@ -3,6 +3,7 @@ package dev.fencecache.gateway.connection;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.gateway.command.ClusterClient;
+import dev.fencecache.gateway.command.ReadWindow;
 import dev.fencecache.transport.AccessPolicy;
 import java.util.Collections;
 import java.util.Comparator;
@@ -18,6 +19,7 @@ public final class ConnectionRegistry {
   private final ConnectionLimits limits;
   private final Metrics metrics;
   private final Set<GatewayConnection> connections = new LinkedHashSet<>();
+  private final ReadWindow.Total readTotal = new ReadWindow.Total();
   private final Counter requestCounter;
   private final Counter acceptedCounter;
   private long bufferedBytes;
@@ -86,6 +88,10 @@ public final class ConnectionRegistry {
 
   ClusterClient getClient() {
     return client;
+  }
+
+  ReadWindow.Total getReadTotal() {
+    return readTotal;
   }
 
   void add(GatewayConnection connection) {

@@ -56,7 +56,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   protected GatewayConnection(ConnectionRegistry registry, Channel channel) {
     this.registry = registry;
     this.channel = channel;
-    this.queue = new CommandQueue(registry.getClient(), this);
+    this.queue = new CommandQueue(registry.getClient(), registry.getReadTotal(), this);
   }
 
   /** Takes ownership of an inbound message. */
@@ -78,9 +78,6 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   protected abstract boolean shouldReadAhead();
 
   protected abstract boolean isAuthenticated();
-
-  /** Returns whether the connection may stay open indefinitely between requests. */
-  protected abstract boolean mayIdle();
 
   @Override
   public final void handlerAdded(ChannelHandlerContext context) {
@@ -179,7 +176,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   }
 
   final long measureStallNanos(long nowNanos) {
-    boolean idle = mayIdle() && state == State.OPEN && reportedBytes == 0;
+    boolean idle = state == State.OPEN && reportedBytes == 0;
     boolean progressed = idle || queue.getReplyCount() != replyCountAtStallStart;
     if (replyCountAtStallStart < 0 || (progressed && isAuthenticated())) {
       replyCountAtStallStart = queue.getReplyCount();

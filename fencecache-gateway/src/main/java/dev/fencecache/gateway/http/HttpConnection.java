@@ -1,5 +1,7 @@
 package dev.fencecache.gateway.http;
 
+import static dev.fencecache.gateway.http.MeasuredRequestDecoder.MAX_HEADER_BYTES;
+import static dev.fencecache.gateway.http.MeasuredRequestDecoder.MAX_REQUEST_LINE_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.core.data.Limits;
@@ -13,13 +15,11 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
@@ -37,16 +37,16 @@ import org.jspecify.annotations.Nullable;
  * every response, interim ones and refusals included, through the queue to keep their order.
  */
 public final class HttpConnection extends GatewayConnection {
-  private static final int MAX_REQUEST_LINE_BYTES = 4096;
-  private static final int MAX_HEADER_BYTES = 8192;
   private static final int MAX_BATCH_BODY_BYTES = 2 << 20;
 
   /** The approximate heap size of a decoded object or header, beyond its text. */
   private static final int OBJECT_OVERHEAD_BYTES = 128;
 
+  private final MeasuredRequestDecoder decoder = new MeasuredRequestDecoder();
   private final HttpRouter router;
   private final ArrayDeque<HttpObject> input = new ArrayDeque<>();
   private long inputBytes;
+  private boolean authenticated;
   private @Nullable HttpRequest currentRequest;
   private ByteArrayOutputStream currentBody = new ByteArrayOutputStream(0);
 
@@ -56,16 +56,8 @@ public final class HttpConnection extends GatewayConnection {
   }
 
   public static void initializeChannel(ConnectionRegistry registry, Channel channel) {
-    HttpDecoderConfig decoderConfig =
-        new HttpDecoderConfig()
-            .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-            .setMaxHeaderSize(MAX_HEADER_BYTES);
-    channel
-        .pipeline()
-        .addLast(
-            new HttpRequestDecoder(decoderConfig),
-            new HttpResponseEncoder(),
-            new HttpConnection(registry, channel));
+    var connection = new HttpConnection(registry, channel);
+    channel.pipeline().addLast(connection.decoder, new HttpResponseEncoder(), connection);
   }
 
   @Override
@@ -112,7 +104,8 @@ public final class HttpConnection extends GatewayConnection {
   @Override
   protected long getInputBytes() {
     // The body's array doubles as it grows.
-    return inputBytes
+    return decoder.getByteCount()
+        + inputBytes
         + (currentRequest == null ? 0 : countBytes(currentRequest))
         + 2L * currentBody.size();
   }
@@ -130,21 +123,15 @@ public final class HttpConnection extends GatewayConnection {
     return input.isEmpty();
   }
 
-  /** Returns true, because a request that fails authentication closes the connection. */
   @Override
   protected boolean isAuthenticated() {
-    return true;
-  }
-
-  /** Returns false, because an incomplete header in the decoder looks like an idle connection. */
-  @Override
-  protected boolean mayIdle() {
-    return false;
+    return authenticated;
   }
 
   private void startRequest(HttpRequest request) {
     currentRequest = request;
     HttpAuthorizer.authorizeRequest(request, registry.getAccessPolicy());
+    authenticated = true;
     checkBodySize(request, HttpUtil.getContentLength(request, 0L));
     if (request.headers().contains(HttpHeaderNames.CONTENT_ENCODING)
         || request.headers().contains(HttpHeaderNames.CONTENT_RANGE)) {

@@ -95,11 +95,6 @@ public final class RespConnection extends GatewayConnection {
     return dispatcher.isAuthenticated();
   }
 
-  @Override
-  protected boolean mayIdle() {
-    return true;
-  }
-
   private void releaseBuffer() {
     input.release();
     input = Unpooled.EMPTY_BUFFER;
