@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends big-endian primitives to a buffer. {@link WireReader} is its inverse. */
 public final class WireWriter {
+  private static final int MIN_EXACT_GROWTH_BYTES = 64 * 1024;
+  private static final int TRAILING_FIELD_BYTES = 256;
+
   private final ByteBuf buffer;
 
   public WireWriter(ByteBuf buffer) {
@@ -55,6 +58,10 @@ public final class WireWriter {
   public WireWriter writeNullableBytes(byte @Nullable [] bytes) {
     if (bytes == null) {
       return writeInt(-1);
+    }
+    if (bytes.length > Math.max(buffer.capacity(), MIN_EXACT_GROWTH_BYTES)) {
+      // Netty would round up to a power of two, doubling the memory of a frame with a 1 MiB value.
+      buffer.capacity(buffer.writerIndex() + bytes.length + TRAILING_FIELD_BYTES);
     }
     buffer.writeInt(bytes.length).writeBytes(bytes);
     return this;
