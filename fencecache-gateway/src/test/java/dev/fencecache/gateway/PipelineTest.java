@@ -27,6 +27,7 @@ class PipelineTest {
 
   @Test
   void readsAgainWhenLaterCommandGotOlderVersion() {
+    caller.sendCommands("GET a");
     client.paused = true;
     caller.sendCommands("GET a", "GET a");
     client.pendingCalls.removeLast().run();
@@ -75,6 +76,7 @@ class PipelineTest {
 
   @Test
   void ordersCommitsAndReadsAsSent() {
+    caller.sendCommands("GET a");
     client.paused = true;
     caller.sendCommands("GET a", "DB.PUT a 2", "DB.PUT a 3", "GET a");
 

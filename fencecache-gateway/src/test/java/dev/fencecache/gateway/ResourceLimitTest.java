@@ -7,6 +7,7 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.gateway.EmbeddedGateway.Caller;
 import dev.fencecache.gateway.resp.RedisWriteMode;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,6 +51,7 @@ class ResourceLimitTest {
   @Test
   void boundsAnswersThatWaitBehindSlowCommand() {
     client.putRow("a", LARGEST_VALUE);
+    caller.sendCommands("GET b");
     client.paused = true;
     caller.exchange("EXISTS a\r\n".repeat(100));
     while (client.pendingCalls.size() > 1) {
@@ -92,6 +94,22 @@ class ResourceLimitTest {
     caller.sendCommands("EXISTS" + " a".repeat(1000));
 
     assertThat(client.pendingCalls).hasSize(expectedReadCount);
+  }
+
+  @Test
+  void sendsSmallReadWhileLargeReadsWaitForSharedWindow() {
+    client.putRow("a", LARGEST_VALUE);
+    List<Caller> largeReaders =
+        Stream.generate(() -> gateway.openResp(RedisWriteMode.REJECT)).limit(40).toList();
+    largeReaders.forEach(reader -> reader.sendCommands("EXISTS a"));
+    client.paused = true;
+    largeReaders.forEach(reader -> reader.sendCommands("EXISTS a"));
+    assertThat(client.pendingCalls).hasSize(17);
+    client.paused = false;
+
+    assertThat(caller.sendCommands("GET b")).isEqualTo(joinLines("$-1"));
+    client.resume();
+    assertThat(largeReaders).extracting(Caller::receiveText).containsOnly(joinLines(":1"));
   }
 
   @Test

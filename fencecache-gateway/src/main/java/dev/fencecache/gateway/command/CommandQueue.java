@@ -32,7 +32,7 @@ public final class CommandQueue {
   private boolean advanceRequested;
 
   public CommandQueue(ClusterClient client, ReadWindow.Total readTotal, Output output) {
-    this.readWindow = new ReadWindow(readTotal);
+    this.readWindow = new ReadWindow(readTotal, this);
     this.client = client;
     this.floor = new ConnectionFloor(client);
     this.output = output;
@@ -56,7 +56,7 @@ public final class CommandQueue {
         advanceRequested = false;
         writeReplies();
         boolean commandStarted = startNextCommand();
-        boolean readSent = readWindow.sendNextRead(exceedsByteLimit());
+        boolean readSent = readWindow.sendNextRead();
         advanceRequested |= commandStarted || readSent;
       }
     } finally {

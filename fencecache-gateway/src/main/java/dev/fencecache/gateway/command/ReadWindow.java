@@ -1,6 +1,7 @@
 package dev.fencecache.gateway.command;
 
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 
 /**
  * Paces one connection's reads by the bytes that their answers are expected to have. All
@@ -11,26 +12,48 @@ public final class ReadWindow {
   /** The least cost of a read, which stands for its processing time. */
   private static final int MIN_READ_BYTES = 4096;
 
-  private static final int INITIAL_READ_BYTES = 128 * 1024;
-
   /** A connection may have this much in flight whatever the others do. */
   private static final int GUARANTEED_BYTES = 8 * MIN_READ_BYTES;
 
   private static final int MAX_CONNECTION_BYTES = 2 << 20;
   private static final int MAX_GATEWAY_BYTES = 16 << 20;
 
-  /** The bytes in flight for all connections of a gateway. */
+  /** The bytes that all connections of a gateway have in flight beyond their guarantees. */
   public static final class Total {
+    private final LinkedHashSet<CommandQueue> blockedQueues = new LinkedHashSet<>();
     private long inFlightBytes;
+    private boolean resuming;
+
+    private boolean hasRoom() {
+      return inFlightBytes < MAX_GATEWAY_BYTES;
+    }
+
+    private void resumeBlockedQueues() {
+      if (resuming) {
+        return;
+      }
+      resuming = true;
+      try {
+        while (!blockedQueues.isEmpty() && hasRoom()) {
+          blockedQueues.removeFirst().advance();
+        }
+      } finally {
+        resuming = false;
+      }
+    }
   }
 
   private final Total total;
+  private final CommandQueue queue;
   private final ArrayDeque<KeyRead> unsentReads = new ArrayDeque<>();
+  // The first read goes alone, since nothing is known about the size of the values.
+  private int maxInFlightBytes = GUARANTEED_BYTES;
   private int inFlightBytes;
-  private int expectedReadBytes = INITIAL_READ_BYTES;
+  private int expectedReadBytes = GUARANTEED_BYTES;
 
-  ReadWindow(Total total) {
+  ReadWindow(Total total, CommandQueue queue) {
     this.total = total;
+    this.queue = queue;
   }
 
   /** Adds a read. The command that is next to reply goes first, since the others wait for it. */
@@ -43,12 +66,15 @@ public final class ReadWindow {
   }
 
   /** Sends one read if the window allows it, and returns whether it did. */
-  boolean sendNextRead(boolean onlyNextToReply) {
+  boolean sendNextRead() {
     KeyRead read = unsentReads.peekFirst();
-    boolean hasRoom =
-        inFlightBytes < GUARANTEED_BYTES
-            || (inFlightBytes < MAX_CONNECTION_BYTES && total.inFlightBytes < MAX_GATEWAY_BYTES);
-    if (read == null || !hasRoom || (onlyNextToReply && !read.isNextToReply())) {
+    if (read == null
+        || inFlightBytes >= maxInFlightBytes
+        || (queue.exceedsByteLimit() && !read.isNextToReply())) {
+      return false;
+    }
+    if (inFlightBytes + expectedReadBytes > GUARANTEED_BYTES && !total.hasRoom()) {
+      total.blockedQueues.add(queue);
       return false;
     }
     addInFlightBytes(expectedReadBytes);
@@ -60,14 +86,18 @@ public final class ReadWindow {
   void completeRead(int chargedBytes, int valueBytes) {
     addInFlightBytes(-chargedBytes);
     expectedReadBytes = Math.max(MIN_READ_BYTES, Math.max(valueBytes, expectedReadBytes / 4 * 3));
+    maxInFlightBytes = MAX_CONNECTION_BYTES;
+    total.resumeBlockedQueues();
   }
 
   void discardUnsentReads() {
     unsentReads.clear();
+    total.blockedQueues.remove(queue);
   }
 
   private void addInFlightBytes(int difference) {
+    total.inFlightBytes -= Math.max(0, inFlightBytes - GUARANTEED_BYTES);
     inFlightBytes += difference;
-    total.inFlightBytes += difference;
+    total.inFlightBytes += Math.max(0, inFlightBytes - GUARANTEED_BYTES);
   }
 }

@@ -32,7 +32,7 @@ public final class ConnectionRegistry {
     this.limits = limits;
     this.metrics = metrics;
     requestCounter = metrics.getCounter("gateway_requests_total");
-    acceptedCounter = metrics.getCounter("gateway_connections_total");
+    acceptedCounter = metrics.getCounter("gateway_accepted_connections_total");
     metrics.registerGauge("gateway_connections", connections::size);
     metrics.registerGauge("gateway_buffered_bytes", () -> (double) bufferedBytes);
   }

@@ -199,10 +199,11 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
         state = State.FINISHING;
       }
       channel.config().setAutoRead(state != State.OPEN || needsInput || shouldReadAhead());
+      // A channel whose output has ended reports Long.MAX_VALUE pending bytes, so this comes first.
+      reportActivity();
       if (state == State.FINISHING && queue.isEmpty()) {
         endOutput();
       }
-      reportActivity();
     } catch (RuntimeException e) {
       handleException(e);
     } finally {

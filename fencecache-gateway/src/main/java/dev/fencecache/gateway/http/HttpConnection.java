@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 public final class HttpConnection extends GatewayConnection {
   private static final int MAX_BATCH_BODY_BYTES = 2 << 20;
 
-  /** The approximate heap size of a decoded object or header, beyond its text. */
+  /** The approximate heap size of a decoded object, beyond its content. */
   private static final int OBJECT_OVERHEAD_BYTES = 128;
 
   private final MeasuredRequestDecoder decoder = new MeasuredRequestDecoder();
@@ -114,6 +114,7 @@ public final class HttpConnection extends GatewayConnection {
   protected void releaseInput() {
     input.forEach(ReferenceCountUtil::release);
     input.clear();
+    decoder.discardIncompleteRequest();
     inputBytes = 0;
     clearCurrentRequest();
   }
@@ -226,10 +227,7 @@ public final class HttpConnection extends GatewayConnection {
 
   private static long countBytes(HttpObject object) {
     return switch (object) {
-      case HttpRequest request ->
-          MAX_REQUEST_LINE_BYTES
-              + MAX_HEADER_BYTES
-              + (long) request.headers().size() * OBJECT_OVERHEAD_BYTES;
+      case HttpRequest request -> MeasuredRequestDecoder.countHeaderBytes(request);
       case HttpContent content -> OBJECT_OVERHEAD_BYTES + content.content().readableBytes();
       default -> OBJECT_OVERHEAD_BYTES;
     };

@@ -3,8 +3,10 @@ package dev.fencecache.gateway.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Netty's request decoder, with an estimate of the memory that an incomplete header holds in it.
@@ -13,10 +15,10 @@ final class MeasuredRequestDecoder extends HttpRequestDecoder {
   static final int MAX_REQUEST_LINE_BYTES = 4096;
   static final int MAX_HEADER_BYTES = 8192;
 
-  /** A header line of four bytes becomes objects of about 128 bytes. */
-  private static final int MAX_EXPANSION_FACTOR = 32;
+  /** The approximate heap size of a header's objects, beyond its text. */
+  private static final int HEADER_OVERHEAD_BYTES = 128;
 
-  private long incompleteBytes;
+  private @Nullable HttpMessage incompleteRequest;
 
   MeasuredRequestDecoder() {
     super(
@@ -25,16 +27,40 @@ final class MeasuredRequestDecoder extends HttpRequestDecoder {
             .setMaxHeaderSize(MAX_HEADER_BYTES));
   }
 
+  /** Returns an upper estimate of the heap size of a request's line and headers. */
+  static long countHeaderBytes(HttpMessage request) {
+    return MAX_REQUEST_LINE_BYTES
+        + MAX_HEADER_BYTES
+        + (long) request.headers().size() * HEADER_OVERHEAD_BYTES;
+  }
+
   long getByteCount() {
-    return MAX_EXPANSION_FACTOR * incompleteBytes + internalBuffer().capacity();
+    return internalBuffer().capacity()
+        + (incompleteRequest == null ? 0 : countHeaderBytes(incompleteRequest));
+  }
+
+  /**
+   * Frees the headers now; a closed channel stays reachable until the event loop deregisters it.
+   */
+  void discardIncompleteRequest() {
+    if (incompleteRequest != null) {
+      incompleteRequest.headers().clear();
+    }
+  }
+
+  @Override
+  protected HttpMessage createMessage(String[] requestLine) throws Exception {
+    HttpMessage request = super.createMessage(requestLine);
+    incompleteRequest = request;
+    return request;
   }
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output)
       throws Exception {
-    int readableBytes = input.readableBytes();
     super.decode(context, input, output);
-    incompleteBytes =
-        output.isEmpty() ? incompleteBytes + readableBytes - input.readableBytes() : 0;
+    if (!output.isEmpty()) {
+      incompleteRequest = null;
+    }
   }
 }

@@ -1,0 +1,91 @@
+package dev.fencecache.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.gateway.resp.RedisWriteMode;
+import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.transport.TransportSettings;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** What only real sockets show: half-closed connections and refusals at accept. */
+@Timeout(60)
+class GatewaySocketTest {
+  private final NettyRuntime runtime =
+      new NettyRuntime("gateway-1", TransportSettings.createDefault());
+  private final InetSocketAddress anyPort =
+      new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  private final Gateway gateway =
+      new Gateway(
+          runtime,
+          new ScriptedClient(),
+          new GatewaySettings(
+              anyPort,
+              anyPort,
+              RedisWriteMode.REJECT,
+              EmbeddedGateway.ANONYMOUS,
+              null,
+              EmbeddedGateway.LIMITS));
+
+  @AfterEach
+  void closeRuntime() {
+    runtime.close();
+  }
+
+  @Test
+  void answersCallerThatHasEndedItsOutput() throws IOException {
+    try (Socket caller = sendText(gateway.getRespAddress(), "DB.PUT a 1\nGET a\n")) {
+      caller.shutdownOutput();
+
+      assertThat(caller.getInputStream()).hasContent(":1\r\n$1\r\n1\r\n");
+    }
+  }
+
+  @Test
+  void countsNoBufferForConnectionThatIsClosing() throws IOException {
+    try (Socket caller = sendText(gateway.getRespAddress(), "QUIT\n")) {
+      assertThat(caller.getInputStream()).hasContent("+OK\r\n");
+
+      assertThat(
+              runtime.call(
+                  () ->
+                      runtime
+                          .getMetrics()
+                          .getCounter("gateway_disconnects_total", "reason", "buffer_limit")
+                          .getCount()))
+          .isZero();
+    }
+  }
+
+  @Test
+  void namesConnectionLimitInRefusal() throws IOException {
+    var callers = new ArrayList<Socket>();
+    while (callers.size() < EmbeddedGateway.LIMITS.maxConnectionCount()) {
+      callers.add(sendText(gateway.getRespAddress(), "PING\n"));
+      assertThat(callers.getLast().getInputStream().read()).isEqualTo('+');
+    }
+
+    try (Socket refused = sendText(gateway.getHttpAddress(), "")) {
+      assertThat(refused.getInputStream())
+          .asString(UTF_8)
+          .startsWith("HTTP/1.1 503")
+          .contains("max_connection_count=3");
+    }
+    for (Socket caller : callers) {
+      caller.close();
+    }
+  }
+
+  private static Socket sendText(InetSocketAddress address, String text) throws IOException {
+    var socket = new Socket(address.getAddress(), address.getPort());
+    socket.getOutputStream().write(text.getBytes(UTF_8));
+    return socket;
+  }
+}
