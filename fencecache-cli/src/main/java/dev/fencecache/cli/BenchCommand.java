@@ -9,5 +9,6 @@ import picocli.CommandLine.Command;
     description = "Run a benchmark.",
     subcommands = {
       BenchStoreCommand.class,
+      BenchRelayCommand.class,
     })
 final class BenchCommand {}

@@ -11,6 +11,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.simulatedruntime.SimulatedProcess;
+import dev.fencecache.simulatedruntime.database.SimulatedDatabase;
 import dev.fencecache.simulator.cluster.ClusterPlan;
 import dev.fencecache.simulator.cluster.DatabaseKind;
 import dev.fencecache.simulator.cluster.SimulatedCluster;
@@ -227,6 +228,24 @@ class FailureScenarioTest {
     scenario.cluster.checkReadCapacity();
   }
 
+  @Test
+  void databaseErrorsOnHotKeyCauseNoStampedeAndEvictNothing() {
+    Scenario scenario = startWithCachedValue(DatabaseKind.EXACT);
+    Key otherKey = Key.of("product:2");
+    scenario.generateReads(10, 1, () -> otherKey);
+    scenario.commitWithoutClient(KEY, "v2");
+    setFailingReads(scenario, true);
+    long readCount = scenario.getDatabaseReadCount();
+
+    scenario.generateReads(5000, 10, () -> KEY);
+
+    assertThat(scenario.getDatabaseReadCount() - readCount).isLessThan(5000);
+    assertThat(scenario.generateReads(10, 1, () -> otherKey)).isEqualTo(1.0);
+    setFailingReads(scenario, false);
+    scenario.generateReads(5000, 1, () -> KEY);
+    assertServedFromCache(scenario, "v2");
+  }
+
   @ParameterizedTest
   @EnumSource(DatabaseKind.class)
   void absenceObeysTheBoundAndVersionsDoNotRestart(DatabaseKind database) {
@@ -265,5 +284,11 @@ class FailureScenarioTest {
     long readCount = scenario.getDatabaseReadCount();
     assertThat(scenario.readRepeatedly(scenario.reader, 6)).containsOnly(expected);
     assertThat(scenario.getDatabaseReadCount()).isEqualTo(readCount);
+  }
+
+  private static void setFailingReads(Scenario scenario, boolean failing) {
+    for (String id : List.of("primary-1", "replica-1", "replica-2")) {
+      ((SimulatedDatabase) scenario.cluster.getDatabase(id)).setFailingReads(failing);
+    }
   }
 }
