@@ -10,6 +10,7 @@ import dev.fencecache.client.exception.VersionConflictException;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.OriginMessage;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -32,6 +33,16 @@ class CommitTest {
     cluster.advanceMillis(60);
 
     assertThat(cluster.readText(reader, "a")).isEqualTo("new");
+  }
+
+  @Test
+  void sendsDeferredDeletesToTrackingNodesBeforeClosing() {
+    cluster.commitText(client, "a", "new");
+    client.close();
+    cluster.advanceMillis(1);
+
+    assertThat(cluster.getOwner("a", 3).listReceived(CacheMessage.Delete.class)).hasSize(1);
+    assertThat(cluster.getOwner("a", 4).listReceived(CacheMessage.class)).isEmpty();
   }
 
   @Test

@@ -29,6 +29,17 @@ class RoutingTest {
   }
 
   @Test
+  void servesFromSecondCopyAfterOwnerDies() {
+    cluster.readText(client, "a");
+    cluster.advanceMillis(50);
+    cluster.getOwner("a", 0).process.kill();
+
+    assertThat(cluster.readText(client, "a")).isEqualTo("old");
+    assertThat(cluster.listReceived(OriginMessage.ReadRequest.class)).hasSize(1);
+    assertThat(cluster.getOwner("a", 2).entries).isEmpty();
+  }
+
+  @Test
   void avoidsPausedNodeUntilItAnswersPings() {
     FakeNode owner = cluster.getOwner("a", 0);
     owner.process.pause();

@@ -1,35 +1,82 @@
 package dev.fencecache.client.engine;
 
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
+import org.jspecify.annotations.Nullable;
 
-/** Tells cache nodes of this client's commits. Confined to the event loop. */
+/**
+ * Keeps every copy of a key up to date with this client's commits and fills. Confined to the event
+ * loop.
+ */
 final class CacheUpdater {
+  /** A larger value would delay the urgent message that it shares a write with. */
+  private static final int MAX_DEFERRED_VALUE_BYTES = 32 * 1024;
+
   private final Router router;
 
   CacheUpdater(Router router) {
     this.router = router;
   }
 
-  /** Sends a delete to each written key's owner. The stream covers a delete that is lost. */
+  /**
+   * Sends each write's numbered delete to the nodes that track its slot, and to the node that now
+   * serves it. Only the latter is urgent. The stream covers a delete that is lost.
+   */
   void sendInvalidations(Transaction transaction, OriginMessage.CommitReply reply) {
-    Receipt receipt = reply.receipt();
     for (int index = 0; index < transaction.writes().size(); index++) {
-      Write write = transaction.writes().get(index);
-      var delete =
-          new CacheMessage.Delete(
-              receipt.historyId(),
-              receipt.toRecord(index, write),
-              reply.invalidationSignatures().get(index));
-      for (Peer node : router.getPreferenceList(write.key())) {
-        node.sendMessage(delete);
-        if (node.isResponsive()) {
-          break;
-        }
+      sendInvalidation(transaction.writes().get(index), index, reply);
+    }
+  }
+
+  /** Offers the fill that {@code filledNode} received to the key's other copies. */
+  void copyFill(Key key, SignedAnswer answer, Peer filledNode) {
+    int remainingCopyCount = router.getView().copyCount();
+    for (Peer node : router.getPreferenceList(key)) {
+      if (node.isConnected()
+          && remainingCopyCount-- > 0
+          && !node.equals(filledNode)
+          && node.isWritable()) {
+        sendMessage(
+            node,
+            new CacheMessage.Fill(key, CacheMessage.NO_LEASE, answer),
+            isLarge(answer.answer().value()));
       }
     }
+  }
+
+  private void sendInvalidation(Write write, int index, OriginMessage.CommitReply reply) {
+    Receipt receipt = reply.receipt();
+    var delete =
+        new CacheMessage.Delete(
+            receipt.historyId(),
+            receipt.toRecord(index, write),
+            reply.invalidationSignatures().get(index));
+    Peer[] nodes = router.getPreferenceList(write.key());
+    int servingRank = router.selectRank(nodes, 0);
+    for (int rank = 0; rank < nodes.length; rank++) {
+      Peer node = nodes[rank];
+      boolean serving = rank == servingRank;
+      if (node.isConnected() && (serving || rank < router.getView().getTrackingCount())) {
+        sendMessage(node, delete, serving);
+      }
+    }
+  }
+
+  private static void sendMessage(Peer node, Message message, boolean immediately) {
+    if (immediately) {
+      node.sendMessage(message);
+    } else {
+      node.deferMessage(message);
+    }
+  }
+
+  private static boolean isLarge(byte @Nullable [] value) {
+    return value != null && value.length > MAX_DEFERRED_VALUE_BYTES;
   }
 }

@@ -37,6 +37,7 @@ final class LeaseFill extends OriginRead {
   @Override
   void onAnswer(SignedAnswer answer, @Nullable LogPosition probe) {
     cacheNode.sendMessage(new CacheMessage.Fill(key, grant.leaseId(), answer));
+    engine.cacheUpdater.copyFill(key, answer, cacheNode);
     callback.onSuccess(answer.answer().extendThrough(grant.promisedThrough()));
   }
 

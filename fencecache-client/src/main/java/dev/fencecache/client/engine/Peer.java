@@ -25,6 +25,7 @@ final class Peer implements ConnectionHandler {
   private final DeadlineQueue deadlines;
   private final PeerLink link;
   private final PeerHealth health;
+  private final DeferredMessages deferredMessages;
   private final Map<Long, Call> calls = new HashMap<>();
   private long nextCallId = 1;
   private long repliedAtNanos;
@@ -39,6 +40,7 @@ final class Peer implements ConnectionHandler {
     this.repliedAtNanos = clock.readNanos();
     this.health = new PeerHealth(context, deadlines, this);
     this.link = new PeerLink(context, member, this);
+    this.deferredMessages = new DeferredMessages(clock, deadlines, link);
   }
 
   /** Returns whether a call can be sent. */
@@ -51,8 +53,18 @@ final class Peer implements ConnectionHandler {
     return isConnected() && !health.isSuspected();
   }
 
+  boolean isWritable() {
+    return link.isWritable();
+  }
+
   void sendMessage(Message message) {
+    deferredMessages.sendMessages();
     link.send(message);
+  }
+
+  /** Sends {@code message} ahead of the next urgent one, or after a short delay. */
+  void deferMessage(Message message) {
+    deferredMessages.addMessage(message);
   }
 
   void sendCall(Call call) {
@@ -60,7 +72,7 @@ final class Peer implements ConnectionHandler {
     call.sentAtNanos = clock.readNanos();
     calls.put(call.callId, call);
     deadlines.schedule(call, call.sentAtNanos + SLOW_CALL_NANOS);
-    link.send(call.createRequest());
+    sendMessage(call.createRequest());
   }
 
   /** Ends every call in progress with {@link Call#onLoss}. */
@@ -73,6 +85,7 @@ final class Peer implements ConnectionHandler {
 
   void close() {
     connected = false;
+    deferredMessages.sendMessages();
     link.close();
     abandonCalls("is no longer used");
   }

@@ -113,13 +113,12 @@ final class ReadOperation extends Operation {
 
   private @Nullable Peer takeNextCacheNode() {
     Peer[] nodes = engine.router.getPreferenceList(key);
-    for (int rank = 0; rank < nodes.length; rank++) {
-      if ((triedRanks & (1 << rank)) == 0 && nodes[rank].isResponsive()) {
-        triedRanks |= 1 << rank;
-        return nodes[rank];
-      }
+    int rank = engine.router.selectRank(nodes, triedRanks);
+    if (rank == Router.NO_RANK) {
+      return null;
     }
-    return null;
+    triedRanks |= 1 << rank;
+    return nodes[rank];
   }
 
   /** Returns {@code answer} to the caller if it passes the freshness rule, and retries if not. */

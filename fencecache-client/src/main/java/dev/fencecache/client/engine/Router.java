@@ -13,12 +13,15 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Maps keys and roles to peers, following the view. Confined to the event loop. */
 final class Router {
   /** The view of a client that has not reached a seed. */
   static final ClusterView EMPTY_VIEW = new ClusterView(-1, List.of(), 1, List.of());
+
+  static final int NO_RANK = -1;
 
   private final NodeContext context;
   private final DeadlineQueue deadlines;
@@ -95,6 +98,15 @@ final class Router {
     return preferenceLists[slot];
   }
 
+  /**
+   * Returns the rank of the node to ask, or {@link #NO_RANK} if none is likely to answer.
+   *
+   * @param excludedRanks a bit for each rank that must not be returned
+   */
+  int selectRank(Peer[] nodes, int excludedRanks) {
+    return findRank(nodes, nodes.length, excludedRanks, Peer::isResponsive);
+  }
+
   List<ReplicaState> getReplicas() {
     return replicas;
   }
@@ -114,6 +126,16 @@ final class Router {
 
   void reportPrimaryError(RequestError error) {
     locator.reportError(error);
+  }
+
+  private static int findRank(
+      Peer[] nodes, int rankCount, int excludedRanks, Predicate<Peer> condition) {
+    for (int rank = 0; rank < Math.min(rankCount, nodes.length); rank++) {
+      if ((excludedRanks & (1 << rank)) == 0 && condition.test(nodes[rank])) {
+        return rank;
+      }
+    }
+    return NO_RANK;
   }
 
   private void changePrimary(Member member) {
