@@ -45,6 +45,17 @@ class CommitTest {
     assertThat(cluster.getOwner("a", 4).listReceived(CacheMessage.class)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void offersValueToBothCopiesOnlyWithExactReceipt(boolean exact) {
+    cluster.database.receiptOffset = exact ? 0 : 2;
+    cluster.commitText(client, "a", "new");
+    cluster.advanceMillis(50);
+
+    assertThat(cluster.listReceived(CacheMessage.Replace.class)).hasSize(exact ? 2 : 0);
+    assertThat(cluster.listReceived(CacheMessage.Delete.class)).hasSize(exact ? 2 : 4);
+  }
+
   @Test
   void changesNothingOnVersionConflict() {
     long version = cluster.commitText(client, "a", "first").getVersion();

@@ -26,7 +26,8 @@ final class CacheUpdater {
 
   /**
    * Sends each write's numbered delete to the nodes that track its slot, and to the node that now
-   * serves it. Only the latter is urgent. The stream covers a delete that is lost.
+   * serves it. Only the latter is urgent. The copies get the new value too, which saves a refill.
+   * The stream covers a delete that is lost.
    */
   void sendInvalidations(Transaction transaction, OriginMessage.CommitReply reply) {
     for (int index = 0; index < transaction.writes().size(); index++) {
@@ -57,12 +58,27 @@ final class CacheUpdater {
             receipt.historyId(),
             receipt.toRecord(index, write),
             reply.invalidationSignatures().get(index));
+    // An inexact receipt does not prove that this value is the key's last at its position.
+    CacheMessage.Replace replace =
+        receipt.exact() && !router.isUncached(write.key())
+            ? new CacheMessage.Replace(
+                delete,
+                new SignedAnswer(
+                    receipt.toAnswer(index, write), reply.answerSignatures().get(index)))
+            : null;
+    int remainingCopyCount = router.getView().copyCount();
     Peer[] nodes = router.getPreferenceList(write.key());
     int servingRank = router.selectRank(nodes, 0);
     for (int rank = 0; rank < nodes.length; rank++) {
       Peer node = nodes[rank];
       boolean serving = rank == servingRank;
-      if (node.isConnected() && (serving || rank < router.getView().getTrackingCount())) {
+      if (!node.isConnected()) {
+        continue;
+      }
+      boolean keepsValue = remainingCopyCount-- > 0 || serving;
+      if (replace != null && keepsValue && node.isWritable()) {
+        sendMessage(node, replace, serving || isLarge(write.value()));
+      } else if (keepsValue || rank < router.getView().getTrackingCount()) {
         sendMessage(node, delete, serving);
       }
     }
