@@ -202,6 +202,15 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
       return this;
     }
 
+    /**
+     * Sets the least time after which an unanswered read also goes to a second node; the client
+     * raises it to suit the network. The default of 3 ms suits a latency goal of 10 ms.
+     */
+    public Builder minHedgeDelay(Duration minHedgeDelay) {
+      settings = settings.withMinHedgeDelay(minHedgeDelay);
+      return this;
+    }
+
     /** Sets the name by which nodes know this client. The default is a random one. */
     public Builder clientId(String clientId) {
       this.clientId = clientId;

@@ -26,8 +26,11 @@ abstract class Call extends DeadlineQueue.Entry {
 
   abstract void onError(RequestError error);
 
-  /** The reply is overdue. It is still delivered if it arrives. */
-  abstract void onSlow();
+  /**
+   * The reply is overdue; it is still delivered if it arrives. Called at doubling intervals until
+   * it returns true, which means that nothing depends on this call any longer.
+   */
+  abstract boolean onSlow();
 
   /** No reply will be delivered. The peer may have executed the request. */
   void onLoss(String cause) {

@@ -8,6 +8,7 @@ import java.time.Duration;
  *
  * @param timeout how long a call may take
  * @param probeInterval the time between probes, and so the granularity of proven ages
+ * @param minHedgeDelay the least time after which a read is sent to a second node
  * @param maxPendingReadCount keys being read beyond this count are refused
  * @param maxPendingCommitBytes commits in progress beyond this size are refused
  * @param maxSessionKeyCount a session with more key floors folds the lower half into its {@code
@@ -16,17 +17,25 @@ import java.time.Duration;
 public record ClientSettings(
     Duration timeout,
     Duration probeInterval,
+    Duration minHedgeDelay,
     int maxPendingReadCount,
     int maxPendingCommitBytes,
     int maxSessionKeyCount) {
   static final Duration MAX_TIMEOUT = Duration.ofHours(1);
 
   public static final ClientSettings DEFAULTS =
-      new ClientSettings(Duration.ofSeconds(3), Duration.ofMillis(100), 65_536, 64 << 20, 262_144);
+      new ClientSettings(
+          Duration.ofSeconds(3),
+          Duration.ofMillis(100),
+          Duration.ofMillis(3),
+          65_536,
+          64 << 20,
+          262_144);
 
   public ClientSettings {
     checkTimeout(timeout);
     Limits.checkRange("probe_interval_ms", probeInterval.toMillis(), 1, 4000);
+    Limits.checkRange("min_hedge_delay_ms", minHedgeDelay.toMillis(), 1, 1000);
     Limits.checkRange("max_pending_read_count", maxPendingReadCount, 1, Integer.MAX_VALUE);
     Limits.checkRange("max_pending_commit_bytes", maxPendingCommitBytes, 1, Integer.MAX_VALUE);
     Limits.checkRange("max_session_key_count", maxSessionKeyCount, 1, 1 << 24);
@@ -42,17 +51,42 @@ public record ClientSettings(
 
   public ClientSettings withTimeout(Duration timeout) {
     return new ClientSettings(
-        timeout, probeInterval, maxPendingReadCount, maxPendingCommitBytes, maxSessionKeyCount);
+        timeout,
+        probeInterval,
+        minHedgeDelay,
+        maxPendingReadCount,
+        maxPendingCommitBytes,
+        maxSessionKeyCount);
   }
 
   public ClientSettings withProbeInterval(Duration probeInterval) {
     return new ClientSettings(
-        timeout, probeInterval, maxPendingReadCount, maxPendingCommitBytes, maxSessionKeyCount);
+        timeout,
+        probeInterval,
+        minHedgeDelay,
+        maxPendingReadCount,
+        maxPendingCommitBytes,
+        maxSessionKeyCount);
+  }
+
+  public ClientSettings withMinHedgeDelay(Duration minHedgeDelay) {
+    return new ClientSettings(
+        timeout,
+        probeInterval,
+        minHedgeDelay,
+        maxPendingReadCount,
+        maxPendingCommitBytes,
+        maxSessionKeyCount);
   }
 
   public ClientSettings withLimits(
       int maxPendingReadCount, int maxPendingCommitBytes, int maxSessionKeyCount) {
     return new ClientSettings(
-        timeout, probeInterval, maxPendingReadCount, maxPendingCommitBytes, maxSessionKeyCount);
+        timeout,
+        probeInterval,
+        minHedgeDelay,
+        maxPendingReadCount,
+        maxPendingCommitBytes,
+        maxSessionKeyCount);
   }
 }

@@ -175,8 +175,9 @@ final class CommitOperation extends Operation {
     }
 
     @Override
-    void onSlow() {
+    boolean onSlow() {
       engine.router.reportSlowPrimary();
+      return isFinished();
     }
   }
 }

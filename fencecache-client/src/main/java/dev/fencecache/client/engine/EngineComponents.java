@@ -13,6 +13,7 @@ final class EngineComponents {
   final Prober prober;
   final FreshnessRule rule;
   final Router router;
+  final HedgeBudget hedgeBudget;
   final CacheUpdater cacheUpdater;
   final SubmissionQueue readQueue;
   final SubmissionQueue commitQueue;
@@ -25,7 +26,8 @@ final class EngineComponents {
     deadlines = new DeadlineQueue(context);
     prober = new Prober(context, settings);
     rule = new FreshnessRule(clock, prober);
-    router = new Router(context, deadlines);
+    router = new Router(context, deadlines, settings.minHedgeDelay());
+    hedgeBudget = new HedgeBudget(context.getMetrics());
     cacheUpdater = new CacheUpdater(router);
     readQueue =
         new SubmissionQueue(context, "max_pending_read_count", settings.maxPendingReadCount());

@@ -28,6 +28,7 @@ abstract class Operation extends DeadlineQueue.Entry implements Prober.Waiter {
 
   private final long timeoutNanos;
   private String waitReason = "no reply arrived";
+  private @Nullable FenceCacheException delayedFailure;
   private int probeCount;
   private boolean finished;
 
@@ -77,7 +78,7 @@ abstract class Operation extends DeadlineQueue.Entry implements Prober.Waiter {
   }
 
   final void resumeAfter(long delayNanos, String reason) {
-    if (!finished) {
+    if (!finished && delayedFailure == null) {
       waitReason = reason;
       long nowNanos = engine.clock.readNanos();
       engine.deadlines.schedule(
@@ -115,6 +116,12 @@ abstract class Operation extends DeadlineQueue.Entry implements Prober.Waiter {
     }
   }
 
+  /** Fails after {@code delayNanos}, unless the operation has finished by then. */
+  final void failAfter(long delayNanos, FenceCacheException error) {
+    resumeAfter(delayNanos, waitReason);
+    delayedFailure = error;
+  }
+
   final void failWithHistoryChange(ProbeWindow window) {
     fail(
         new HistoryChangedException(
@@ -133,7 +140,9 @@ abstract class Operation extends DeadlineQueue.Entry implements Prober.Waiter {
 
   @Override
   final void onDeadline() {
-    if (engine.clock.readNanos() - getDeadlineNanos() < 0) {
+    if (delayedFailure != null) {
+      fail(delayedFailure);
+    } else if (engine.clock.readNanos() - getDeadlineNanos() < 0) {
       start();
     } else {
       long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(timeoutNanos);

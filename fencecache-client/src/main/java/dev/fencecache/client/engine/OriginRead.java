@@ -12,6 +12,7 @@ import dev.fencecache.core.message.OriginMessage.ReadPriority;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -94,16 +95,22 @@ abstract class OriginRead extends DeadlineQueue.Entry {
     return true;
   }
 
-  /** Returns a random one of the untried replicas that are likely to answer. */
   private @Nullable ReplicaState selectReplica() {
     if (triedReplicas.size() >= MAX_REPLICA_ATTEMPT_COUNT) {
       return null;
     }
+    ReplicaState replica = drawReplica(Peer::isResponsive);
+    // If all replicas are slow, the primary cannot take their load.
+    return replica == null && triedReplicas.isEmpty() ? drawReplica(Peer::isReachable) : replica;
+  }
+
+  /** Returns a random one of the untried replicas that are likely to meet the floor. */
+  private @Nullable ReplicaState drawReplica(Predicate<Peer> condition) {
     long nowNanos = engine.clock.readNanos();
     ReplicaState selected = null;
     int candidateCount = 0;
     for (ReplicaState replica : engine.router.getReplicas()) {
-      if (replica.peer.isResponsive()
+      if (condition.test(replica.peer)
           && replica.isLikelyToMeet(floor.position(), nowNanos)
           && !triedReplicas.contains(replica)
           && engine.context.getRandom().nextInt(++candidateCount) == 0) {
@@ -188,12 +195,19 @@ abstract class OriginRead extends DeadlineQueue.Entry {
     }
 
     @Override
-    void onSlow() {
+    boolean onSlow() {
       if (replica == null) {
         engine.router.reportSlowPrimary();
-      } else {
-        trySendNextCall();
+        return finished;
       }
+      if (finished || primaryTried) {
+        return true;
+      }
+      if (peer.isResponsive() && !engine.hedgeBudget.tryAcquire()) {
+        return false;
+      }
+      trySendNextCall();
+      return true;
     }
 
     private void recordPosition(long position) {

@@ -15,7 +15,7 @@ import java.util.Map;
 
 /** The connection to one node, with the calls in progress on it. Confined to the event loop. */
 final class Peer implements ConnectionHandler {
-  private static final long SLOW_CALL_NANOS = Duration.ofMillis(250).toNanos();
+
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
   private static final int MAX_CALL_COUNT = 131_072;
 
@@ -23,6 +23,7 @@ final class Peer implements ConnectionHandler {
 
   private final Clock clock;
   private final DeadlineQueue deadlines;
+  private final LatencyEstimator latency;
   private final PeerLink link;
   private final PeerHealth health;
   private final DeferredMessages deferredMessages;
@@ -33,8 +34,9 @@ final class Peer implements ConnectionHandler {
   // True during the first connection attempt too, which buffers what is sent.
   private boolean connected = true;
 
-  Peer(NodeContext context, DeadlineQueue deadlines, Member member) {
+  Peer(NodeContext context, DeadlineQueue deadlines, LatencyEstimator latency, Member member) {
     this.member = member;
+    this.latency = latency;
     this.clock = context.getClock();
     this.deadlines = deadlines;
     this.repliedAtNanos = clock.readNanos();
@@ -51,6 +53,16 @@ final class Peer implements ConnectionHandler {
   /** Returns whether a call can be expected to get a prompt reply. */
   boolean isResponsive() {
     return isConnected() && !health.isSuspected();
+  }
+
+  /** Returns whether the peer is responsive, or has stalled too briefly to give up on it. */
+  boolean isWorthAwaiting() {
+    return isConnected() && !health.hasLastingSuspicion();
+  }
+
+  /** Returns whether a call can be expected to get a reply, however slowly. */
+  boolean isReachable() {
+    return isConnected() && !health.isSilent();
   }
 
   boolean isWritable() {
@@ -71,12 +83,12 @@ final class Peer implements ConnectionHandler {
     call.callId = nextCallId++;
     call.sentAtNanos = clock.readNanos();
     calls.put(call.callId, call);
-    deadlines.schedule(call, call.sentAtNanos + SLOW_CALL_NANOS);
+    deadlines.schedule(call, call.sentAtNanos + latency.getSlowNanos());
     sendMessage(call.createRequest());
   }
 
   /** Ends every call in progress with {@link Call#onLoss}. */
-  void abandonCalls(String cause) {
+  private void abandonCalls(String cause) {
     List<Call> abandoned = List.copyOf(calls.values());
     calls.clear();
     abandoned.forEach(deadlines::cancel);
@@ -91,11 +103,13 @@ final class Peer implements ConnectionHandler {
   }
 
   void handleDeadline(Call call) {
-    if (!call.slow) {
+    long elapsedNanos = clock.readNanos() - call.sentAtNanos;
+    if (elapsedNanos < CALL_TIMEOUT_NANOS || !call.slow) {
       call.slow = true;
-      deadlines.schedule(call, clock.readNanos() + CALL_TIMEOUT_NANOS);
       health.checkPeer();
-      call.onSlow();
+      long delayNanos =
+          call.onSlow() ? CALL_TIMEOUT_NANOS : Math.min(elapsedNanos + 1, CALL_TIMEOUT_NANOS);
+      deadlines.schedule(call, clock.readNanos() + delayNanos);
       return;
     }
     calls.remove(call.callId);
@@ -121,6 +135,10 @@ final class Peer implements ConnectionHandler {
     }
     deadlines.cancel(call);
     repliedAtNanos = clock.readNanos();
+    // Pings go mostly to slow peers, which must not raise the threshold that excludes them.
+    if (!(message instanceof ControlMessage.Pong)) {
+      latency.recordLatency(repliedAtNanos - call.sentAtNanos);
+    }
     if (message instanceof ControlMessage.Failure failure) {
       call.onError(failure.error());
     } else {

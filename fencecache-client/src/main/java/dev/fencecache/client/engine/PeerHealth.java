@@ -8,22 +8,32 @@ import java.time.Duration;
 
 /**
  * Detects a paused, cut-off or slow peer. A slow call alone proves little, since it may be waiting
- * for a lease, so it triggers a ping. A slow ping makes the peer suspected, and only a prompt ping
- * clears that: callers' reads never test a suspected peer. Confined to the event loop.
+ * for a lease, so it triggers a ping. Only a prompt ping ends a suspicion: callers' reads never
+ * test a suspected peer. Confined to the event loop.
  */
 final class PeerHealth extends DeadlineQueue.Entry {
-  private static final long PING_INTERVAL_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long MAX_PING_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Collection pauses and scheduling delays are shorter than this. */
+  private static final long LASTING_SUSPICION_NANOS = Duration.ofMillis(40).toNanos();
 
   private enum State {
     HEALTHY,
+    /** A call was slow, and a ping is in flight. */
     CHECKING,
-    SUSPECTED
+    /** A ping is overdue, and none has been answered recently. */
+    SILENT,
+    /** Pings are answered, but late. */
+    SLOW
   }
 
   private final NodeContext context;
   private final DeadlineQueue deadlines;
   private final Peer peer;
   private State state = State.HEALTHY;
+  private long suspectedAtNanos;
+  private long pongAtNanos;
+  private long pingLatencyNanos;
 
   PeerHealth(NodeContext context, DeadlineQueue deadlines, Peer peer) {
     this.context = context;
@@ -32,7 +42,15 @@ final class PeerHealth extends DeadlineQueue.Entry {
   }
 
   boolean isSuspected() {
-    return state == State.SUSPECTED;
+    return state == State.SILENT || state == State.SLOW;
+  }
+
+  boolean isSilent() {
+    return state == State.SILENT;
+  }
+
+  boolean hasLastingSuspicion() {
+    return isSuspected() && readNanos() - suspectedAtNanos > LASTING_SUSPICION_NANOS;
   }
 
   void checkPeer() {
@@ -49,11 +67,19 @@ final class PeerHealth extends DeadlineQueue.Entry {
 
   @Override
   void onDeadline() {
-    if (peer.isConnected()) {
-      peer.sendCall(new PingCall(peer));
-    } else {
+    if (!peer.isConnected()) {
       clearSuspicion();
+      return;
     }
+    if (readNanos() - pongAtNanos > 2 * (MAX_PING_INTERVAL_NANOS + pingLatencyNanos)) {
+      state = State.SILENT;
+    }
+    deadlines.schedule(this, readNanos() + MAX_PING_INTERVAL_NANOS);
+    peer.sendCall(new PingCall(peer));
+  }
+
+  private long readNanos() {
+    return context.getClock().readNanos();
   }
 
   private final class PingCall extends Call {
@@ -68,8 +94,16 @@ final class PeerHealth extends DeadlineQueue.Entry {
 
     @Override
     void onReply(Message reply) {
+      pongAtNanos = readNanos();
+      pingLatencyNanos = pongAtNanos - sentAtNanos;
       if (!slow) {
         clearSuspicion();
+      } else if (isSuspected()) {
+        state = State.SLOW;
+        // A peer that has only just paused is tested again at once.
+        long delayNanos =
+            Math.min(MAX_PING_INTERVAL_NANOS, Math.max(0, sentAtNanos - suspectedAtNanos));
+        deadlines.schedule(PeerHealth.this, pongAtNanos + delayNanos);
       }
     }
 
@@ -81,12 +115,14 @@ final class PeerHealth extends DeadlineQueue.Entry {
     }
 
     @Override
-    void onSlow() {
-      if (state != State.SUSPECTED) {
-        state = State.SUSPECTED;
+    boolean onSlow() {
+      if (state == State.CHECKING) {
+        state = State.SILENT;
+        suspectedAtNanos = readNanos();
         context.getMetrics().getCounter("suspected_peers_total").increment();
+        deadlines.schedule(PeerHealth.this, suspectedAtNanos + MAX_PING_INTERVAL_NANOS);
       }
-      deadlines.schedule(PeerHealth.this, context.getClock().readNanos() + PING_INTERVAL_NANOS);
+      return true;
     }
   }
 }

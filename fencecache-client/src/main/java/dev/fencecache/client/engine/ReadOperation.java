@@ -23,8 +23,14 @@ import org.jspecify.annotations.Nullable;
 final class ReadOperation extends Operation {
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
 
+  /** How long the refusal of one attempt waits for another attempt to succeed. */
+  private static final long REFUSAL_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+
   /** After this many rejected answers the primary is asked, whose answer cannot be outdated. */
   private static final int MAX_REJECTION_COUNT = 3;
+
+  /** A request that is this old is taken to be lost, and is replaced whatever the budget. */
+  private static final long LOST_CALL_NANOS = Duration.ofMillis(500).toNanos();
 
   private final Key key;
   private final ReadRequirement requirement;
@@ -34,6 +40,10 @@ final class ReadOperation extends Operation {
   private int triedRanks;
   private int rejectionCount;
   private boolean directReadPending;
+
+  // Requests to cache nodes, and fills of their leases, that can still produce an answer.
+  private int pendingAttemptCount;
+  private int sentAttemptCount;
 
   ReadOperation(
       EngineComponents engine,
@@ -83,6 +93,10 @@ final class ReadOperation extends Operation {
     ReadPriority priority = sessionFloor > stalenessFloor ? ReadPriority.HIGH : ReadPriority.NORMAL;
     Peer cacheNode = takeNextCacheNode();
     if (cacheNode != null) {
+      pendingAttemptCount++;
+      if (sentAttemptCount++ == 0) {
+        engine.hedgeBudget.recordRead();
+      }
       cacheNode.sendCall(new GetCall(cacheNode, floor, priority));
     } else if (!directReadPending) {
       engine.counters.bypassReads.increment();
@@ -142,10 +156,18 @@ final class ReadOperation extends Operation {
   private void handleOriginFailure(RequestError error) {
     FenceCacheException exception = Errors.toFinalException(error);
     if (exception != null) {
-      fail(exception);
+      handleRefusal(exception);
     } else {
       triedRanks = 0;
       resumeAfter(RETRY_DELAY_NANOS, error.detail());
+    }
+  }
+
+  private void handleRefusal(FenceCacheException error) {
+    if (pendingAttemptCount == 0) {
+      fail(error);
+    } else {
+      failAfter(REFUSAL_DELAY_NANOS, error);
     }
   }
 
@@ -167,6 +189,7 @@ final class ReadOperation extends Operation {
     @Override
     void onReply(Message reply) {
       if (reply instanceof CacheMessage.Hit hit) {
+        pendingAttemptCount--;
         offerAnswer(hit.answer(), engine.counters.cacheHits);
       } else if (reply instanceof CacheMessage.LeaseGrant grant) {
         if (isBypass(grant)) {
@@ -188,29 +211,49 @@ final class ReadOperation extends Operation {
 
     @Override
     void onError(RequestError error) {
+      pendingAttemptCount--;
       if (error.code() == ErrorCode.HISTORY_MISMATCH) {
         engine.prober.reportHistoryMismatch();
       }
       FenceCacheException exception = Errors.toFinalException(error);
       if (exception != null) {
-        fail(exception);
+        handleRefusal(exception);
       } else {
         resume();
       }
     }
 
     @Override
-    void onSlow() {
+    boolean onSlow() {
+      if (!isFinished() && !tryJustifyHedge()) {
+        return false;
+      }
       resume();
+      return true;
+    }
+
+    private boolean tryJustifyHedge() {
+      if (engine.clock.readNanos() - sentAtNanos > LOST_CALL_NANOS
+          || (!peer.isWorthAwaiting() && !peer.isReachable())) {
+        return true;
+      }
+      // A hedge to a cold node costs a database read, so it needs more evidence than one slow call.
+      boolean hasOtherCopy =
+          engine.router.findResponsiveCopy(engine.router.getPreferenceList(key), triedRanks)
+              != Router.NO_RANK;
+      return (hasOtherCopy || (sentAttemptCount == 1 && !peer.isReachable()))
+          && engine.hedgeBudget.tryAcquire();
     }
 
     @Override
     public void onSuccess(Answer filledAnswer) {
+      pendingAttemptCount--;
       offerAnswer(filledAnswer, engine.counters.databaseReads);
     }
 
     @Override
     public void onFailure(RequestError fillError) {
+      pendingAttemptCount--;
       handleOriginFailure(fillError);
     }
   }

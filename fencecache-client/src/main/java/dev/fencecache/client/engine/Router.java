@@ -9,6 +9,7 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.link.PrimaryLocator;
 import dev.fencecache.core.runtime.NodeContext;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,8 +24,12 @@ final class Router {
 
   static final int NO_RANK = -1;
 
+  private static final Duration SLOW_PRIMARY_LATENCY = Duration.ofMillis(100);
+
   private final NodeContext context;
   private final DeadlineQueue deadlines;
+  private final LatencyEstimator cacheLatency;
+  private final LatencyEstimator replicaLatency;
   private final PrimaryLocator locator;
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
   private ClusterView view = EMPTY_VIEW;
@@ -34,9 +39,11 @@ final class Router {
   private byte[][] uncachedPrefixes = {};
   private @Nullable Peer primary;
 
-  Router(NodeContext context, DeadlineQueue deadlines) {
+  Router(NodeContext context, DeadlineQueue deadlines, Duration minHedgeDelay) {
     this.context = context;
     this.deadlines = deadlines;
+    this.cacheLatency = new LatencyEstimator(minHedgeDelay);
+    this.replicaLatency = new LatencyEstimator(minHedgeDelay);
     this.locator = new PrimaryLocator(context, EMPTY_VIEW, this::changePrimary);
   }
 
@@ -61,7 +68,7 @@ final class Router {
 
     var members = new HashSet<>(newView.members());
     if (primary == null || !members.contains(primary.member)) {
-      primary = null;
+      replacePrimary(null);
       locator.searchPrimary();
     }
     List<Peer> removed =
@@ -104,7 +111,18 @@ final class Router {
    * @param excludedRanks a bit for each rank that must not be returned
    */
   int selectRank(Peer[] nodes, int excludedRanks) {
-    return findRank(nodes, nodes.length, excludedRanks, Peer::isResponsive);
+    int rank = findResponsiveCopy(nodes, excludedRanks);
+    if (rank == NO_RANK) {
+      // Later nodes are cold, so a brief stall of every copy must not send their load to the
+      // database.
+      rank = findRank(nodes, view.getTrackingCount(), excludedRanks, Peer::isWorthAwaiting);
+    }
+    return rank == NO_RANK ? findRank(nodes, nodes.length, excludedRanks, Peer::isReachable) : rank;
+  }
+
+  /** Like {@link #selectRank}, among the responsive nodes that keep the slot's values. */
+  int findResponsiveCopy(Peer[] nodes, int excludedRanks) {
+    return findRank(nodes, view.copyCount(), excludedRanks, Peer::isResponsive);
   }
 
   List<ReplicaState> getReplicas() {
@@ -139,14 +157,21 @@ final class Router {
   }
 
   private void changePrimary(Member member) {
+    replacePrimary(
+        new Peer(context, deadlines, new LatencyEstimator(SLOW_PRIMARY_LATENCY), member));
+  }
+
+  /** Closes the previous primary's connection, which makes its callers retry. */
+  private void replacePrimary(@Nullable Peer newPrimary) {
     Peer previous = primary;
-    primary = connectPeer(member);
-    if (previous != null && !previous.member.equals(member)) {
-      previous.abandonCalls("is no longer the primary");
+    primary = newPrimary;
+    if (previous != null) {
+      previous.close();
     }
   }
 
   private Peer connectPeer(Member member) {
-    return peers.computeIfAbsent(member, key -> new Peer(context, deadlines, key));
+    LatencyEstimator latency = member.role() == Role.CACHE ? cacheLatency : replicaLatency;
+    return peers.computeIfAbsent(member, key -> new Peer(context, deadlines, latency, key));
   }
 }
