@@ -2,11 +2,15 @@ package dev.fencecache.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.OriginMessage;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -74,6 +78,23 @@ class RoutingTest {
     }
 
     assertThat(cluster.listReceived(OriginMessage.ReadRequest.class)).hasSize(22);
+  }
+
+  @Test
+  void refusesLocallyWhileOriginsAskForBackoff() {
+    List<FakeNode> origins = cluster.listNodes(Role.REPLICA, Role.PRIMARY_GROUP);
+    var overload = new RequestError(ErrorCode.OVERLOADED, "at capacity", 25, null, null);
+    origins.forEach(origin -> origin.refuseRequests(OriginMessage.ReadRequest.class, overload));
+
+    for (int index = 0; index < 20; index++) {
+      assertThat(cluster.awaitFailure(client.getAsync("a")))
+          .isInstanceOf(OverloadedException.class);
+    }
+
+    assertThat(cluster.listReceived(OriginMessage.ReadRequest.class)).hasSize(3);
+    origins.forEach(origin -> origin.refusalPolicy = message -> null);
+    cluster.advanceMillis(25);
+    assertThat(cluster.readText(client, "a")).isEqualTo("old");
   }
 
   @Test

@@ -10,6 +10,7 @@ public final class ClientCounters {
   public final Counter failedReads;
   public final Counter bypassReads;
   public final Counter rejectedAnswers;
+  public final Counter backoffRefusals;
   public final Counter commits;
   public final Counter failedCommits;
   public final Counter commitRetries;
@@ -20,6 +21,7 @@ public final class ClientCounters {
     failedReads = metrics.getCounter("reads_total", "result", "error");
     bypassReads = metrics.getCounter("bypass_reads_total");
     rejectedAnswers = metrics.getCounter("rejected_answers_total");
+    backoffRefusals = metrics.getCounter("backoff_refusals_total");
     commits = metrics.getCounter("commits_total", "outcome", "committed");
     failedCommits = metrics.getCounter("commits_total", "outcome", "error");
     commitRetries = metrics.getCounter("commit_retries_total");

@@ -12,6 +12,7 @@ import dev.fencecache.core.message.OriginMessage.ReadPriority;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,17 @@ abstract class OriginRead extends DeadlineQueue.Entry {
   private static final int REPLICA_WAIT_MILLIS = 2;
   private static final int PRIMARY_WAIT_MILLIS = 100;
 
+  /** An origin saves unused capacity for longer than this, so a backoff wastes none. */
+  private static final int MAX_BACKOFF_MILLIS = 25;
+
+  private static final RequestError BACKOFF_ERROR =
+      new RequestError(
+          ErrorCode.OVERLOADED,
+          "the database's read capacity is exhausted",
+          MAX_BACKOFF_MILLIS,
+          null,
+          null);
+
   final EngineComponents engine;
   final Key key;
 
@@ -34,6 +46,7 @@ abstract class OriginRead extends DeadlineQueue.Entry {
   private boolean withProbe;
   private boolean primaryRequired;
   private boolean primaryTried;
+  private @Nullable RequestError overloadError;
   private int pendingCallCount;
   private boolean finished;
 
@@ -72,7 +85,7 @@ abstract class OriginRead extends DeadlineQueue.Entry {
 
   private void continueAfter(RequestError error) {
     if (!trySendNextCall() && pendingCallCount == 0) {
-      fail(error);
+      fail(overloadError == null ? error : overloadError);
     }
   }
 
@@ -88,6 +101,13 @@ abstract class OriginRead extends DeadlineQueue.Entry {
       triedReplicas.add(replica);
     }
     if (origin == null) {
+      return false;
+    }
+    if (replica == null
+        && priority != ReadPriority.HIGH
+        && origin.isInBackoff(engine.clock.readNanos())) {
+      engine.counters.backoffRefusals.increment();
+      overloadError = BACKOFF_ERROR;
       return false;
     }
     pendingCallCount++;
@@ -111,6 +131,7 @@ abstract class OriginRead extends DeadlineQueue.Entry {
     int candidateCount = 0;
     for (ReplicaState replica : engine.router.getReplicas()) {
       if (condition.test(replica.peer)
+          && !replica.peer.isInBackoff(nowNanos)
           && replica.isLikelyToMeet(floor.position(), nowNanos)
           && !triedReplicas.contains(replica)
           && engine.context.getRandom().nextInt(++candidateCount) == 0) {
@@ -180,6 +201,10 @@ abstract class OriginRead extends DeadlineQueue.Entry {
       pendingCallCount--;
       if (error.code() == ErrorCode.HISTORY_MISMATCH) {
         engine.prober.reportHistoryMismatch();
+      } else if (error.code() == ErrorCode.OVERLOADED && priority != ReadPriority.BACKGROUND) {
+        overloadError = error;
+        peer.startBackoff(
+            TimeUnit.MILLISECONDS.toNanos(Math.min(error.retryAfterMillis(), MAX_BACKOFF_MILLIS)));
       }
       if (replica == null) {
         engine.router.reportPrimaryError(error);

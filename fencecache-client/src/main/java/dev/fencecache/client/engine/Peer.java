@@ -30,6 +30,7 @@ final class Peer implements ConnectionHandler {
   private final Map<Long, Call> calls = new HashMap<>();
   private long nextCallId = 1;
   private long repliedAtNanos;
+  private long backoffEndNanos;
 
   // True during the first connection attempt too, which buffers what is sent.
   private boolean connected = true;
@@ -40,6 +41,7 @@ final class Peer implements ConnectionHandler {
     this.clock = context.getClock();
     this.deadlines = deadlines;
     this.repliedAtNanos = clock.readNanos();
+    this.backoffEndNanos = repliedAtNanos;
     this.health = new PeerHealth(context, deadlines, this);
     this.link = new PeerLink(context, member, this);
     this.deferredMessages = new DeferredMessages(clock, deadlines, link);
@@ -63,6 +65,14 @@ final class Peer implements ConnectionHandler {
   /** Returns whether a call can be expected to get a reply, however slowly. */
   boolean isReachable() {
     return isConnected() && !health.isSilent();
+  }
+
+  void startBackoff(long durationNanos) {
+    backoffEndNanos = clock.readNanos() + durationNanos;
+  }
+
+  boolean isInBackoff(long nowNanos) {
+    return nowNanos - backoffEndNanos < 0;
   }
 
   boolean isWritable() {
