@@ -10,6 +10,7 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.OriginMessage;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -60,11 +61,13 @@ class RoutingTest {
   }
 
   @Test
-  void readsFromReplicaWhenNoCacheNodeIsReachable() {
+  void sharesOneReplicaReadWhenNoCacheNodeIsReachable() {
     cluster.listNodes(Role.CACHE).forEach(node -> node.process.kill());
 
-    assertThat(cluster.readText(client, "a")).isEqualTo("old");
+    assertThat(cluster.awaitResult(client.getAllAsync(Collections.nCopies(50, "a"))))
+        .allMatch(result -> result.getResult().getVersion() == firstVersion);
     assertThat(client.getStatistics().bypassReadCount()).isEqualTo(1);
+    assertThat(cluster.listReceived(OriginMessage.ReadRequest.class)).hasSize(1);
   }
 
   @Test

@@ -9,6 +9,7 @@ public final class ClientCounters {
   public final Counter databaseReads;
   public final Counter failedReads;
   public final Counter bypassReads;
+  public final Counter coalescedBypassReads;
   public final Counter rejectedAnswers;
   public final Counter backoffRefusals;
   public final Counter commits;
@@ -20,6 +21,7 @@ public final class ClientCounters {
     databaseReads = metrics.getCounter("reads_total", "result", "miss");
     failedReads = metrics.getCounter("reads_total", "result", "error");
     bypassReads = metrics.getCounter("bypass_reads_total");
+    coalescedBypassReads = metrics.getCounter("coalesced_bypass_reads_total");
     rejectedAnswers = metrics.getCounter("rejected_answers_total");
     backoffRefusals = metrics.getCounter("backoff_refusals_total");
     commits = metrics.getCounter("commits_total", "outcome", "committed");

@@ -79,8 +79,8 @@ final class ReadOperation extends Operation {
         || rejectionCount >= MAX_REJECTION_COUNT
         || engine.router.isUncached(key)) {
       if (!directReadPending) {
-        new DirectRead(new LogPosition(window.historyId, sessionFloor), ReadPriority.HIGH)
-            .startWithProbe();
+        directReadPending = true;
+        new PrimaryRead(new LogPosition(window.historyId, sessionFloor)).startWithProbe();
       }
       return;
     }
@@ -99,8 +99,13 @@ final class ReadOperation extends Operation {
       }
       cacheNode.sendCall(new GetCall(cacheNode, floor, priority));
     } else if (!directReadPending) {
-      engine.counters.bypassReads.increment();
-      new DirectRead(floor, priority).start();
+      directReadPending = true;
+      engine.bypassReads.readKey(
+          engine,
+          key,
+          floor,
+          priority,
+          Callback.of(this::handleDirectAnswer, this::handleDirectFailure));
     }
   }
 
@@ -151,6 +156,16 @@ final class ReadOperation extends Operation {
     triedRanks = 0;
     ownProbe = null;
     resume();
+  }
+
+  private void handleDirectAnswer(Answer answer) {
+    directReadPending = false;
+    offerAnswer(answer, engine.counters.databaseReads);
+  }
+
+  private void handleDirectFailure(RequestError error) {
+    directReadPending = false;
+    handleOriginFailure(error);
   }
 
   private void handleOriginFailure(RequestError error) {
@@ -258,26 +273,20 @@ final class ReadOperation extends Operation {
     }
   }
 
-  /** An origin read that holds no lease. */
-  private final class DirectRead extends OriginRead {
-    DirectRead(LogPosition floor, ReadPriority priority) {
-      super(ReadOperation.this.engine, ReadOperation.this.key, floor, priority);
-      directReadPending = true;
+  private final class PrimaryRead extends OriginRead {
+    PrimaryRead(LogPosition floor) {
+      super(ReadOperation.this.engine, ReadOperation.this.key, floor, ReadPriority.HIGH);
     }
 
     @Override
     void onAnswer(SignedAnswer answer, @Nullable LogPosition probe) {
-      directReadPending = false;
-      if (probe != null) {
-        ownProbe = probe;
-      }
-      offerAnswer(answer.answer(), engine.counters.databaseReads);
+      ownProbe = probe;
+      handleDirectAnswer(answer.answer());
     }
 
     @Override
     void onFailure(RequestError error) {
-      directReadPending = false;
-      handleOriginFailure(error);
+      handleDirectFailure(error);
     }
   }
 }

@@ -1,0 +1,63 @@
+package dev.fencecache.client.engine;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.message.OriginMessage.ReadPriority;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Origin reads made when no cache node is reachable, and so no lease coalesces them. Concurrent
+ * reads of a key share one instead. Confined to the event loop.
+ */
+final class BypassReads {
+  private final Map<Key, SharedRead> readsByKey = new HashMap<>();
+
+  /** Delivers an answer that usually meets {@code floor}: a shared read can have an earlier one. */
+  void readKey(
+      EngineComponents engine,
+      Key key,
+      LogPosition floor,
+      ReadPriority priority,
+      Callback<Answer> callback) {
+    SharedRead read = readsByKey.get(key);
+    // A session floor, which raises the priority, is probably later than a read in flight.
+    if (read != null && priority != ReadPriority.HIGH) {
+      engine.counters.coalescedBypassReads.increment();
+      read.callbacks.add(callback);
+      return;
+    }
+    engine.counters.bypassReads.increment();
+    read = new SharedRead(engine, key, floor, priority);
+    read.callbacks.add(callback);
+    readsByKey.put(key, read);
+    read.start();
+  }
+
+  private final class SharedRead extends OriginRead {
+    final List<Callback<Answer>> callbacks = new ArrayList<>();
+
+    SharedRead(EngineComponents engine, Key key, LogPosition floor, ReadPriority priority) {
+      super(engine, key, floor, priority);
+    }
+
+    @Override
+    void onAnswer(SignedAnswer answer, @Nullable LogPosition probe) {
+      readsByKey.remove(key, this);
+      callbacks.forEach(callback -> callback.onSuccess(answer.answer()));
+    }
+
+    @Override
+    void onFailure(RequestError error) {
+      readsByKey.remove(key, this);
+      callbacks.forEach(callback -> callback.onFailure(error));
+    }
+  }
+}
