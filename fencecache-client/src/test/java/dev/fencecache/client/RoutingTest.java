@@ -101,6 +101,18 @@ class RoutingTest {
   }
 
   @Test
+  void revalidatesPopularKeyBeforeItsProofExpires() {
+    for (int index = 0; index < 400; index++) {
+      cluster.readText(client, "a");
+      cluster.database.putRow("other", "value");
+      cluster.advanceMillis(50);
+    }
+
+    assertThat(client.getStatistics().databaseReadCount()).isEqualTo(1);
+    assertThat(cluster.listReceived(OriginMessage.ReadRequest.class)).hasSizeBetween(5, 9);
+  }
+
+  @Test
   void completesFillAfterItsCallerTimedOut() {
     cluster
         .listNodes(Role.REPLICA, Role.PRIMARY_GROUP)

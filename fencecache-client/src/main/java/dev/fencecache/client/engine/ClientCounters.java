@@ -10,6 +10,7 @@ public final class ClientCounters {
   public final Counter failedReads;
   public final Counter bypassReads;
   public final Counter coalescedBypassReads;
+  public final Counter earlyRevalidations;
   public final Counter rejectedAnswers;
   public final Counter backoffRefusals;
   public final Counter commits;
@@ -22,6 +23,7 @@ public final class ClientCounters {
     failedReads = metrics.getCounter("reads_total", "result", "error");
     bypassReads = metrics.getCounter("bypass_reads_total");
     coalescedBypassReads = metrics.getCounter("coalesced_bypass_reads_total");
+    earlyRevalidations = metrics.getCounter("early_revalidations_total");
     rejectedAnswers = metrics.getCounter("rejected_answers_total");
     backoffRefusals = metrics.getCounter("backoff_refusals_total");
     commits = metrics.getCounter("commits_total", "outcome", "committed");

@@ -13,6 +13,7 @@ final class EngineComponents {
   final Prober prober;
   final FreshnessRule rule;
   final Router router;
+  final Revalidator revalidator = new Revalidator();
   final BypassReads bypassReads = new BypassReads();
   final HedgeBudget hedgeBudget;
   final CacheUpdater cacheUpdater;

@@ -12,7 +12,6 @@ import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage.ReadPriority;
-import dev.fencecache.core.metrics.Counter;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -140,14 +139,23 @@ final class ReadOperation extends Operation {
     return nodes[rank];
   }
 
-  /** Returns {@code answer} to the caller if it passes the freshness rule, and retries if not. */
-  private void offerAnswer(Answer answer, Counter sourceCounter) {
+  /**
+   * Returns {@code answer} to the caller if it passes the freshness rule, and retries if not.
+   *
+   * @param cacheNode the node that had the answer, or null if it came from an origin
+   */
+  private void offerAnswer(Answer answer, @Nullable Peer cacheNode) {
     if (isFinished()) {
       return;
     }
     long ageNanos = engine.rule.accept(session, key, answer, requirement, ownProbe);
     if (ageNanos != FreshnessRule.REJECTED && tryFinish()) {
-      sourceCounter.increment();
+      if (cacheNode == null) {
+        engine.counters.databaseReads.increment();
+      } else {
+        engine.counters.cacheHits.increment();
+        engine.revalidator.recordHit(engine, cacheNode, key, ageNanos);
+      }
       callback.onAnswer(answer, ageNanos);
       return;
     }
@@ -160,7 +168,7 @@ final class ReadOperation extends Operation {
 
   private void handleDirectAnswer(Answer answer) {
     directReadPending = false;
-    offerAnswer(answer, engine.counters.databaseReads);
+    offerAnswer(answer, null);
   }
 
   private void handleDirectFailure(RequestError error) {
@@ -205,7 +213,7 @@ final class ReadOperation extends Operation {
     void onReply(Message reply) {
       if (reply instanceof CacheMessage.Hit hit) {
         pendingAttemptCount--;
-        offerAnswer(hit.answer(), engine.counters.cacheHits);
+        offerAnswer(hit.answer(), peer);
       } else if (reply instanceof CacheMessage.LeaseGrant grant) {
         if (isBypass(grant)) {
           engine.counters.bypassReads.increment();
@@ -263,7 +271,7 @@ final class ReadOperation extends Operation {
     @Override
     public void onSuccess(Answer filledAnswer) {
       pendingAttemptCount--;
-      offerAnswer(filledAnswer, engine.counters.databaseReads);
+      offerAnswer(filledAnswer, null);
     }
 
     @Override
