@@ -3,6 +3,7 @@ package dev.fencecache.client;
 /**
  * Counts since the client was built. Reads count keys.
  *
+ * @param nearCacheHitCount reads answered from this process's memory
  * @param cacheHitCount reads that a cache node answered
  * @param databaseReadCount reads that this client answered from the database
  * @param failedReadCount reads that ended with an exception
@@ -12,6 +13,7 @@ package dev.fencecache.client;
  * @param failedCommitCount transactions that ended with an exception
  */
 public record ClientStatistics(
+    long nearCacheHitCount,
     long cacheHitCount,
     long databaseReadCount,
     long failedReadCount,

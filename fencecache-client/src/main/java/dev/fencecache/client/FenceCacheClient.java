@@ -87,6 +87,7 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
   public ClientStatistics getStatistics() {
     ClientCounters counters = engine.getCounters();
     return new ClientStatistics(
+        counters.nearCacheHits.getCount(),
         counters.cacheHits.getCount(),
         counters.databaseReads.getCount(),
         counters.failedReads.getCount(),
@@ -208,6 +209,16 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
      */
     public Builder minHedgeDelay(Duration minHedgeDelay) {
       settings = settings.withMinHedgeDelay(minHedgeDelay);
+      return this;
+    }
+
+    /**
+     * Sets the heap for answers kept in this process, 32 MiB by default and 0 for none. They obey
+     * the same promises, and are returned on the caller's thread. With them, another client's write
+     * typically becomes visible within 200 ms instead of at once.
+     */
+    public Builder nearCacheBytes(long maxBytes) {
+      settings = settings.withNearCache(settings.nearCache().withMaxBytes(maxBytes));
       return this;
     }
 

@@ -74,7 +74,7 @@ final class FakeCluster {
 
   /** Starts the process client-N, with N counting from 1, and waits until it has connected. */
   FenceCacheClient startClient() {
-    return startClient(FenceCacheClient.builder());
+    return startClient(FenceCacheClient.builder().nearCacheBytes(0));
   }
 
   FenceCacheClient startClient(FenceCacheClient.Builder builder) {

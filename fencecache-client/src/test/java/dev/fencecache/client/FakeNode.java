@@ -4,6 +4,8 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.OutboxBatch;
+import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Signature;
@@ -12,6 +14,7 @@ import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.message.StreamMessage;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.simulatedruntime.SimulatedProcess;
@@ -41,6 +44,7 @@ final class FakeNode implements ConnectionHandler {
   Duration replyDelay = Duration.ZERO;
   long maxPosition = Long.MAX_VALUE;
   boolean ignoresFloors;
+  boolean invalidatesEveryKey;
 
   private final FakeCluster cluster;
   private final FakeDatabase database;
@@ -63,6 +67,12 @@ final class FakeNode implements ConnectionHandler {
   @Override
   public void onMessage(Connection connection, Message message) {
     receivedMessages.add(message);
+    if (message instanceof StreamMessage.Subscribe subscribe) {
+      sendBatches(connection, subscribe.callId(), subscribe.after().position());
+    }
+    if (message instanceof StreamMessage) {
+      return;
+    }
     RequestError refusal = refusalPolicy.apply(message);
     Message reply =
         refusal == null
@@ -72,6 +82,26 @@ final class FakeNode implements ConnectionHandler {
     if (filtered != null) {
       process.schedule(replyDelay.toNanos(), () -> connection.send(filtered));
     }
+  }
+
+  private void sendBatches(Connection connection, long callId, long after) {
+    long completeThrough = Math.max(after, getPosition().position());
+    List<OutboxRecord> records =
+        database.outbox.stream()
+            .filter(record -> record.position() > after && record.position() <= completeThrough)
+            .toList();
+    boolean everyKey = invalidatesEveryKey && !records.isEmpty();
+    connection.send(
+        new StreamMessage.StreamBatch(
+            callId,
+            new OutboxBatch(
+                database.historyId,
+                after,
+                completeThrough,
+                everyKey,
+                everyKey ? List.of() : records)));
+    process.schedule(
+        Duration.ofMillis(25).toNanos(), () -> sendBatches(connection, callId, completeThrough));
   }
 
   private Message createReply(Message message) {

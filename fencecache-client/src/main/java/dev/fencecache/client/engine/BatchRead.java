@@ -40,8 +40,19 @@ final class BatchRead {
     this.outcomes = new ReadOutcome[keys.size()];
   }
 
+  void start() {
+    for (int index = 0; index < outcomes.length; index++) {
+      ReadOutcome outcome =
+          engine.readNearCache(session, keys.get(index), requirement, startedAtNanos);
+      if (outcome != null) {
+        outcomes[index] = outcome;
+      }
+    }
+    runRound();
+  }
+
   /** Reads the keys that have no valid outcome, or delivers the outcomes if there is none. */
-  void runRound() {
+  private void runRound() {
     Operation reads = null;
     for (int index = 0; index < outcomes.length; index++) {
       if (outcomes[index] == null || !tryRenewOutcome(index)) {

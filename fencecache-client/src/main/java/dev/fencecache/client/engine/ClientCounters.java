@@ -5,12 +5,14 @@ import dev.fencecache.core.metrics.Metrics;
 
 /** The client's main counters. Reads count keys. Thread-safe. */
 public final class ClientCounters {
+  public final Counter nearCacheHits;
   public final Counter cacheHits;
   public final Counter databaseReads;
   public final Counter failedReads;
   public final Counter bypassReads;
   public final Counter coalescedBypassReads;
   public final Counter earlyRevalidations;
+  public final Counter nearCacheFallbacks;
   public final Counter rejectedAnswers;
   public final Counter backoffRefusals;
   public final Counter commits;
@@ -18,12 +20,14 @@ public final class ClientCounters {
   public final Counter commitRetries;
 
   ClientCounters(Metrics metrics) {
+    nearCacheHits = metrics.getCounter("reads_total", "result", "near_hit");
     cacheHits = metrics.getCounter("reads_total", "result", "hit");
     databaseReads = metrics.getCounter("reads_total", "result", "miss");
     failedReads = metrics.getCounter("reads_total", "result", "error");
     bypassReads = metrics.getCounter("bypass_reads_total");
     coalescedBypassReads = metrics.getCounter("coalesced_bypass_reads_total");
     earlyRevalidations = metrics.getCounter("early_revalidations_total");
+    nearCacheFallbacks = metrics.getCounter("near_cache_fallbacks_total");
     rejectedAnswers = metrics.getCounter("rejected_answers_total");
     backoffRefusals = metrics.getCounter("backoff_refusals_total");
     commits = metrics.getCounter("commits_total", "outcome", "committed");

@@ -25,18 +25,21 @@ import org.jspecify.annotations.Nullable;
 public final class ClientEngine {
   private final EngineComponents components;
   private final ViewWatcher viewWatcher;
+  private final NearCacheFeed nearCacheFeed;
   private final int maxSessionKeyCount;
 
   /** Creates an engine that learns the view from any of {@code seeds}. */
   public ClientEngine(NodeContext context, List<Member> seeds, ClientSettings settings) {
     this.components = new EngineComponents(context, settings);
     this.viewWatcher = new ViewWatcher(context, seeds, this::updateView);
+    this.nearCacheFeed = new NearCacheFeed(components, settings.nearCache());
     this.maxSessionKeyCount = settings.maxSessionKeyCount();
   }
 
   /** Starts to connect. Calls that are made before the first probe succeeds wait for it. */
   public void start() {
     components.context.execute(viewWatcher::start);
+    components.context.execute(nearCacheFeed::start);
   }
 
   /** Fails the calls in progress and all later ones, and closes the connections. */
@@ -88,9 +91,14 @@ public final class ClientEngine {
   /** Reads one key. */
   public void read(
       SessionState session, Key key, ReadRequirement requirement, ReadCallback callback) {
-    components.readQueue.submit(
-        new ReadOperation(
-            components, session, key, requirement, components.clock.readNanos(), callback));
+    long nowNanos = components.clock.readNanos();
+    ReadOutcome outcome = components.readNearCache(session, key, requirement, nowNanos);
+    if (outcome != null && outcome.answer() != null) {
+      callback.onAnswer(outcome.answer(), outcome.ageNanos());
+    } else {
+      components.readQueue.submit(
+          new ReadOperation(components, session, key, requirement, nowNanos, callback));
+    }
   }
 
   /** Reads several keys, and delivers an outcome for each, in order. */
@@ -100,7 +108,7 @@ public final class ClientEngine {
       ReadRequirement requirement,
       Consumer<List<ReadOutcome>> callback) {
     Limits.checkRange("read_key_count", keys.size(), 0, Limits.MAX_READ_KEY_COUNT);
-    new BatchRead(components, session, keys, requirement, callback).runRound();
+    new BatchRead(components, session, keys, requirement, callback).start();
   }
 
   /** Commits a transaction, retrying under its request id across a failover. */
@@ -145,6 +153,10 @@ public final class ClientEngine {
   }
 
   private void updateView(ClusterView view) {
+    if (!view.uncachedPrefixes().equals(components.router.getView().uncachedPrefixes())) {
+      components.nearCache.clear();
+    }
+    nearCacheFeed.updateView(view);
     components.prober.updateView(view);
     components.router.updateView(view);
   }
@@ -156,6 +168,7 @@ public final class ClientEngine {
       }
     }
     viewWatcher.close();
+    nearCacheFeed.close();
     components.prober.close();
     components.router.close();
   }

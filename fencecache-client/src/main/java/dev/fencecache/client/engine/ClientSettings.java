@@ -20,7 +20,8 @@ public record ClientSettings(
     Duration minHedgeDelay,
     int maxPendingReadCount,
     int maxPendingCommitBytes,
-    int maxSessionKeyCount) {
+    int maxSessionKeyCount,
+    NearCacheSettings nearCache) {
   static final Duration MAX_TIMEOUT = Duration.ofHours(1);
 
   public static final ClientSettings DEFAULTS =
@@ -30,7 +31,8 @@ public record ClientSettings(
           Duration.ofMillis(3),
           65_536,
           64 << 20,
-          262_144);
+          262_144,
+          NearCacheSettings.DEFAULTS);
 
   public ClientSettings {
     checkTimeout(timeout);
@@ -56,7 +58,8 @@ public record ClientSettings(
         minHedgeDelay,
         maxPendingReadCount,
         maxPendingCommitBytes,
-        maxSessionKeyCount);
+        maxSessionKeyCount,
+        nearCache);
   }
 
   public ClientSettings withProbeInterval(Duration probeInterval) {
@@ -66,7 +69,8 @@ public record ClientSettings(
         minHedgeDelay,
         maxPendingReadCount,
         maxPendingCommitBytes,
-        maxSessionKeyCount);
+        maxSessionKeyCount,
+        nearCache);
   }
 
   public ClientSettings withMinHedgeDelay(Duration minHedgeDelay) {
@@ -76,7 +80,19 @@ public record ClientSettings(
         minHedgeDelay,
         maxPendingReadCount,
         maxPendingCommitBytes,
-        maxSessionKeyCount);
+        maxSessionKeyCount,
+        nearCache);
+  }
+
+  public ClientSettings withNearCache(NearCacheSettings nearCache) {
+    return new ClientSettings(
+        timeout,
+        probeInterval,
+        minHedgeDelay,
+        maxPendingReadCount,
+        maxPendingCommitBytes,
+        maxSessionKeyCount,
+        nearCache);
   }
 
   public ClientSettings withLimits(
@@ -87,6 +103,7 @@ public record ClientSettings(
         minHedgeDelay,
         maxPendingReadCount,
         maxPendingCommitBytes,
-        maxSessionKeyCount);
+        maxSessionKeyCount,
+        nearCache);
   }
 }

@@ -114,7 +114,9 @@ final class CommitOperation extends Operation {
     if (!isFinished() && session.takeHistoryChange(window)) {
       failWithHistoryChange(window);
     } else if (tryFinish()) {
-      for (Write write : transaction.writes()) {
+      for (int index = 0; index < transaction.writes().size(); index++) {
+        Write write = transaction.writes().get(index);
+        engine.nearCache.applyWrite(write, index, reply.receipt());
         session.recordWrite(write.key(), reply.receipt().position(), window);
       }
       engine.counters.commits.increment();

@@ -1,7 +1,10 @@
 package dev.fencecache.client.engine;
 
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
+import org.jspecify.annotations.Nullable;
 
 /** The parts of one engine that its operations share. */
 final class EngineComponents {
@@ -12,6 +15,7 @@ final class EngineComponents {
   final DeadlineQueue deadlines;
   final Prober prober;
   final FreshnessRule rule;
+  final NearCache nearCache;
   final Router router;
   final Revalidator revalidator = new Revalidator();
   final BypassReads bypassReads = new BypassReads();
@@ -28,6 +32,7 @@ final class EngineComponents {
     deadlines = new DeadlineQueue(context);
     prober = new Prober(context, settings);
     rule = new FreshnessRule(clock, prober);
+    nearCache = new NearCache(context, prober, settings);
     router = new Router(context, deadlines, settings.minHedgeDelay());
     hedgeBudget = new HedgeBudget(context.getMetrics());
     cacheUpdater = new CacheUpdater(router);
@@ -35,5 +40,20 @@ final class EngineComponents {
         new SubmissionQueue(context, "max_pending_read_count", settings.maxPendingReadCount());
     commitQueue =
         new SubmissionQueue(context, "max_pending_commit_bytes", settings.maxPendingCommitBytes());
+  }
+
+  /** Returns the near cache's answer if it passes the freshness rule. Thread-safe. */
+  @Nullable ReadOutcome readNearCache(
+      SessionState session, Key key, ReadRequirement requirement, long nowNanos) {
+    Answer answer = requirement.primaryOnly() ? null : nearCache.findCurrentAnswer(key, nowNanos);
+    long ageNanos =
+        answer == null
+            ? FreshnessRule.REJECTED
+            : rule.accept(session, key, answer, requirement, null);
+    if (ageNanos == FreshnessRule.REJECTED) {
+      return null;
+    }
+    counters.nearCacheHits.increment();
+    return new ReadOutcome(answer, ageNanos, null);
   }
 }

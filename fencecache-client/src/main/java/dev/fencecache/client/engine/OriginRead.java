@@ -237,13 +237,9 @@ abstract class OriginRead extends DeadlineQueue.Entry {
 
     private void recordPosition(long position) {
       if (replica != null) {
-        ProbeWindow window = engine.prober.getWindow();
         long nowNanos = engine.clock.readNanos();
-        long ageNanos =
-            position >= window.getNewestPosition()
-                ? 0
-                : window.computeAgeNanos(position, nowNanos, engine.clock.readWallMillis());
-        replica.recordPosition(position, ageNanos, nowNanos);
+        long lagNanos = engine.prober.getWindow().estimateLagNanos(position, nowNanos);
+        replica.recordPosition(position, lagNanos, nowNanos);
       }
     }
   }

@@ -21,8 +21,13 @@ final class ProbeWindow {
   // Bounds the sample count when callers probe continuously.
   private static final long MIN_SAMPLE_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
-  /** A probed position, with both clocks as read before the probe was sent. */
-  record Sample(long sentAtNanos, long sentAtWallMillis, long position) {
+  /**
+   * A probed position, with both clocks as read before the probe was sent.
+   *
+   * @param firstSeenAtNanos the send time of the first probe that reached this position
+   */
+  private record Sample(
+      long sentAtNanos, long sentAtWallMillis, long position, long firstSeenAtNanos) {
     /** The wall clock covers a suspend, and the monotonic clock a backward step. */
     long computeAgeNanos(long nowNanos, long nowWallMillis) {
       return Math.max(
@@ -48,22 +53,25 @@ final class ProbeWindow {
     return new ProbeWindow(openingProbe.historyId(), openingProbe.position(), new Sample[0]);
   }
 
-  /** Returns this window with {@code sample}, which was sent after all of its samples. */
-  ProbeWindow addSample(Sample sample) {
+  /** Returns this window with the result of a probe that was sent after all of its samples. */
+  ProbeWindow addSample(long sentAtNanos, long sentAtWallMillis, long position) {
     var retained = new ArrayList<Sample>(samples.length + 1);
+    long firstSeenAtNanos = sentAtNanos;
     for (Sample older : samples) {
-      long ageNanos = older.computeAgeNanos(sample.sentAtNanos(), sample.sentAtWallMillis());
-      if (ageNanos <= MAX_SAMPLE_AGE_NANOS && older.position() < sample.position()) {
+      if (older.position() >= position) {
+        firstSeenAtNanos = older.firstSeenAtNanos();
+        break;
+      }
+      if (older.computeAgeNanos(sentAtNanos, sentAtWallMillis) <= MAX_SAMPLE_AGE_NANOS) {
         retained.add(older);
       }
     }
     int count = retained.size();
     if (count >= 2
-        && sample.sentAtNanos() - retained.get(count - 2).sentAtNanos()
-            < MIN_SAMPLE_SPACING_NANOS) {
+        && sentAtNanos - retained.get(count - 2).sentAtNanos() < MIN_SAMPLE_SPACING_NANOS) {
       retained.remove(count - 1);
     }
-    retained.add(sample);
+    retained.add(new Sample(sentAtNanos, sentAtWallMillis, position, firstSeenAtNanos));
     return new ProbeWindow(historyId, openingPosition, retained.toArray(new Sample[0]));
   }
 
@@ -88,6 +96,20 @@ final class ProbeWindow {
       }
     }
     return UNKNOWN_AGE;
+  }
+
+  /**
+   * Returns about how long a source at {@code position} has been behind: the age of the oldest
+   * sample that it has not reached. For routing, never a proof.
+   */
+  long estimateLagNanos(long position, long nowNanos) {
+    long lagNanos = 0;
+    for (int index = samples.length - 1;
+        index >= 0 && samples[index].position() > position;
+        index--) {
+      lagNanos = nowNanos - samples[index].firstSeenAtNanos();
+    }
+    return lagNanos;
   }
 
   /** Returns a position that every staleness floor of this window has reached. */

@@ -110,9 +110,7 @@ final class Prober {
     if (ticket.sequence() >= newestSampleSequence) {
       newestSampleSequence = ticket.sequence();
       window =
-          current.addSample(
-              new ProbeWindow.Sample(
-                  ticket.sentAtNanos(), ticket.sentAtWallMillis(), result.position()));
+          current.addSample(ticket.sentAtNanos(), ticket.sentAtWallMillis(), result.position());
     }
     var answered = new ArrayList<Waiter>();
     for (Map.Entry<Waiter, Long> entry : waiters.entrySet()) {

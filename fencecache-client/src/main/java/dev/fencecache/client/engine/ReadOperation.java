@@ -74,9 +74,7 @@ final class ReadOperation extends Operation {
       return;
     }
     long sessionFloor = Math.max(session.getFloor(key), minimum == null ? 0 : minimum.position());
-    if (requirement.primaryOnly()
-        || rejectionCount >= MAX_REJECTION_COUNT
-        || engine.router.isUncached(key)) {
+    if (!isCacheable() || rejectionCount >= MAX_REJECTION_COUNT) {
       if (!directReadPending) {
         directReadPending = true;
         new PrimaryRead(new LogPosition(window.historyId, sessionFloor)).startWithProbe();
@@ -97,7 +95,7 @@ final class ReadOperation extends Operation {
         engine.hedgeBudget.recordRead();
       }
       cacheNode.sendCall(new GetCall(cacheNode, floor, priority));
-    } else if (!directReadPending) {
+    } else if (!directReadPending && !tryFallBackOnNearCache()) {
       directReadPending = true;
       engine.bypassReads.readKey(
           engine,
@@ -156,6 +154,9 @@ final class ReadOperation extends Operation {
         engine.counters.cacheHits.increment();
         engine.revalidator.recordHit(engine, cacheNode, key, ageNanos);
       }
+      if (isCacheable()) {
+        engine.nearCache.offerAnswer(key, answer);
+      }
       callback.onAnswer(answer, ageNanos);
       return;
     }
@@ -164,6 +165,26 @@ final class ReadOperation extends Operation {
     triedRanks = 0;
     ownProbe = null;
     resume();
+  }
+
+  private boolean isCacheable() {
+    return !requirement.primaryOnly() && !engine.router.isUncached(key);
+  }
+
+  /** Returns an answer that is too old to be preferred to a node's, if it still passes the rule. */
+  private boolean tryFallBackOnNearCache() {
+    Answer answer = isCacheable() && !isFinished() ? engine.nearCache.findAnswer(key) : null;
+    if (answer == null) {
+      return false;
+    }
+    long ageNanos = engine.rule.accept(session, key, answer, requirement, ownProbe);
+    if (ageNanos == FreshnessRule.REJECTED || !tryFinish()) {
+      return false;
+    }
+    engine.counters.nearCacheHits.increment();
+    engine.counters.nearCacheFallbacks.increment();
+    callback.onAnswer(answer, ageNanos);
+    return true;
   }
 
   private void handleDirectAnswer(Answer answer) {
@@ -180,13 +201,16 @@ final class ReadOperation extends Operation {
     FenceCacheException exception = Errors.toFinalException(error);
     if (exception != null) {
       handleRefusal(exception);
-    } else {
+    } else if (!tryFallBackOnNearCache()) {
       triedRanks = 0;
       resumeAfter(RETRY_DELAY_NANOS, error.detail());
     }
   }
 
   private void handleRefusal(FenceCacheException error) {
+    if (tryFallBackOnNearCache()) {
+      return;
+    }
     if (pendingAttemptCount == 0) {
       fail(error);
     } else {

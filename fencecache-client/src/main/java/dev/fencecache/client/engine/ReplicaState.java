@@ -4,7 +4,7 @@ import java.time.Duration;
 
 /** What replies have shown of a replica's position. Confined to the event loop. */
 final class ReplicaState {
-  private static final long LAG_THRESHOLD_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long LAG_THRESHOLD_NANOS = Duration.ofMillis(100).toNanos();
   private static final long OBSERVATION_LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
 
   final Peer peer;
@@ -17,10 +17,9 @@ final class ReplicaState {
     this.peer = peer;
   }
 
-  /** Records a position of the replica, and the proven age of that position. */
-  void recordPosition(long observedPosition, long ageNanos, long nowNanos) {
+  void recordPosition(long observedPosition, long lagNanos, long nowNanos) {
     position = observedPosition;
-    lagging = ageNanos > LAG_THRESHOLD_NANOS;
+    lagging = lagNanos > LAG_THRESHOLD_NANOS;
     observedAtNanos = nowNanos;
   }
 

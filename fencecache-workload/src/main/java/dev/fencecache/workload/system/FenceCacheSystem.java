@@ -15,6 +15,9 @@ final class FenceCacheSystem implements SystemUnderTest {
   private static final int MAX_CACHE_NODES_PER_RELAY = 32;
   private static final Duration CONNECT_TIMEOUT = Duration.ofHours(1);
 
+  /** The clients' near caches together get a sixth of the cache memory. */
+  private static final int NEAR_CACHE_DIVISOR = 6;
+
   @Override
   public Topology createTopology(Workload workload) {
     int cacheCount = workload.topology().cacheCount();
@@ -25,7 +28,10 @@ final class FenceCacheSystem implements SystemUnderTest {
 
   @Override
   public MemoryBudget divideMemory(Workload workload, long totalBytes) {
-    return new MemoryBudget(totalBytes / workload.topology().cacheCount(), 0);
+    long nearCacheBytes = totalBytes / NEAR_CACHE_DIVISOR;
+    return new MemoryBudget(
+        (totalBytes - nearCacheBytes) / workload.topology().cacheCount(),
+        nearCacheBytes / workload.topology().clientCount());
   }
 
   @Override
@@ -40,6 +46,7 @@ final class FenceCacheSystem implements SystemUnderTest {
         FenceCacheClient.builder()
             .seeds(deployment.config().toView())
             .runtime(runtime)
+            .nearCacheBytes(memory.clientBytes())
             .timeout(workload.getTimeout())
             .connectTimeout(CONNECT_TIMEOUT)
             .build();

@@ -1,0 +1,184 @@
+package dev.fencecache.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.client.exception.FreshnessUnprovenException;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.message.StreamMessage;
+import dev.fencecache.core.metrics.MetricId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class NearCacheTest {
+  private static final int MAX_BYTES = 64 * 1024;
+
+  private final FakeCluster cluster = new FakeCluster();
+  private final long firstVersion = cluster.database.putRow("a", "old");
+  private final FenceCacheClient client =
+      cluster.startClient(FenceCacheClient.builder().nearCacheBytes(MAX_BYTES));
+
+  @Test
+  void answersRepeatedReadInsideTheCall() {
+    cluster.readText(client, "a");
+
+    assertThat(client.getAsync("a")).isCompleted();
+    assertThat(client.openSession().getAllAsync(List.of("a", "a"))).isCompleted();
+    assertThat(client.getStatistics().nearCacheHitCount()).isEqualTo(3);
+  }
+
+  @Test
+  void isNotUsedForReadsThatNeedThePrimaryOrANewProbe() {
+    cluster.readText(client, "a");
+    cluster.readText(client, "stock:1");
+    cluster.awaitResult(client.getAsync("b", ReadOptions.primary()));
+
+    assertThat(client.getAsync("stock:1")).isNotDone();
+    assertThat(client.getAsync("b")).isNotDone();
+    assertThat(client.getAsync("a", ReadOptions.primary())).isNotDone();
+    assertThat(client.getAsync("a", ReadOptions.maxStaleness(Duration.ZERO))).isNotDone();
+  }
+
+  @Test
+  void servesUnwrittenKeyForAsLongAsTheStreamProvesIt() {
+    startSteadyReads();
+    cluster.readText(client, "a");
+    for (int second = 0; second < 20; second++) {
+      cluster.database.putRow("other", "value");
+      cluster.advanceMillis(1000);
+    }
+
+    assertThat(client.getAsync("a").getNow(null).getAge()).isLessThan(Duration.ofMillis(150));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "records", "every key", "stalled"})
+  void showsAnotherWritersCommitWithin250Milliseconds(String stream) {
+    if (!stream.equals("none")) {
+      startSteadyReads();
+    }
+    cluster.getNode("relay-1").invalidatesEveryKey = stream.equals("every key");
+    cluster.getNode("relay-1").maxPosition =
+        stream.equals("stalled") ? firstVersion : Long.MAX_VALUE;
+    FenceCacheClient writer = cluster.startClient();
+    cluster.readText(client, "a");
+    cluster.commitText(writer, "a", "new");
+    cluster.advanceMillis(250);
+
+    assertThat(cluster.readText(client, "a")).isEqualTo("new");
+  }
+
+  @Test
+  void doesNotExtendAnswerThatArrivesAfterItsInvalidation() {
+    startSteadyReads();
+    cluster
+        .listNodes(Role.REPLICA, Role.PRIMARY_GROUP)
+        .forEach(origin -> origin.replyDelay = Duration.ofMillis(90));
+    var slowRead = client.getAsync("a");
+    cluster.advanceMillis(2);
+    cluster.database.putRow("a", "new");
+    assertThat(cluster.awaitResult(slowRead).getVersion()).isEqualTo(firstVersion);
+    cluster.advanceMillis(5000);
+
+    assertThat(cluster.readText(client, "a")).isEqualTo("new");
+  }
+
+  @Test
+  void appliesTokenFloorToInvalidatedEntry() {
+    startSteadyReads();
+    FenceCacheClient writer = cluster.startClient();
+    cluster.readText(client, "a");
+    cluster.commitText(writer, "a", "new");
+    cluster.advanceMillis(110);
+    Session resumed = client.resumeSession(writer.exportToken());
+    cluster.readText(resumed, "other");
+
+    assertThat(cluster.readText(client, "a")).isEqualTo("old");
+    assertThat(cluster.readText(resumed, "a")).isEqualTo("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void showsOwnCommitToEverySession(int receiptOffset) {
+    cluster.readText(client, "a");
+    cluster.database.receiptOffset = receiptOffset;
+    cluster.commitText(client.openSession(), "a", "new");
+
+    assertThat(cluster.readText(client, "a")).isEqualTo("new");
+  }
+
+  @Test
+  void bridgesTotalOutageOnlyUntilTheDeadline() {
+    startSteadyReads();
+    cluster.readText(client, "a");
+    cluster.listNodes(Role.values()).forEach(node -> node.process.kill());
+    cluster.advanceMillis(3000);
+    assertThat(cluster.readText(client, "a")).isEqualTo("old");
+    cluster.advanceMillis(1500);
+
+    assertThat(cluster.awaitFailure(client.getAsync("a")))
+        .isInstanceOf(FreshnessUnprovenException.class);
+  }
+
+  @Test
+  void discardsEntriesOfEndedHistory() {
+    startSteadyReads();
+    cluster.readText(client, "a");
+    cluster.database.restoreEmptyBackup();
+    cluster.advanceMillis(1000);
+
+    assertThat(cluster.readText(client.openSession(), "a")).isNull();
+  }
+
+  @Test
+  void keepsPopularKeyAndByteLimitThroughScan() {
+    IntStream.range(0, 2000)
+        .forEach(index -> cluster.database.putRow("row:" + index, "v".repeat(index)));
+    startSteadyReads();
+    cluster.readText(client, "a");
+
+    for (int index = 0; index < 2000; index++) {
+      cluster.readText(client, "row:" + index);
+    }
+    assertThat(client.getAsync("a")).isCompleted();
+
+    for (int index = 0; index < 4000; index++) {
+      cluster.readText(client, "row:" + index / 2);
+      assertThat(
+              client
+                  .getMetrics()
+                  .getGauges()
+                  .get(new MetricId("near_cache_bytes", List.of()))
+                  .getAsDouble())
+          .isBetween(MAX_BYTES * 0.9, (double) MAX_BYTES);
+    }
+    assertThat(client.getAsync("row:1999")).isCompleted();
+  }
+
+  @Test
+  void unsubscribesWhenRecordsOutnumberReads() {
+    startSteadyReads();
+    IntStream.range(0, 20_000).forEach(index -> cluster.database.putRow("other", "value"));
+    cluster.advanceMillis(2000);
+
+    assertThat(cluster.listReceived(StreamMessage.Subscribe.class)).hasSize(1);
+    cluster.readText(client, "a");
+    cluster.advanceMillis(200);
+    assertThat(client.getAsync("a")).isNotDone();
+  }
+
+  /** Reads another key often enough for the client to follow the stream. */
+  private void startSteadyReads() {
+    var futures = new ArrayList<CompletableFuture<ReadResult>>();
+    cluster
+        .network
+        .findProcess("client-1")
+        .scheduleRepeating(1_000_000, () -> futures.add(client.getAsync("steady")));
+    cluster.advanceMillis(1100);
+  }
+}
