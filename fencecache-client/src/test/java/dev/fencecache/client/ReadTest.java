@@ -15,9 +15,12 @@ import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.runtime.InjectedFaults;
+import dev.fencecache.simulatedruntime.SimulatedProcess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -204,6 +207,23 @@ class ReadTest {
 
     assertThat(result.getValueBuffer().isReadOnly()).isTrue();
     assertThat(cluster.awaitResult(client.getAsync("b")).getValue()).containsExactly(1, 2);
+  }
+
+  @Test
+  void refusesNewReadsWhileEventLoopIsSaturatedAndFinishesAcceptedOnes() {
+    cluster.readText(client, "a");
+    var futures = IntStream.range(0, 2000).mapToObj(index -> client.getAsync("a")).toList();
+    SimulatedProcess process = cluster.network.findProcess("client-1");
+    var lateRead = new CompletableFuture<CompletableFuture<ReadResult>>();
+    process.execute(() -> lateRead.complete(client.getAsync("a")));
+    process.pause();
+    cluster.advanceMillis(300);
+    process.resume();
+
+    assertThat(cluster.awaitFailure(cluster.awaitResult(lateRead)))
+        .isInstanceOf(OverloadedException.class);
+    futures.forEach(cluster::awaitResult);
+    assertThat(cluster.readText(client, "a")).isEqualTo("old");
   }
 
   @Test

@@ -167,6 +167,8 @@ public final class ClientEngine {
         operation.fail(new UnavailableException(SubmissionQueue.CLOSED_MESSAGE));
       }
     }
+    components.readQueue.failBacklog();
+    components.commitQueue.failBacklog();
     viewWatcher.close();
     nearCacheFeed.close();
     components.prober.close();

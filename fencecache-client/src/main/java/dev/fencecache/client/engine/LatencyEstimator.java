@@ -13,7 +13,7 @@ final class LatencyEstimator {
   private static final double DECREASE_FACTOR = 0.995;
   private static final double SLOW_FACTOR = 1.5;
   private static final double MIN_ESTIMATE_NANOS = 1e5;
-  private static final double MAX_ESTIMATE_NANOS = 1e9;
+  private static final double MAX_ESTIMATE_NANOS = 4e8;
 
   private final long minSlowNanos;
   private double estimateNanos;

@@ -64,7 +64,7 @@ final class Peer implements ConnectionHandler {
 
   /** Returns whether a call can be expected to get a reply, however slowly. */
   boolean isReachable() {
-    return isConnected() && !health.isSilent();
+    return isConnected() && !health.isUnreachable();
   }
 
   void startBackoff(long durationNanos) {

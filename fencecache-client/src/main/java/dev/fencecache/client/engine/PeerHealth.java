@@ -14,6 +14,8 @@ import java.time.Duration;
 final class PeerHealth extends DeadlineQueue.Entry {
   private static final long MAX_PING_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
+  private static final long MAX_USEFUL_LATENCY_NANOS = Duration.ofMillis(600).toNanos();
+
   /** Collection pauses and scheduling delays are shorter than this. */
   private static final long LASTING_SUSPICION_NANOS = Duration.ofMillis(40).toNanos();
 
@@ -45,8 +47,10 @@ final class PeerHealth extends DeadlineQueue.Entry {
     return state == State.SILENT || state == State.SLOW;
   }
 
-  boolean isSilent() {
-    return state == State.SILENT;
+  /** Returns whether more calls would only time out. */
+  boolean isUnreachable() {
+    return state == State.SILENT
+        || (state == State.SLOW && pingLatencyNanos > MAX_USEFUL_LATENCY_NANOS);
   }
 
   boolean hasLastingSuspicion() {

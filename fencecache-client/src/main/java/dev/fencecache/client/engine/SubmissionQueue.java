@@ -5,6 +5,7 @@ import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
@@ -18,13 +19,17 @@ final class SubmissionQueue {
   static final String CLOSED_MESSAGE = "the client is closed";
 
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
+  private static final int CHUNK_SIZE = 256;
+  private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
 
   private final NodeContext context;
   private final String limitName;
   private final long maxWeight;
   private final AtomicLong pendingWeight = new AtomicLong();
   private final AtomicReference<@Nullable Operation> newest = new AtomicReference<>();
-  private final Runnable startTask = this::startOperations;
+  private final Runnable takeTask = this::takeOperations;
+  private final ArrayDeque<Operation> backlog = new ArrayDeque<>();
+  private volatile boolean saturated;
   private volatile boolean closed;
 
   SubmissionQueue(NodeContext context, String limitName, long maxWeight) {
@@ -38,6 +43,11 @@ final class SubmissionQueue {
    * event loop, or all fail on one thread.
    */
   void submit(Operation head) {
+    if (saturated && !closed) {
+      refuseOperations(
+          head, () -> new OverloadedException("the client's event loop is saturated", RETRY_DELAY));
+      return;
+    }
     Operation tail = head;
     long weight = head.getWeight();
     while (tail.next != null) {
@@ -62,7 +72,7 @@ final class SubmissionQueue {
       // The event loop may have stopped.
       close();
     } else if (previous == null) {
-      context.execute(startTask);
+      context.execute(takeTask);
     }
   }
 
@@ -76,11 +86,19 @@ final class SubmissionQueue {
     refuseOperations(newest.getAndSet(null), () -> new UnavailableException(CLOSED_MESSAGE));
   }
 
-  private void startOperations() {
+  /** Fails the operations that the event loop has taken but not started. Call it on the loop. */
+  void failBacklog() {
+    while (!backlog.isEmpty()) {
+      backlog.remove().fail(new UnavailableException(CLOSED_MESSAGE));
+    }
+  }
+
+  private void takeOperations() {
     if (closed) {
       close();
       return;
     }
+    boolean chunkScheduled = !backlog.isEmpty();
     Operation oldest = null;
     for (Operation operation = newest.getAndSet(null); operation != null; ) {
       Operation older = operation.next;
@@ -92,7 +110,30 @@ final class SubmissionQueue {
       Operation operation = oldest;
       oldest = operation.next;
       operation.next = null;
-      operation.start();
+      backlog.add(operation);
+    }
+    if (!chunkScheduled) {
+      startChunk();
+    }
+  }
+
+  /**
+   * Starts some operations and lets the loop handle replies before it starts more. A saturated loop
+   * that started them all would take so long per round trip that none finished in time.
+   */
+  private void startChunk() {
+    for (int count = 0; count < CHUNK_SIZE && !backlog.isEmpty(); count++) {
+      backlog.remove().start();
+    }
+    boolean overdue =
+        !backlog.isEmpty()
+            && context.getClock().readNanos() - backlog.element().startedAtNanos
+                > MAX_BACKLOG_NANOS;
+    if (saturated != overdue) {
+      saturated = overdue;
+    }
+    if (!backlog.isEmpty()) {
+      context.schedule(0, this::startChunk);
     }
   }
 
