@@ -96,6 +96,11 @@ public final class WorkloadCommand {
           "Applies the fault schedule to the nodes that run on this machine, and samples them.")
   void applyFaults(
       @Option(
+              names = "--external-faults",
+              description =
+                  "Reports a node's unscheduled exit as a warning, for faults injected from outside.")
+          boolean externalFaults,
+      @Option(
               names = "--data-dir",
               paramLabel = "D",
               required = true,
@@ -117,7 +122,8 @@ public final class WorkloadCommand {
         throw new IllegalArgumentException(
             "no node of --data-dir=" + dataDirectory + " is running on this machine");
       }
-      machine.runServers(nodes, Instant.ofEpochSecond(startTime)).writeTo(outputDirectory);
+      MachineSummary summary = machine.runServers(nodes, Instant.ofEpochSecond(startTime));
+      (externalFaults ? summary.convertProblemsToWarnings() : summary).writeTo(outputDirectory);
     }
   }
 

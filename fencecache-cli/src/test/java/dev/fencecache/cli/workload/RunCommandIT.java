@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class RunCommandIT {
-  private static final String WORKLOAD_FILE = "src/test/resources/workloads/every_fault.json";
+  static final String WORKLOAD_FILE = "src/test/resources/workloads/every_fault.json";
 
   @TempDir Path outputDirectory;
 

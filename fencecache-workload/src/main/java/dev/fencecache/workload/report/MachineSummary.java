@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,20 @@ public record MachineSummary(
         new GZIPOutputStream(Files.newOutputStream(outputDirectory.resolve(FILE_NAME)))) {
       output.write(Json.formatCompact(this));
     }
+  }
+
+  public MachineSummary convertProblemsToWarnings() {
+    List<String> allWarnings = Stream.concat(warnings.stream(), problems.stream()).toList();
+    return new MachineSummary(
+        plan,
+        startEpochMillis,
+        processorCount,
+        resources,
+        faultLog,
+        List.of(),
+        allWarnings,
+        checkSettings,
+        checkResult);
   }
 
   /** Checks the machine's logs, and returns this summary with the result. */

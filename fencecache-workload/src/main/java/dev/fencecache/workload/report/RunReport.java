@@ -1,7 +1,9 @@
 package dev.fencecache.workload.report;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.FileOperations;
+import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.server.admin.Json;
 import dev.fencecache.workload.check.Verdict;
 import dev.fencecache.workload.format.Fault;
@@ -65,6 +67,13 @@ public record RunReport(
     var warnings =
         new ArrayList<>(
             summaries.stream().flatMap(summary -> summary.warnings().stream()).distinct().toList());
+    int cacheCount =
+        results.resources().peakResidentMib().getGroup(MemberConfig.formatRole(Role.CACHE)).size();
+    if (summaries.size() > 1 && cacheCount < workload.topology().cacheCount()) {
+      warnings.add(
+          "the summaries cover %d of %d cache nodes, so counters and CPU are incomplete"
+              .formatted(cacheCount, workload.topology().cacheCount()));
+    }
     return new RunReport(
         workload.name(),
         plan.options().system().toString(),
