@@ -1,5 +1,6 @@
 package dev.fencecache.launcher;
 
+import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.node.AotCache;
@@ -14,6 +15,9 @@ public final class JvmOptions {
           "-XX:-UsePerfData",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+UseCompactObjectHeaders",
+          // Compilation yields to event loops when the processors are busy.
+          "-XX:ThreadPriorityPolicy=1",
+          "-XX:CompilerThreadPriority=19",
           "-Dio.netty.leakDetection.level=disabled",
           "-Dorg.slf4j.simpleLogger.showDateTime=true",
           "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
@@ -44,6 +48,12 @@ public final class JvmOptions {
                   "-XX:ActiveProcessorCount=1");
         });
     if (role == Role.CACHE) {
+      // Each JVM compiles the same code. With more nodes than processors, the optimizing compiler
+      // occupies the machine for minutes, and no node receives enough requests to repay it.
+      if (config.getMembers(role).stream().filter(MemberConfig::isLoopbackOnly).count()
+          > Runtime.getRuntime().availableProcessors()) {
+        options.add("-XX:TieredStopAtLevel=1");
+      }
       options.addAll(AotCache.getOptions(List.copyOf(options)));
     }
     options.addAll(config.jvmOptions().getOrDefault(role, List.of()));
