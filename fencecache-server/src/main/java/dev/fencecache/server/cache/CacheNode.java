@@ -121,9 +121,12 @@ public final class CacheNode implements ConnectionHandler {
     }
     var state =
         new CacheState(probe.historyId(), memory, settings.fenceCapacity(), context.getMetrics());
+    var repairer = new GapRepairer(context, state, control.getView());
+    var heartbeatTracker = new HeartbeatTracker(context, state, repairer);
     var follower =
-        new StreamFollower(context, state, historyTracker::verifyHistory, this::updateView);
-    service = new CacheService(context, signer, settings, state, follower);
+        new StreamFollower(
+            context, state, heartbeatTracker, historyTracker::verifyHistory, this::updateView);
+    service = new CacheService(context, signer, settings, state, follower, repairer);
     service.applyView(control.getView());
   }
 

@@ -19,6 +19,7 @@ final class CacheService {
   private final Signer signer;
   private final CacheState state;
   private final StreamFollower follower;
+  private final GapRepairer repairer;
   private final LeaseTable leases;
   private final KeySampler sampler;
   private final Counter hitCounter;
@@ -29,11 +30,13 @@ final class CacheService {
       Signer signer,
       CacheSettings settings,
       CacheState state,
-      StreamFollower follower) {
+      StreamFollower follower,
+      GapRepairer repairer) {
     this.context = context;
     this.signer = signer;
     this.state = state;
     this.follower = follower;
+    this.repairer = repairer;
     leases = new LeaseTable(context, state, settings);
     sampler = new KeySampler(context, state);
     hitCounter = context.getMetrics().getCounter("reads_total", "result", "hit");
@@ -58,6 +61,7 @@ final class CacheService {
   }
 
   void applyView(ClusterView view) {
+    repairer.updateView(view);
     follower.trackSlots(
         view, new SlotAssignment(view).findSlots(context.getNodeId(), view.copyCount()));
   }
@@ -65,6 +69,7 @@ final class CacheService {
   /** Serves a request whose {@code historyId} the caller has checked. */
   void handleGet(Connection connection, CacheMessage.Get get) {
     sampler.recordRead(get.key());
+    repairer.recordRead(get.key().getSlot());
     Answer answer = state.readEntry(get.key(), get.floor());
     if (answer == null) {
       leases.handleMiss(connection, get);
@@ -91,6 +96,7 @@ final class CacheService {
   /** Stops using the state and fails the deferred requests with {@code error}. */
   void close(RequestError error) {
     follower.close();
+    repairer.close();
     leases.close(error);
   }
 
@@ -116,7 +122,8 @@ final class CacheService {
       countOutcome("deletes_total", "invalid_signature");
     } else {
       deleteCounter.increment();
-      state.invalidateKey(delete.record().key().getHash(), delete.record().position());
+      repairer.recordDelete();
+      state.applyRecord(delete.record());
     }
   }
 

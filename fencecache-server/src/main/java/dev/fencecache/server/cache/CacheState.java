@@ -2,6 +2,7 @@ package dev.fencecache.server.cache;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.server.cache.entries.EntryStore;
@@ -22,6 +23,7 @@ final class CacheState {
   private final FenceTable fences;
   private final EntryStore entries;
   private final @Nullable SlotStream[] streams = new SlotStream[Key.SLOT_COUNT];
+  private final @Nullable SlotSequence[] sequences = new SlotSequence[Key.SLOT_COUNT];
   private final Counter storedFillCounter;
   private final Counter rejectedFillCounter;
   private final Counter redundantFillCounter;
@@ -54,6 +56,19 @@ final class CacheState {
   long getAppliedPosition(int slot) {
     SlotStream stream = streams[slot];
     return stream == null ? NO_STREAM : stream.getAppliedPosition();
+  }
+
+  SlotSequence getSequence(int slot) {
+    SlotSequence sequence = sequences[slot];
+    if (sequence == null) {
+      sequence = new SlotSequence();
+      sequences[slot] = sequence;
+    }
+    return sequence;
+  }
+
+  int getEntryCount(int slot) {
+    return entries.getEntryCount(slot);
   }
 
   /** Returns the size of the entry for {@code key}, or 0 if there is none. */
@@ -97,9 +112,20 @@ final class CacheState {
   }
 
   /** Applies a write at or before {@code position} to the key with {@code keyHash}. */
-  void invalidateKey(long keyHash, long position) {
+  private void invalidateKey(long keyHash, long position) {
     fences.raiseFence(keyHash, position);
     entries.invalidateEntry(keyHash, position);
+  }
+
+  /** Applies a write that the stream, its writer or the primary reported, in any order. */
+  void applyRecord(OutboxRecord record) {
+    int slot = record.key().getSlot();
+    if (record.position() <= getAppliedPosition(slot)) {
+      getSequence(slot).markCompleteThrough(record.slotSequence());
+    } else {
+      invalidateKey(record.key().getHash(), record.position());
+      getSequence(slot).markApplied(record.slotSequence());
+    }
   }
 
   /** Starts a new stream after {@code position}, unless the slot's stream has reached it. */
@@ -124,6 +150,7 @@ final class CacheState {
   /** Drops the slot's entries and ends its stream. Its fences stay. */
   void dropSlot(int slot) {
     streams[slot] = null;
+    sequences[slot] = null;
     entries.clearSlot(slot);
   }
 

@@ -4,6 +4,7 @@ import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.SlotCounts;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.link.StreamListener;
 import dev.fencecache.core.link.StreamSubscriber;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class StreamFollower implements StreamListener {
   private final NodeContext context;
   private final CacheState state;
+  private final HeartbeatTracker heartbeatTracker;
   private final Runnable historyMismatchListener;
   private final Consumer<ClusterView> viewListener;
   private @Nullable StreamSubscriber subscriber;
@@ -26,10 +28,12 @@ final class StreamFollower implements StreamListener {
   StreamFollower(
       NodeContext context,
       CacheState state,
+      HeartbeatTracker heartbeatTracker,
       Runnable historyMismatchListener,
       Consumer<ClusterView> viewListener) {
     this.context = context;
     this.state = state;
+    this.heartbeatTracker = heartbeatTracker;
     this.historyMismatchListener = historyMismatchListener;
     this.viewListener = viewListener;
     context.getMetrics().registerGauge("stream_position", () -> (double) streamPosition);
@@ -86,14 +90,21 @@ final class StreamFollower implements StreamListener {
       }
     }
     for (OutboxRecord record : batch.records()) {
-      if (record.position() > state.getAppliedPosition(record.key().getSlot())) {
-        state.invalidateKey(record.key().getHash(), record.position());
-      }
+      state.applyRecord(record);
     }
     for (int slot : slots) {
       state.advanceStream(slot, completeThrough);
     }
+    for (OutboxRecord record : batch.records()) {
+      state.getSequence(record.key().getSlot()).markCompleteThrough(record.slotSequence());
+    }
     streamPosition = completeThrough;
+    updateLowestAppliedPosition();
+  }
+
+  @Override
+  public void onSlotCounts(SlotCounts counts) {
+    heartbeatTracker.handleHeartbeat(counts);
     updateLowestAppliedPosition();
   }
 

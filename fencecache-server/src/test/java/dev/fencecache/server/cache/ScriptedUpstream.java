@@ -8,13 +8,17 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.message.StreamMessage;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** A database and its relay, whose stream advances only as far as the test releases it. */
@@ -23,10 +27,12 @@ final class ScriptedUpstream implements ConnectionHandler {
   private final List<OutboxRecord> records = new ArrayList<>();
   private final List<String> values = new ArrayList<>();
   private final List<Subscription> subscriptions = new ArrayList<>();
+  private final long[] writeCounts = new long[Key.SLOT_COUNT];
   long historyId = 7;
   long releasedPosition;
   long truncatedPosition;
   boolean everyKey;
+  int gapReadCount;
 
   private static final class Subscription {
     final Connection connection;
@@ -46,7 +52,7 @@ final class ScriptedUpstream implements ConnectionHandler {
 
   /** Commits {@code value}, or a delete if it is null. */
   OutboxRecord commitWrite(Key key, String value) {
-    var record = new OutboxRecord(getPosition() + 1, key, countWrites(key.getSlot()) + 1);
+    var record = new OutboxRecord(getPosition() + 1, key, ++writeCounts[key.getSlot()]);
     records.add(record);
     values.add(value);
     return record;
@@ -91,6 +97,16 @@ final class ScriptedUpstream implements ConnectionHandler {
     }
   }
 
+  void sendHeartbeats() {
+    for (Subscription subscription : subscriptions) {
+      SlotSet slots = subscription.request.slots();
+      long[] counts = Arrays.stream(slots.toArray()).mapToLong(slot -> writeCounts[slot]).toArray();
+      var heartbeat = new SlotCounts(historyId, getPosition(), slots, counts);
+      subscription.connection.send(
+          new StreamMessage.SlotHeartbeat(subscription.request.callId(), heartbeat));
+    }
+  }
+
   void sendView(ClusterView view) {
     subscriptions.forEach(target -> target.connection.send(new ControlMessage.ViewUpdate(view)));
   }
@@ -109,6 +125,7 @@ final class ScriptedUpstream implements ConnectionHandler {
       case StreamMessage.Unsubscribe _ ->
           subscriptions.removeIf(
               other -> other.connection.equals(connection) && other.request.callId() == callId);
+      case OriginMessage.SlotRecordsRequest request -> sendSlotRecords(connection, request);
       default -> {}
     }
   }
@@ -117,7 +134,18 @@ final class ScriptedUpstream implements ConnectionHandler {
     connection.send(new ControlMessage.Failure(callId, RequestError.of(ErrorCode.TRUNCATED, "")));
   }
 
-  private long countWrites(int slot) {
-    return records.stream().filter(record -> record.key().getSlot() == slot).count();
+  private void sendSlotRecords(Connection connection, OriginMessage.SlotRecordsRequest request) {
+    if (everyKey) {
+      sendTruncated(connection, request.callId());
+      return;
+    }
+    List<OutboxRecord> selected =
+        records.stream()
+            .filter(record -> record.key().getSlot() == request.slot())
+            .limit(request.throughSequence())
+            .skip(request.afterSequence())
+            .toList();
+    gapReadCount += selected.size();
+    connection.send(new OriginMessage.SlotRecordsReply(request.callId(), selected));
   }
 }
