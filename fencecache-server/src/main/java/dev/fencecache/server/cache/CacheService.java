@@ -84,6 +84,10 @@ final class CacheService {
     switch (message) {
       case CacheMessage.Fill fill -> handleFill(fill.key(), fill.leaseId(), fill.answer());
       case CacheMessage.Delete delete -> handleDelete(delete);
+      case CacheMessage.Replace(CacheMessage.Delete delete, SignedAnswer answer) -> {
+        handleDelete(delete);
+        handleFill(delete.record().key(), CacheMessage.NO_LEASE, answer);
+      }
       case CacheMessage.ReleaseLease release -> leases.handleRelease(release);
       default -> context.getMetrics().getCounter("unexpected_messages_total").increment();
     }

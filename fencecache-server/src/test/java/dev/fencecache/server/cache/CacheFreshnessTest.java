@@ -126,6 +126,19 @@ class CacheFreshnessTest {
   }
 
   @Test
+  void keepsLatestValueWhenWritersFillsArriveOutOfOrder() {
+    OutboxRecord second = upstream.commitWrite(KEY, "v2");
+    OutboxRecord third = upstream.commitWrite(KEY, "v3");
+    node.sendMessage(
+        new CacheMessage.Replace(fixture.createDelete(third), fixture.readSignedRow(KEY, 3)));
+    node.sendMessage(
+        new CacheMessage.Replace(fixture.createDelete(second), fixture.readSignedRow(KEY, 2)));
+    fixture.deliverStream();
+
+    assertThat(node.sendGet(KEY, 3).getValue()).isEqualTo("v3");
+  }
+
+  @Test
   void doesNotExtendEntryAcrossTruncatedRange() {
     node.fillWithoutLease(KEY, 1);
     upstream.commitWrite(KEY, "v2");
