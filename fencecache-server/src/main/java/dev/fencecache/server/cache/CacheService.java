@@ -63,7 +63,7 @@ final class CacheService {
   void applyView(ClusterView view) {
     repairer.updateView(view);
     follower.trackSlots(
-        view, new SlotAssignment(view).findSlots(context.getNodeId(), view.copyCount()));
+        view, new SlotAssignment(view).findSlots(context.getNodeId(), view.getTrackingCount()));
   }
 
   /** Serves a request whose {@code historyId} the caller has checked. */
