@@ -61,6 +61,72 @@ final class CacheMessageCodec {
             out.writeObject(message.delete(), CacheMessageCodec::writeDelete)
                 .writeObject(message.answer(), DataCodec::writeSignedAnswer),
         in -> new CacheMessage.Replace(readDelete(in), DataCodec.readSignedAnswer(in)));
+    registerRefillTypes(codec);
+  }
+
+  private static void registerRefillTypes(MessageCodec codec) {
+    codec.registerType(
+        103,
+        CacheMessage.SlotFencesRequest.class,
+        (out, message) ->
+            out.writeLong(message.callId()).writeLong(message.historyId()).writeInt(message.slot()),
+        in -> new CacheMessage.SlotFencesRequest(in.readLong(), in.readLong(), in.readInt()));
+    codec.registerType(
+        104,
+        CacheMessage.SlotFences.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeLong(message.fenceFloor())
+                .writeLong(message.appliedPosition())
+                .writeLong(message.completeSequence())
+                .writeList(message.fences(), CacheMessageCodec::writeFence),
+        in ->
+            new CacheMessage.SlotFences(
+                in.readLong(),
+                in.readLong(),
+                in.readLong(),
+                in.readLong(),
+                in.readList(
+                    CacheMessage.SlotFences.MAX_FENCE_COUNT, CacheMessageCodec::readFence)));
+    codec.registerType(
+        105,
+        CacheMessage.SlotEntriesRequest.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeLong(message.historyId())
+                .writeInt(message.slot())
+                .writeInt(message.cursor()),
+        in ->
+            new CacheMessage.SlotEntriesRequest(
+                in.readLong(), in.readLong(), in.readInt(), in.readInt()));
+    codec.registerType(
+        106,
+        CacheMessage.SlotEntries.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeList(message.entries(), CacheMessageCodec::writeEntry)
+                .writeInt(message.nextCursor()),
+        in ->
+            new CacheMessage.SlotEntries(
+                in.readLong(),
+                in.readList(CacheMessage.SlotEntries.MAX_ENTRY_COUNT, CacheMessageCodec::readEntry),
+                in.readInt()));
+  }
+
+  private static void writeFence(WireWriter out, CacheMessage.Fence fence) {
+    out.writeLong(fence.keyHash()).writeLong(fence.position());
+  }
+
+  private static CacheMessage.Fence readFence(WireReader in) {
+    return new CacheMessage.Fence(in.readLong(), in.readLong());
+  }
+
+  private static void writeEntry(WireWriter out, CacheMessage.Entry entry) {
+    out.writeKey(entry.key()).writeObject(entry.answer(), DataCodec::writeAnswer);
+  }
+
+  private static CacheMessage.Entry readEntry(WireReader in) {
+    return new CacheMessage.Entry(in.readKey(), DataCodec.readAnswer(in));
   }
 
   private static void writeDelete(WireWriter out, CacheMessage.Delete delete) {

@@ -2,22 +2,37 @@ package dev.fencecache.core.message;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Signature;
 import dev.fencecache.core.data.SignedAnswer;
+import java.util.List;
 
-/** Messages between clients and cache nodes. Each names one key; the transport batches them. */
+/**
+ * Messages that cache nodes serve. A client's messages name one key; the transport batches them.
+ */
 public sealed interface CacheMessage extends Message {
   /** The {@code leaseId} of a fill that holds no lease. */
   long NO_LEASE = 0;
+
+  /** A call about one slot in one history. */
+  sealed interface Request extends CacheMessage {
+    long historyId();
+
+    int slot();
+  }
 
   /**
    * Asks for an answer proven through {@code floor}. The reply is a {@link Hit}, a {@link
    * LeaseGrant} or a failure; it is deferred while the reader waits on another reader's lease.
    */
-  record Get(long callId, Key key, long historyId, long floor)
-      implements CacheMessage, ReaderMessage {}
+  record Get(long callId, Key key, long historyId, long floor) implements Request, ReaderMessage {
+    @Override
+    public int slot() {
+      return key.getSlot();
+    }
+  }
 
   /** An answer from an entry, or from the fill that the reader waited for. */
   record Hit(long callId, Answer answer) implements CacheMessage {}
@@ -46,4 +61,42 @@ public sealed interface CacheMessage extends Message {
    * exact receipt. One-way.
    */
   record Replace(Delete delete, SignedAnswer answer) implements CacheMessage, WriterMessage {}
+
+  /** Asks another cache node for a {@link SlotFences}. */
+  record SlotFencesRequest(long callId, long historyId, int slot) implements Request {
+    public SlotFencesRequest {
+      Limits.checkRange("slot", slot, 0, Key.SLOT_COUNT - 1);
+    }
+  }
+
+  /**
+   * A node's knowledge of one slot's writes at one instant: in effect a batch over {@code
+   * (fenceFloor, appliedPosition]} with only the last write of each key.
+   *
+   * @param completeSequence the fences and {@code fenceFloor} cover every write up to this sequence
+   */
+  record SlotFences(
+      long callId, long fenceFloor, long appliedPosition, long completeSequence, List<Fence> fences)
+      implements CacheMessage {
+    public static final int MAX_FENCE_COUNT = 1 << 18;
+  }
+
+  /** The fence of the key whose {@link Key#getHash} is {@code keyHash}. */
+  record Fence(long keyHash, long position) {}
+
+  /** Asks another cache node for the {@link SlotEntries} at {@code cursor}, which starts at 0. */
+  record SlotEntriesRequest(long callId, long historyId, int slot, int cursor) implements Request {
+    public SlotEntriesRequest {
+      Limits.checkRange("slot", slot, 0, Key.SLOT_COUNT - 1);
+      Limits.checkRange("cursor", cursor, 0, Integer.MAX_VALUE);
+    }
+  }
+
+  /** One page of a slot's entries. After the last, {@code nextCursor} is negative. */
+  record SlotEntries(long callId, List<Entry> entries, int nextCursor) implements CacheMessage {
+    public static final int MAX_ENTRY_COUNT = 512;
+  }
+
+  /** A key and the answer that a {@link Hit} for it would carry. */
+  record Entry(Key key, Answer answer) {}
 }

@@ -61,7 +61,7 @@ public final class CacheNode implements ConnectionHandler {
         .start();
   }
 
-  /** Returns whether every slot that this node tracks has a stream. */
+  /** Returns whether every slot that this node tracks has a stream and is in service. */
   public boolean isReady() {
     return service != null && service.isReady();
   }
@@ -82,8 +82,8 @@ public final class CacheNode implements ConnectionHandler {
 
   @Override
   public void onMessage(Connection connection, Message message) {
-    if (message instanceof CacheMessage.Get get) {
-      handleGet(connection, get);
+    if (message instanceof CacheMessage.Request request) {
+      handleRequest(connection, request);
     } else if (message instanceof CacheMessage notification && message.callId() == 0) {
       if (service != null) {
         service.handleNotification(notification);
@@ -101,17 +101,21 @@ public final class CacheNode implements ConnectionHandler {
     }
   }
 
-  private void handleGet(Connection connection, CacheMessage.Get get) {
+  private void handleRequest(Connection connection, CacheMessage.Request request) {
     if (service == null) {
-      context.getMetrics().getCounter("reads_total", "result", "unavailable").increment();
-      connection.send(new ControlMessage.Failure(get.callId(), STARTING_ERROR));
-    } else if (get.historyId() != service.getHistoryId()) {
-      context.getMetrics().getCounter("reads_total", "result", "other_history").increment();
+      context.getMetrics().getCounter("refused_requests_total", "reason", "starting").increment();
+      connection.send(new ControlMessage.Failure(request.callId(), STARTING_ERROR));
+    } else if (request.historyId() != service.getHistoryId()) {
+      context
+          .getMetrics()
+          .getCounter("refused_requests_total", "reason", "other_history")
+          .increment();
       connection.send(
-          new ControlMessage.Failure(get.callId(), createMismatchError(service.getHistoryId())));
+          new ControlMessage.Failure(
+              request.callId(), createMismatchError(service.getHistoryId())));
       historyTracker.verifyHistory();
     } else {
-      service.handleGet(connection, get);
+      service.handleRequest(connection, request);
     }
   }
 

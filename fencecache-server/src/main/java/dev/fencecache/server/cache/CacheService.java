@@ -3,23 +3,32 @@ package dev.fencecache.server.cache;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.signing.Signer;
 
-/** Serves clients' requests within one history. A new history replaces the whole service. */
+/** Serves requests within one history. A new history replaces the whole service. */
 final class CacheService {
+  private static final RequestError REFILLING_ERROR =
+      new RequestError(
+          ErrorCode.UNAVAILABLE, "the slot is being copied from another node", 100, null, null);
+
   private final NodeContext context;
   private final Signer signer;
   private final CacheState state;
   private final StreamFollower follower;
   private final GapRepairer repairer;
+  private final PeerRefill refill;
+  private final SlotExporter exporter;
   private final LeaseTable leases;
   private final KeySampler sampler;
   private final Counter hitCounter;
@@ -37,6 +46,8 @@ final class CacheService {
     this.state = state;
     this.follower = follower;
     this.repairer = repairer;
+    refill = new PeerRefill(context, state);
+    exporter = new SlotExporter(state);
     leases = new LeaseTable(context, state, settings);
     sampler = new KeySampler(context, state);
     hitCounter = context.getMetrics().getCounter("reads_total", "result", "hit");
@@ -52,7 +63,7 @@ final class CacheService {
   }
 
   boolean isReady() {
-    return follower.getLowestAppliedPosition() != CacheState.NO_STREAM;
+    return follower.getLowestAppliedPosition() != CacheState.NO_STREAM && refill.isFinished();
   }
 
   boolean hasReached(LogPosition position) {
@@ -62,12 +73,28 @@ final class CacheService {
 
   void applyView(ClusterView view) {
     repairer.updateView(view);
-    follower.trackSlots(
-        view, new SlotAssignment(view).findSlots(context.getNodeId(), view.getTrackingCount()));
+    var assignment = new SlotAssignment(view);
+    SlotSet trackedSlots = assignment.findSlots(context.getNodeId(), view.getTrackingCount());
+    SlotSet storedSlots = assignment.findSlots(context.getNodeId(), view.copyCount());
+    follower.trackSlots(view, trackedSlots);
+    refill.updateSlots(assignment, trackedSlots, storedSlots);
   }
 
   /** Serves a request whose {@code historyId} the caller has checked. */
-  void handleGet(Connection connection, CacheMessage.Get get) {
+  void handleRequest(Connection connection, CacheMessage.Request request) {
+    if (refill.isPending(request.slot())) {
+      context.getMetrics().getCounter("refused_requests_total", "reason", "refilling").increment();
+      connection.send(new ControlMessage.Failure(request.callId(), REFILLING_ERROR));
+      return;
+    }
+    switch (request) {
+      case CacheMessage.Get get -> handleGet(connection, get);
+      case CacheMessage.SlotFencesRequest fences -> connection.send(exporter.exportFences(fences));
+      case CacheMessage.SlotEntriesRequest page -> connection.send(exporter.exportEntries(page));
+    }
+  }
+
+  private void handleGet(Connection connection, CacheMessage.Get get) {
     sampler.recordRead(get.key());
     repairer.recordRead(get.key().getSlot());
     Answer answer = state.readEntry(get.key(), get.floor());
@@ -101,6 +128,7 @@ final class CacheService {
   void close(RequestError error) {
     follower.close();
     repairer.close();
+    refill.close();
     leases.close(error);
   }
 

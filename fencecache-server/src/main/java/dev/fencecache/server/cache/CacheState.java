@@ -3,10 +3,12 @@ package dev.fencecache.server.cache;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.server.cache.entries.EntryStore;
 import java.lang.foreign.MemorySegment;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -152,6 +154,35 @@ final class CacheState {
     streams[slot] = null;
     sequences[slot] = null;
     entries.clearSlot(slot);
+  }
+
+  CacheMessage.SlotFences exportFences(long callId, int slot) {
+    return new CacheMessage.SlotFences(
+        callId,
+        fences.getFenceFloor(slot),
+        getAppliedPosition(slot),
+        getSequence(slot).getCompleteSequence(),
+        fences.listFences(slot));
+  }
+
+  /** Applies a peer's fences of {@code slot} like a stream batch. */
+  void importFences(int slot, CacheMessage.SlotFences source) {
+    ensureStreamReaches(slot, source.fenceFloor());
+    source.fences().forEach(fence -> invalidateKey(fence.keyHash(), fence.position()));
+    advanceStream(slot, source.appliedPosition());
+    getSequence(slot).markCompleteThrough(source.completeSequence());
+  }
+
+  /** Scans like {@link EntryStore#scanSlot}, without counting the entries as read. */
+  int exportEntries(int slot, int cursor, Predicate<CacheMessage.Entry> visitor) {
+    return entries.scanSlot(
+        slot,
+        cursor,
+        address -> {
+          Answer answer =
+              entries.readAnswer(address, historyId, computeValidThrough(slot, address));
+          return visitor.test(new CacheMessage.Entry(entries.readKey(address), answer));
+        });
   }
 
   private long computeValidThrough(int slot, long address) {

@@ -4,9 +4,12 @@ import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The fences of the latest invalidations, in fixed memory, and each slot's {@code fenceFloor}.
@@ -53,6 +56,18 @@ final class FenceTable {
     return queueIndex == EMPTY_CELL ? fenceFloor : Math.max(fenceFloor, getPosition(queueIndex));
   }
 
+  long getFenceFloor(int slot) {
+    return fenceFloors[slot];
+  }
+
+  /** Returns the recorded fences of {@code slot}, oldest first. */
+  List<CacheMessage.Fence> listFences(int slot) {
+    var fences = new ArrayList<CacheMessage.Fence>();
+    collectFences(slot, nextQueueIndex, capacity, fences);
+    collectFences(slot, 0, nextQueueIndex, fences);
+    return fences;
+  }
+
   void raiseFence(long keyHash, long position) {
     if (position <= getFence(keyHash)) {
       return;
@@ -74,6 +89,15 @@ final class FenceTable {
 
   void raiseFenceFloor(int slot, long position) {
     fenceFloors[slot] = Math.max(fenceFloors[slot], position);
+  }
+
+  private void collectFences(
+      int slot, int firstIndex, int endIndex, List<CacheMessage.Fence> fences) {
+    for (int index = firstIndex; index < endIndex; index++) {
+      if (Key.computeSlot(getKeyHash(index)) == slot && getPosition(index) != NO_FENCE) {
+        fences.add(new CacheMessage.Fence(getKeyHash(index), getPosition(index)));
+      }
+    }
   }
 
   private void forgetFence(int queueIndex) {

@@ -1,0 +1,184 @@
+package dev.fencecache.server.cache;
+
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.SlotAssignment;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.SlotSet;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.NodeContext;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongFunction;
+
+/**
+ * Copies the fences and entries of newly assigned slots from other cache nodes, at no cost to the
+ * database. Until a slot is copied or has no source left, its readers are sent to the next node.
+ */
+final class PeerRefill {
+  // Concurrency grows with the slot count, so that round trips do not dominate in a small cluster.
+  private static final int MIN_CONCURRENCY = 2;
+  private static final int SLOTS_PER_CONCURRENT_COPY = 64;
+  private static final int MAX_SOURCE_COUNT = 4;
+
+  // Longer than clients' reconnect backoff: a delete that misses this node after the copy would
+  // leave a gap to be read from the primary.
+  private static final long START_DELAY_NANOS = Duration.ofMillis(600).toNanos();
+
+  // Bounds the time for which unreachable sources keep slots out of service.
+  private static final long MAX_SILENT_NANOS = Duration.ofSeconds(8).toNanos();
+
+  private final NodeContext context;
+  private final CacheState state;
+  private final PeerCaller caller;
+  private final BitSet pendingSlots = new BitSet();
+  private final Deque<SlotCopy> queue = new ArrayDeque<>();
+  private final Set<Member> silentSources = new HashSet<>();
+  private SlotSet trackedSlots = SlotSet.of();
+  private SlotSet storedSlots = SlotSet.of();
+  private int concurrency;
+  private int activeCount;
+  private long lastReplyNanos;
+
+  PeerRefill(NodeContext context, CacheState state) {
+    this.context = context;
+    this.state = state;
+    caller = new PeerCaller(context);
+    context.getMetrics().registerGauge("refilling_slots", () -> queue.size() + activeCount);
+  }
+
+  boolean isPending(int slot) {
+    return pendingSlots.get(slot);
+  }
+
+  boolean isFinished() {
+    return pendingSlots.isEmpty();
+  }
+
+  /**
+   * Queues the slots that are new in either set.
+   *
+   * @param newStoredSlots the subset of {@code newTrackedSlots} whose entries this node keeps
+   */
+  void updateSlots(SlotAssignment assignment, SlotSet newTrackedSlots, SlotSet newStoredSlots) {
+    for (int slot : newTrackedSlots.toArray()) {
+      boolean withEntries = newStoredSlots.contains(slot) && !storedSlots.contains(slot);
+      List<Member> sources = findSources(assignment, slot);
+      if ((withEntries || !trackedSlots.contains(slot)) && !sources.isEmpty()) {
+        pendingSlots.set(slot);
+        queue.add(new SlotCopy(slot, withEntries, sources.iterator()));
+      }
+    }
+    trackedSlots = newTrackedSlots;
+    storedSlots = newStoredSlots;
+    concurrency = Math.max(MIN_CONCURRENCY, queue.size() / SLOTS_PER_CONCURRENT_COPY);
+    lastReplyNanos = context.getClock().readNanos();
+    context.schedule(START_DELAY_NANOS, this::startCopies);
+  }
+
+  void close() {
+    queue.clear();
+    pendingSlots.clear();
+    silentSources.clear();
+    activeCount = 0;
+    caller.cancelCalls();
+  }
+
+  private List<Member> findSources(SlotAssignment assignment, int slot) {
+    return Arrays.stream(assignment.getPreferenceList(slot))
+        .mapToObj(assignment.getCacheNodes()::get)
+        .filter(member -> !member.id().equals(context.getNodeId()))
+        .limit(MAX_SOURCE_COUNT)
+        .toList();
+  }
+
+  private void startCopies() {
+    while (activeCount < concurrency && !queue.isEmpty()) {
+      activeCount++;
+      queue.removeFirst().tryNextSource();
+    }
+    if (activeCount == 0) {
+      close();
+    }
+  }
+
+  private final class SlotCopy {
+    private final int slot;
+    private final boolean withEntries;
+    private final Iterator<Member> sources;
+
+    SlotCopy(int slot, boolean withEntries, Iterator<Member> sources) {
+      this.slot = slot;
+      this.withEntries = withEntries;
+      this.sources = sources;
+    }
+
+    void tryNextSource() {
+      while (sources.hasNext()
+          && context.getClock().readNanos() - lastReplyNanos < MAX_SILENT_NANOS) {
+        Member source = sources.next();
+        if (!silentSources.contains(source)) {
+          callSource(
+              source,
+              callId -> new CacheMessage.SlotFencesRequest(callId, state.getHistoryId(), slot));
+          return;
+        }
+      }
+      finishCopy("no_source");
+    }
+
+    private void callSource(Member source, LongFunction<Message> requestFactory) {
+      caller.callPeer(
+          source,
+          requestFactory,
+          Callback.of(reply -> handleReply(source, reply), error -> handleFailure(source, error)));
+    }
+
+    private void handleReply(Member source, Message reply) {
+      lastReplyNanos = context.getClock().readNanos();
+      int cursor = importReply(reply);
+      if (withEntries && cursor >= 0) {
+        callSource(
+            source,
+            callId ->
+                new CacheMessage.SlotEntriesRequest(callId, state.getHistoryId(), slot, cursor));
+      } else {
+        finishCopy("copied");
+      }
+      startCopies();
+    }
+
+    /** Returns the cursor of the next page of entries. */
+    private int importReply(Message reply) {
+      if (reply instanceof CacheMessage.SlotFences fences) {
+        state.importFences(slot, fences);
+        return 0;
+      }
+      var page = (CacheMessage.SlotEntries) reply;
+      page.entries().forEach(entry -> state.fillEntry(entry.key(), entry.answer()));
+      return page.nextCursor();
+    }
+
+    private void handleFailure(Member source, RequestError error) {
+      if (error.equals(PeerCaller.NO_REPLY_ERROR)) {
+        silentSources.add(source);
+      }
+      tryNextSource();
+      startCopies();
+    }
+
+    private void finishCopy(String outcome) {
+      context.getMetrics().getCounter("slot_refills_total", "outcome", outcome).increment();
+      pendingSlots.clear(slot);
+      activeCount--;
+    }
+  }
+}

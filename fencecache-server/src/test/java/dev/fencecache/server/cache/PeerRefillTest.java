@@ -1,0 +1,85 @@
+package dev.fencecache.server.cache;
+
+import static dev.fencecache.server.cache.CacheFixture.KEY;
+import static dev.fencecache.server.cache.CacheFixture.SAME_SLOT_KEYS;
+import static dev.fencecache.server.cache.CacheFixture.SETTINGS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each test starts with "v1" cached on a peer and the relay at position 1. */
+class PeerRefillTest {
+  private static final Key OTHER_KEY = SAME_SLOT_KEYS.getFirst();
+
+  private final CacheFixture fixture = new CacheFixture(2);
+  private final ScriptedUpstream upstream = fixture.upstream;
+  private final CacheFixture.Node peer =
+      fixture.startNode(1, SETTINGS.withFenceCapacity(4)).waitUntilReady();
+
+  @BeforeEach
+  void cacheFirstVersion() {
+    upstream.commitWrite(KEY, "v1");
+    fixture.deliverStream();
+    peer.fillWithoutLease(KEY, 1);
+  }
+
+  @Test
+  void refusesReadsUntilEveryPageIsCopied() {
+    String value = "x".repeat(40_000);
+    SAME_SLOT_KEYS.forEach(
+        key -> peer.fillWithoutLease(key, upstream.commitWrite(key, value).position()));
+    CacheFixture.Node node = fixture.startNode(2, SETTINGS);
+    fixture.advanceMillis(300);
+    assertThat(node.sendGet(KEY, 1).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
+
+    node.waitUntilReady();
+
+    assertThat(SAME_SLOT_KEYS).allMatch(key -> node.sendGet(key, 1).getValue().equals(value));
+  }
+
+  @Test
+  void continuesNumberedDeletesOfPeerWhileRelayIsStalled() {
+    peer.sendDelete(upstream.commitWrite(OTHER_KEY, "x"));
+    CacheFixture.Node node = fixture.startNode(2, SETTINGS).waitUntilReady();
+
+    node.sendDelete(upstream.commitWrite(SAME_SLOT_KEYS.getLast(), "x"));
+    upstream.sendHeartbeats();
+    fixture.advanceMillis(10);
+
+    assertThat(node.sendGet(KEY, 3).getValue()).isEqualTo("v1");
+    assertThat(node.sendGet(OTHER_KEY, 3).getLease().leaseFloor()).isEqualTo(2);
+  }
+
+  @Test
+  void rejectsEntryThatPeerHasNotInvalidatedYet() {
+    CacheFixture.Node node = fixture.startNode(2, SETTINGS);
+    fixture.advanceMillis(300);
+    node.sendDelete(upstream.commitWrite(KEY, "v2"));
+
+    assertThat(node.waitUntilReady().sendGet(KEY, 1).getLease().leaseFloor()).isEqualTo(2);
+  }
+
+  @Test
+  void doesNotExtendOwnEntryOverWriteWhoseFencePeerForgot() {
+    peer.sendDelete(upstream.commitWrite(KEY, "v2"));
+    SAME_SLOT_KEYS.forEach(key -> peer.sendDelete(upstream.commitWrite(key, "x")));
+    upstream.sendHeartbeats();
+    CacheFixture.Node node = fixture.startNode(2, SETTINGS);
+    fixture.advanceMillis(300);
+    node.fillWithoutLease(KEY, 1);
+
+    assertThat(node.waitUntilReady().sendGet(KEY, 1).getAnswer().validThrough()).isEqualTo(1);
+  }
+
+  @Test
+  void servesEmptyWhenPeerIsSilent() {
+    peer.process.pause();
+    CacheFixture.Node node = fixture.startNode(2, SETTINGS);
+    fixture.advanceMillis(3000);
+
+    assertThat(node.sendGet(KEY, 1).getLease().leaseFloor()).isEqualTo(1);
+  }
+}
