@@ -168,7 +168,7 @@ public record ClusterConfig(
   public static final class Builder {
     private int formatVersion = FORMAT_VERSION;
     private long publishedVersion;
-    private int copyCount = 1;
+    private int copyCount = 2;
 
     @JsonSetter(nulls = Nulls.FAIL)
     private List<String> uncachedPrefixes = List.of();
