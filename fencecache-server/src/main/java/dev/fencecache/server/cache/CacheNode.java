@@ -61,7 +61,7 @@ public final class CacheNode implements ConnectionHandler {
         .start();
   }
 
-  /** Returns whether every slot that this node tracks has a stream. */
+  /** Returns whether every slot that this node tracks has a stream and is in service. */
   public boolean isReady() {
     return service != null && service.isReady();
   }
@@ -82,8 +82,8 @@ public final class CacheNode implements ConnectionHandler {
 
   @Override
   public void onMessage(Connection connection, Message message) {
-    if (message instanceof CacheMessage.Get get) {
-      handleGet(connection, get);
+    if (message instanceof CacheMessage.Request request) {
+      handleRequest(connection, request);
     } else if (message instanceof CacheMessage notification && message.callId() == 0) {
       if (service != null) {
         service.handleNotification(notification);
@@ -101,17 +101,21 @@ public final class CacheNode implements ConnectionHandler {
     }
   }
 
-  private void handleGet(Connection connection, CacheMessage.Get get) {
+  private void handleRequest(Connection connection, CacheMessage.Request request) {
     if (service == null) {
-      context.getMetrics().getCounter("reads_total", "result", "unavailable").increment();
-      connection.send(new ControlMessage.Failure(get.callId(), STARTING_ERROR));
-    } else if (get.historyId() != service.getHistoryId()) {
-      context.getMetrics().getCounter("reads_total", "result", "other_history").increment();
+      context.getMetrics().getCounter("refused_requests_total", "reason", "starting").increment();
+      connection.send(new ControlMessage.Failure(request.callId(), STARTING_ERROR));
+    } else if (request.historyId() != service.getHistoryId()) {
+      context
+          .getMetrics()
+          .getCounter("refused_requests_total", "reason", "other_history")
+          .increment();
       connection.send(
-          new ControlMessage.Failure(get.callId(), createMismatchError(service.getHistoryId())));
+          new ControlMessage.Failure(
+              request.callId(), createMismatchError(service.getHistoryId())));
       historyTracker.verifyHistory();
     } else {
-      service.handleGet(connection, get);
+      service.handleRequest(connection, request);
     }
   }
 
@@ -121,9 +125,12 @@ public final class CacheNode implements ConnectionHandler {
     }
     var state =
         new CacheState(probe.historyId(), memory, settings.fenceCapacity(), context.getMetrics());
+    var repairer = new GapRepairer(context, state, control.getView());
+    var heartbeatTracker = new HeartbeatTracker(context, state, repairer);
     var follower =
-        new StreamFollower(context, state, historyTracker::verifyHistory, this::updateView);
-    service = new CacheService(context, signer, settings, state, follower);
+        new StreamFollower(
+            context, state, heartbeatTracker, historyTracker::verifyHistory, this::updateView);
+    service = new CacheService(context, signer, settings, state, follower, repairer);
     service.applyView(control.getView());
   }
 

@@ -3,22 +3,32 @@ package dev.fencecache.server.cache;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.signing.Signer;
 
-/** Serves clients' requests within one history. A new history replaces the whole service. */
+/** Serves requests within one history. A new history replaces the whole service. */
 final class CacheService {
+  private static final RequestError REFILLING_ERROR =
+      new RequestError(
+          ErrorCode.UNAVAILABLE, "the slot is being copied from another node", 100, null, null);
+
   private final NodeContext context;
   private final Signer signer;
   private final CacheState state;
   private final StreamFollower follower;
+  private final GapRepairer repairer;
+  private final PeerRefill refill;
+  private final SlotExporter exporter;
   private final LeaseTable leases;
   private final KeySampler sampler;
   private final Counter hitCounter;
@@ -29,11 +39,15 @@ final class CacheService {
       Signer signer,
       CacheSettings settings,
       CacheState state,
-      StreamFollower follower) {
+      StreamFollower follower,
+      GapRepairer repairer) {
     this.context = context;
     this.signer = signer;
     this.state = state;
     this.follower = follower;
+    this.repairer = repairer;
+    refill = new PeerRefill(context, state);
+    exporter = new SlotExporter(state);
     leases = new LeaseTable(context, state, settings);
     sampler = new KeySampler(context, state);
     hitCounter = context.getMetrics().getCounter("reads_total", "result", "hit");
@@ -49,7 +63,7 @@ final class CacheService {
   }
 
   boolean isReady() {
-    return follower.getLowestAppliedPosition() != CacheState.NO_STREAM;
+    return follower.getLowestAppliedPosition() != CacheState.NO_STREAM && refill.isFinished();
   }
 
   boolean hasReached(LogPosition position) {
@@ -58,13 +72,31 @@ final class CacheService {
   }
 
   void applyView(ClusterView view) {
-    follower.trackSlots(
-        view, new SlotAssignment(view).findSlots(context.getNodeId(), view.copyCount()));
+    repairer.updateView(view);
+    var assignment = new SlotAssignment(view);
+    SlotSet trackedSlots = assignment.findSlots(context.getNodeId(), view.getTrackingCount());
+    SlotSet storedSlots = assignment.findSlots(context.getNodeId(), view.copyCount());
+    follower.trackSlots(view, trackedSlots);
+    refill.updateSlots(assignment, trackedSlots, storedSlots);
   }
 
   /** Serves a request whose {@code historyId} the caller has checked. */
-  void handleGet(Connection connection, CacheMessage.Get get) {
+  void handleRequest(Connection connection, CacheMessage.Request request) {
+    if (refill.isPending(request.slot())) {
+      context.getMetrics().getCounter("refused_requests_total", "reason", "refilling").increment();
+      connection.send(new ControlMessage.Failure(request.callId(), REFILLING_ERROR));
+      return;
+    }
+    switch (request) {
+      case CacheMessage.Get get -> handleGet(connection, get);
+      case CacheMessage.SlotFencesRequest fences -> connection.send(exporter.exportFences(fences));
+      case CacheMessage.SlotEntriesRequest page -> connection.send(exporter.exportEntries(page));
+    }
+  }
+
+  private void handleGet(Connection connection, CacheMessage.Get get) {
     sampler.recordRead(get.key());
+    repairer.recordRead(get.key().getSlot());
     Answer answer = state.readEntry(get.key(), get.floor());
     if (answer == null) {
       leases.handleMiss(connection, get);
@@ -79,6 +111,10 @@ final class CacheService {
     switch (message) {
       case CacheMessage.Fill fill -> handleFill(fill.key(), fill.leaseId(), fill.answer());
       case CacheMessage.Delete delete -> handleDelete(delete);
+      case CacheMessage.Replace(CacheMessage.Delete delete, SignedAnswer answer) -> {
+        handleDelete(delete);
+        handleFill(delete.record().key(), CacheMessage.NO_LEASE, answer);
+      }
       case CacheMessage.ReleaseLease release -> leases.handleRelease(release);
       default -> context.getMetrics().getCounter("unexpected_messages_total").increment();
     }
@@ -91,6 +127,8 @@ final class CacheService {
   /** Stops using the state and fails the deferred requests with {@code error}. */
   void close(RequestError error) {
     follower.close();
+    repairer.close();
+    refill.close();
     leases.close(error);
   }
 
@@ -116,7 +154,8 @@ final class CacheService {
       countOutcome("deletes_total", "invalid_signature");
     } else {
       deleteCounter.increment();
-      state.invalidateKey(delete.record().key().getHash(), delete.record().position());
+      repairer.recordDelete();
+      state.applyRecord(delete.record());
     }
   }
 
