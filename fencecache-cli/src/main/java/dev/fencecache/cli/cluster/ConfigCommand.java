@@ -3,6 +3,7 @@ package dev.fencecache.cli.cluster;
 import dev.fencecache.cli.ConfigOptions;
 import dev.fencecache.cli.Console;
 import dev.fencecache.launcher.Membership;
+import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.server.admin.Json;
 import java.util.List;
@@ -19,7 +20,9 @@ public final class ConfigCommand {
       name = "check",
       description = "Validate the file and print it with every default filled in.")
   void checkConfig(@Mixin ConfigOptions options) {
-    console.printLine("%s", Json.formatIndented(options.loadDeployment().config()).strip());
+    ClusterConfig config = options.loadDeployment().config();
+    config.checkPrimaryGroup();
+    console.printLine("%s", Json.formatIndented(config).strip());
   }
 
   @Command(

@@ -80,6 +80,7 @@ public final class UpCommand implements Runnable {
           Lifetime.DETACHED);
     }
     ClusterConfig config = settings.build();
+    config.checkPrimaryGroup();
     if (!matchesNodeCounts(config)) {
       throw new IllegalArgumentException(
           "the node counts given differ from the members of --config=" + configFile);

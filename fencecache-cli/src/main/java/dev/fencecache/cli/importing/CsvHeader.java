@@ -13,9 +13,11 @@ import org.jspecify.annotations.Nullable;
  * The header of a CSV file: the first line that names the key's column. It determines the
  * delimiter.
  *
+ * @param padded whether the header has spaces around its names; only then are the spaces around
+ *     cells layout and not data
  * @param names the column names; a column without one has an empty string
  */
-record CsvHeader(long lineNumber, char delimiter, List<String> names) {
+record CsvHeader(long lineNumber, char delimiter, boolean padded, List<String> names) {
   private static final List<Character> DELIMITERS = List.of(',', ';', '\t', '|');
   private static final int MAX_LINE_NUMBER = 20;
 
@@ -24,14 +26,19 @@ record CsvHeader(long lineNumber, char delimiter, List<String> names) {
    */
   static CsvHeader find(TextFile file, ColumnMapping mapping, @Nullable Character delimiter)
       throws IOException {
-    CsvHeader widest = new CsvHeader(1, ',', List.of());
+    CsvHeader widest = new CsvHeader(1, ',', false, List.of());
     try (var reader = new LineNumberReader(file.openReader())) {
       for (String line = reader.readLine();
           line != null && reader.getLineNumber() <= MAX_LINE_NUMBER;
           line = reader.readLine()) {
         long titleWidth = widest.listNamedColumns().size();
         for (char candidate : delimiter == null ? DELIMITERS : List.of(delimiter)) {
-          var header = new CsvHeader(reader.getLineNumber(), candidate, splitLine(line, candidate));
+          var header =
+              new CsvHeader(
+                  reader.getLineNumber(),
+                  candidate,
+                  line.contains(candidate + " ") || line.contains(" " + candidate),
+                  splitLine(line, candidate));
           int width = header.listNamedColumns().size();
           // A line below one that is as wide is data, even if a cell equals the key column's name.
           if (width > titleWidth && mapping.findKeyIndex(header.names) != ColumnMapping.NOT_FOUND) {
@@ -51,7 +58,7 @@ record CsvHeader(long lineNumber, char delimiter, List<String> names) {
   }
 
   CSVFormat getFormat() {
-    return createFormat(delimiter);
+    return createFormat(delimiter, padded);
   }
 
   List<String> listNamedColumns() {
@@ -67,16 +74,16 @@ record CsvHeader(long lineNumber, char delimiter, List<String> names) {
     }
   }
 
-  private static CSVFormat createFormat(char delimiter) {
+  private static CSVFormat createFormat(char delimiter, boolean padded) {
     return CSVFormat.RFC4180
         .builder()
         .setDelimiter(delimiter)
-        .setIgnoreSurroundingSpaces(true)
+        .setIgnoreSurroundingSpaces(padded)
         .get();
   }
 
   private static List<String> splitLine(String line, char delimiter) throws IOException {
-    try (CSVParser parser = CSVParser.parse(line, createFormat(delimiter))) {
+    try (CSVParser parser = CSVParser.parse(line, createFormat(delimiter, /* padded= */ true))) {
       return parser.stream()
           .flatMap(record -> record.stream())
           .map(ColumnMapping::stripSpace)

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class CsvSource implements RowSource {
   private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("\\d([.,]\\d+)?E\\+\\d\\d");
 
+  private static final Pattern SUMMARY_LABEL =
+      Pattern.compile("(grand |sub)?totals?:?|sum:?", Pattern.CASE_INSENSITIVE);
+
   private final TextFile file;
   private final ColumnMapping mapping;
   private final CsvHeader header;
@@ -91,6 +94,13 @@ final class CsvSource implements RowSource {
           "key="
               + key
               + " is a number that a spreadsheet has rounded; format the column as text and export it again");
+    }
+    if (SUMMARY_LABEL.matcher(key).matches() && cellsByName.containsValue("")) {
+      throw new InputException(
+          lineNumber,
+          "key="
+              + key
+              + " with empty cells looks like a summary row; delete the row, or fill its cells");
     }
     String value =
         valueColumn == null

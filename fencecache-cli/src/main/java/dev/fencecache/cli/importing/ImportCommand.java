@@ -48,7 +48,8 @@ public final class ImportCommand implements Callable<Integer> {
   @Option(
       names = "--format",
       paramLabel = "csv|jsonl",
-      description = "By default jsonl if the text starts with { or [, otherwise csv.")
+      description =
+          "By default jsonl if the file name says so or the text starts with { or [, otherwise csv.")
   private @Nullable Format format;
 
   @Option(
@@ -152,6 +153,9 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private static Format inferFormat(TextFile file) throws IOException {
+    if (file.path().toString().matches("(?i).*\\.(jsonl?|ndjson)")) {
+      return Format.JSONL;
+    }
     try (BufferedReader reader = file.openReader()) {
       String firstLine =
           reader.lines().map(String::strip).filter(line -> !line.isEmpty()).findFirst().orElse("");

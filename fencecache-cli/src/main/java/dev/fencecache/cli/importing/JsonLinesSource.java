@@ -20,8 +20,8 @@ import java.util.regex.Pattern;
 record JsonLinesSource(TextFile file, ColumnMapping mapping) implements RowSource {
   private static final JsonFactory FACTORY =
       JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
-  private static final Pattern START_MARKER =
-      Pattern.compile("\\s*\\((start marker|for \\w+ starting) at .*", Pattern.DOTALL);
+  private static final Pattern PARSER_DETAIL =
+      Pattern.compile("\\s*\\((start marker|for \\w+ starting) at .*|: enable `.*", Pattern.DOTALL);
 
   /** A top-level field. Its {@code text} is the contents of a string, or else the value as JSON. */
   private record Field(String name, JsonToken type, String text) {}
@@ -114,7 +114,7 @@ record JsonLinesSource(TextFile file, ColumnMapping mapping) implements RowSourc
   private static InputException createSyntaxError(long lineNumber, JsonProcessingException error) {
     return new InputException(
         lineNumber,
-        "invalid JSON: " + START_MARKER.matcher(error.getOriginalMessage()).replaceFirst(""),
+        "invalid JSON: " + PARSER_DETAIL.matcher(error.getOriginalMessage()).replaceFirst(""),
         error);
   }
 }

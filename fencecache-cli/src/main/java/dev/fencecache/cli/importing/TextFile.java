@@ -36,7 +36,7 @@ record TextFile(Path path, Charset encoding) {
         if (line.indexOf('\0') >= 0) {
           throw new InputException(
               reader.getLineNumber(),
-              "the file is not "
+              "the line has a NUL character or is not "
                   + encoding
                   + " text; save it as UTF-8, or name its encoding, as in --encoding windows-1252 or --encoding UTF-16");
         }

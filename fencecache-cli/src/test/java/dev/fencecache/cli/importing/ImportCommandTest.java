@@ -71,6 +71,7 @@ class ImportCommandTest {
     return Stream.of(
         Arguments.of("", "line 1: the file has no header"),
         Arguments.of("sku,name\n1,key\n2,lock\n", "line 1: no column is named \"key\" or \"id\""),
+        Arguments.of("id,name,price\n1,Pan,2\nTotal,,2\n", "line 3: key=Total with empty cells"),
         Arguments.of("id,a,a\n1,2,3\n", "line 1: the header has the column \"a\" twice"),
         Arguments.of(
             "key,value\na,\"two\nlines\"\n\nb,1,50\n", "line 5: cell 3 has no column name"),
@@ -109,6 +110,12 @@ class ImportCommandTest {
 
     assertThat(parseRows(importText(CLEAN_CSV, Charset.forName(encoding), "--encoding", encoding)))
         .isEqualTo(EXPECTED_ROWS);
+  }
+
+  @Test
+  void keepsSpacesAndSupplementaryCharactersInCells() throws IOException {
+    assertThat(parseRows(importText("id,name\n1,  Pan 🍳 \n", UTF_8)))
+        .isEqualTo(Map.of("1", "{\"id\":\"1\",\"name\":\"  Pan 🍳 \"}"));
   }
 
   @Test

@@ -82,6 +82,16 @@ public record ClusterConfig(
     return Json.parseKnownKeys(Json.formatCompact(this), Builder.class);
   }
 
+  /** Checks what only the in-process server, whose database is not replicated, is exempt from. */
+  public void checkPrimaryGroup() {
+    int memberCount = getMembers(Role.PRIMARY_GROUP).size();
+    if (postgres == null && memberCount != Topology.PRIMARY_GROUP_SIZE) {
+      throw new IllegalArgumentException(
+          "members has %d nodes with role=primary_group; the built-in store needs %d"
+              .formatted(memberCount, Topology.PRIMARY_GROUP_SIZE));
+    }
+  }
+
   /** Returns the member, or throws {@link IllegalArgumentException}. */
   public MemberConfig getMember(String nodeId) {
     return findMember(nodeId)

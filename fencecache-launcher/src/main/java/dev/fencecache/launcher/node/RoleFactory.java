@@ -48,6 +48,7 @@ final class RoleFactory {
   }
 
   private static StoreNode startStore(NodeEnvironment environment) {
+    environment.getConfig().checkPrimaryGroup();
     Role role = environment.member().role();
     ClusterView view = environment.getConfig().toView();
     StoreSettings settings =
