@@ -26,6 +26,7 @@ final class ConnectionSet {
   private final Set<NettyConnection> connections = new HashSet<>();
   private final ArrayDeque<NettyConnection> flushQueue = new ArrayDeque<>();
   private final Runnable flushTask = this::flushConnections;
+  private final SendBufferCache buffers = new SendBufferCache();
   private int acceptedCount;
   // The sum of each connection's last measurement; an overestimate, since sockets drain unobserved.
   private long bufferedBytes;
@@ -36,6 +37,10 @@ final class ConnectionSet {
     this.eventLoop = eventLoop;
     this.settings = settings;
     this.metrics = metrics;
+  }
+
+  SendBufferCache getBuffers() {
+    return buffers;
   }
 
   void addConnection(NettyConnection connection) {
@@ -80,6 +85,7 @@ final class ConnectionSet {
 
   void closeAll() {
     List.copyOf(connections).forEach(NettyConnection::close);
+    buffers.releaseBuffers();
   }
 
   /**

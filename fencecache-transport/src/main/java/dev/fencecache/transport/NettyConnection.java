@@ -78,7 +78,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     this.handler = handler;
     this.accepted = accepted;
     this.peerId = peerId;
-    sendQueue = new SendQueue(context, settings.codec());
+    sendQueue = new SendQueue(context, settings, connections.getBuffers());
     receiveBuffer = new ReceiveBuffer(settings.codec());
     handshakeTimer = context.schedule(Handshake.TIMEOUT.toNanos(), this::close);
     if (!accepted) {

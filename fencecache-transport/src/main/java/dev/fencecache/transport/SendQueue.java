@@ -5,7 +5,6 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.NodeContext;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -16,21 +15,25 @@ import org.jspecify.annotations.Nullable;
  * back by the connection attempt or an injected fault. Confined to the event loop.
  */
 final class SendQueue {
-  private static final int MIN_CHUNK_BYTES = 2048;
+
   private static final int MAX_CHUNK_BYTES = 64 * 1024;
 
   private record Chunk(ByteBuf frames, boolean delayed, long dueNanos) {}
 
   private final NodeContext context;
   private final MessageCodec codec;
+  private final SendBufferCache buffers;
+  private final boolean plaintext;
   private final ArrayDeque<Chunk> sealedChunks = new ArrayDeque<>(2);
   private @Nullable ByteBuf openChunk;
-  private int lastChunkBytes;
+
   private long byteCount;
 
-  SendQueue(NodeContext context, MessageCodec codec) {
+  SendQueue(NodeContext context, TransportSettings settings, SendBufferCache buffers) {
     this.context = context;
-    this.codec = codec;
+    this.codec = settings.codec();
+    this.buffers = buffers;
+    this.plaintext = settings.tls() == null;
   }
 
   long getByteCount() {
@@ -39,10 +42,7 @@ final class SendQueue {
 
   /** Appends a frame: a 4-byte length, then the message. Appends nothing if encoding fails. */
   void addMessage(Message message) {
-    ByteBuf chunk =
-        openChunk != null
-            ? openChunk
-            : ByteBufAllocator.DEFAULT.ioBuffer(MIN_CHUNK_BYTES + lastChunkBytes);
+    ByteBuf chunk = openChunk != null ? openChunk : buffers.takeBuffer();
     openChunk = chunk;
     int startIndex = chunk.writerIndex();
     try {
@@ -64,8 +64,6 @@ final class SendQueue {
    * Writes and flushes the frames that are due. Returns the time until the next one is due, or 0 if
    * none remains.
    */
-  @SuppressWarnings(
-      "FutureReturnValueIgnored") // The void promise reports failures to the pipeline.
   long flushTo(Channel channel) {
     sealChunk();
     long waitNanos = 0;
@@ -75,10 +73,10 @@ final class SendQueue {
           chunk.delayed() ? Math.max(0, chunk.dueNanos() - context.getClock().readNanos()) : 0;
       if (waitNanos == 0) {
         byteCount -= sealedChunks.remove().frames().readableBytes();
-        channel.write(chunk.frames(), channel.voidPromise());
+        writeFrames(channel, chunk.frames());
       }
     }
-    channel.flush();
+
     return waitNanos;
   }
 
@@ -90,13 +88,22 @@ final class SendQueue {
     byteCount = 0;
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // The void promise reports to the pipeline.
+  private void writeFrames(Channel channel, ByteBuf frames) {
+    if (plaintext && Sockets.tryWriteDirectly(channel, frames)) {
+      buffers.recycleBuffer(frames);
+    } else {
+      channel.writeAndFlush(frames, channel.voidPromise());
+    }
+  }
+
   private void sealChunk() {
     if (openChunk != null) {
       long delayNanos = TimeUnit.MILLISECONDS.toNanos(context.getFaults().sendDelayMillis());
       boolean delayed = delayNanos > 0;
       sealedChunks.add(
           new Chunk(openChunk, delayed, delayed ? context.getClock().readNanos() + delayNanos : 0));
-      lastChunkBytes = Math.min(openChunk.readableBytes(), MAX_CHUNK_BYTES);
+
       openChunk = null;
     }
   }
