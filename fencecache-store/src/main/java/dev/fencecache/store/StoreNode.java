@@ -51,7 +51,11 @@ public final class StoreNode implements AutoCloseable {
       StoreSettings settings,
       RaftSettings raftSettings,
       Consumer<Throwable> fatalErrorHandler) {
-    var node = new RaftNode(context, view, settings, raftSettings, fatalErrorHandler);
+    HeapBudget budget = HeapBudget.ofThisProcess();
+    var node =
+        new RaftNode(context, view, budget.limitBuffers(settings), raftSettings, fatalErrorHandler);
+    node.getMember().setMaxRowBytes(budget.computeMaxRowBytes());
+    budget.startTracking(context, node.getMember());
     return new StoreNode(
         context, node.getMember(), node::wrapHandler, node::updateView, node::close);
   }
@@ -59,7 +63,9 @@ public final class StoreNode implements AutoCloseable {
   /** Starts an asynchronous replica of the primary group of {@code view}. */
   public static StoreNode startReplica(
       NodeContext context, ClusterView view, StoreSettings settings) {
-    var replica = new Replica(context, settings);
+    HeapBudget budget = HeapBudget.ofThisProcess();
+    var replica = new Replica(context, budget.limitBuffers(settings));
+    budget.startTracking(context, replica);
     replica.updateView(view);
     return new StoreNode(
         context, replica, next -> next, replica::updateView, () -> context.execute(replica::close));

@@ -21,6 +21,7 @@ import org.apache.ratis.util.FileUtils;
  * <pre>
  * lock
  * snapshot.partial            a snapshot being written
+ * snapshot.retired            a snapshot being deleted
  * raft/GROUP_ID/current/      log segments, term and vote
  * raft/GROUP_ID/sm/           the latest snapshot
  * raft/GROUP_ID/tmp/          a snapshot being received
@@ -55,6 +56,10 @@ public final class DataDirectory implements Closeable {
     return root.resolve("snapshot.partial");
   }
 
+  public Path getRetiredSnapshotPath() {
+    return root.resolve("snapshot.retired");
+  }
+
   public SnapshotFile resolveSnapshot(long term, long index) {
     return SnapshotFile.resolve(getSnapshotDirectory(), term, index);
   }
@@ -65,12 +70,25 @@ public final class DataDirectory implements Closeable {
         .max(Comparator.comparingLong(SnapshotFile::index));
   }
 
+  /** Returns the files of the log, in order. */
+  public List<LogSegment> listSegments() throws IOException {
+    return listSegments(getLogDirectory());
+  }
+
+  static List<LogSegment> listSegments(Path logDirectory) throws IOException {
+    return listFiles(logDirectory).stream()
+        .flatMap(path -> LogSegment.parsePath(path).stream())
+        .sorted(Comparator.comparingLong(LogSegment::startIndex))
+        .toList();
+  }
+
   /** Removes what a crash left behind, verifies all files and returns the snapshot's state. */
   public StoreState recoverState() throws IOException {
     Optional<SnapshotFile> snapshot = findLatestSnapshot();
     LogVerifier.verifyLog(getLogDirectory(), snapshot.map(SnapshotFile::index).orElse(-1L));
     StoreState state = snapshot.isPresent() ? snapshot.get().readState() : new StoreState();
     Files.deleteIfExists(getPartialSnapshotPath());
+    Files.deleteIfExists(getRetiredSnapshotPath());
     deleteReceivedFiles();
     for (Path path : listFiles(groupDirectory)) {
       // Ratis moves the previous snapshot to this name while it installs a received one.
@@ -94,11 +112,16 @@ public final class DataDirectory implements Closeable {
     syncPath(getSnapshotDirectory());
   }
 
-  /** Deletes every snapshot except {@code latest}. */
-  public void deleteOtherSnapshots(SnapshotFile latest) throws IOException {
+  /**
+   * Removes every file except {@code latest} from the snapshot directory. The previous snapshot
+   * moves to {@link #getRetiredSnapshotPath}, for the caller to delete gradually.
+   */
+  public void retireOtherSnapshots(SnapshotFile latest) throws IOException {
     for (Path path : listFiles(getSnapshotDirectory())) {
-      if (!path.equals(latest.path())) {
+      if (SnapshotFile.parsePath(path).isEmpty()) {
         Files.delete(path);
+      } else if (!path.equals(latest.path())) {
+        Files.move(path, getRetiredSnapshotPath(), StandardCopyOption.ATOMIC_MOVE);
       }
     }
   }

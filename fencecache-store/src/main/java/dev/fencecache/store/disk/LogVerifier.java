@@ -8,12 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
@@ -29,13 +26,7 @@ import org.slf4j.LoggerFactory;
 final class LogVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(LogVerifier.class);
   private static final byte[] HEADER = "RaftLog1".getBytes(StandardCharsets.US_ASCII);
-  private static final Pattern SEGMENT_NAME =
-      Pattern.compile("log_(?:inprogress_)?(\\d{1,18})(?:-(\\d{1,18}))?");
   private static final Pattern TERM_PROPERTY = Pattern.compile("(?m)^term=\\d{1,18}$");
-  private static final long OPEN = -1;
-
-  /** A log file. {@code endIndex} is {@link #OPEN} for the one that is being appended to. */
-  private record Segment(Path path, long startIndex, long endIndex) {}
 
   private record IntactPrefix(int byteCount, int entryCount) {}
 
@@ -43,34 +34,28 @@ final class LogVerifier {
 
   /** Checks that the log continues from {@code snapshotIndex}, and truncates a torn last entry. */
   static void verifyLog(Path logDirectory, long snapshotIndex) throws IOException {
-    List<Segment> segments =
-        DataDirectory.listFiles(logDirectory).stream()
-            .flatMap(LogVerifier::parseSegment)
-            .sorted(Comparator.comparingLong(Segment::startIndex))
-            .toList();
+    List<LogSegment> segments = DataDirectory.listSegments(logDirectory);
     Path termFile = logDirectory.resolve("raft-meta");
     if (snapshotIndex >= 0 || !segments.isEmpty() || Files.exists(termFile)) {
       verifyTermFile(termFile);
     }
-    if (segments.isEmpty()) {
-      return;
-    }
-    long nextIndex = Math.min(snapshotIndex + 1, segments.getFirst().startIndex);
-    for (Segment segment : segments) {
-      if (segment.startIndex != nextIndex) {
-        throw new DamagedDataException(segment.path, "expected start_index=" + nextIndex);
+    long nextIndex = snapshotIndex + 1;
+    boolean first = true;
+    for (LogSegment segment : segments) {
+      long endIndex =
+          segment.endIndex() < snapshotIndex
+              ? segment.endIndex()
+              : segment.startIndex() + verifySegment(segment) - 1;
+      if (endIndex < snapshotIndex) {
+        // A crash interrupted its purge, and a gap may follow it.
+        Files.delete(segment.path());
+      } else if (first ? segment.startIndex() > nextIndex : segment.startIndex() != nextIndex) {
+        throw new DamagedDataException(segment.path(), "expected start_index=" + nextIndex);
+      } else {
+        nextIndex = endIndex + 1;
+        first = false;
       }
-      nextIndex += verifySegment(segment);
     }
-  }
-
-  private static Stream<Segment> parseSegment(Path path) {
-    Matcher matcher = SEGMENT_NAME.matcher(path.getFileName().toString());
-    if (!matcher.matches()) {
-      return Stream.empty();
-    }
-    long endIndex = matcher.group(2) == null ? OPEN : Long.parseLong(matcher.group(2));
-    return Stream.of(new Segment(path, Long.parseLong(matcher.group(1)), endIndex));
   }
 
   private static void verifyTermFile(Path file) throws IOException {
@@ -81,25 +66,26 @@ final class LogVerifier {
   }
 
   /** Returns the number of entries. */
-  private static int verifySegment(Segment segment) throws IOException {
-    byte[] bytes = Files.readAllBytes(segment.path);
+  private static int verifySegment(LogSegment segment) throws IOException {
+    byte[] bytes = Files.readAllBytes(segment.path());
     IntactPrefix prefix = findIntactPrefix(bytes);
     boolean hasInvalidTail =
         IntStream.range(prefix.byteCount, bytes.length).anyMatch(offset -> bytes[offset] != 0);
-    if (segment.endIndex != OPEN
-        && (hasInvalidTail || segment.startIndex + prefix.entryCount != segment.endIndex + 1)) {
-      throw new DamagedDataException(segment.path, "no valid entry at offset=" + prefix.byteCount);
+    if (segment.endIndex() != LogSegment.OPEN
+        && (hasInvalidTail || segment.startIndex() + prefix.entryCount != segment.endIndex() + 1)) {
+      throw new DamagedDataException(
+          segment.path(), "no valid entry at offset=" + prefix.byteCount);
     }
     if (hasInvalidTail) {
       // If the cause was not a crash, the result is an old disk, which the start-up gate covers.
-      LOG.warn("Truncating {} at the invalid entry at offset={}", segment.path, prefix.byteCount);
-      try (FileChannel channel = FileChannel.open(segment.path, StandardOpenOption.WRITE)) {
+      LOG.warn("Truncating {} at the invalid entry at offset={}", segment.path(), prefix.byteCount);
+      try (FileChannel channel = FileChannel.open(segment.path(), StandardOpenOption.WRITE)) {
         channel.truncate(prefix.byteCount).force(true);
       }
-    } else if (segment.endIndex == OPEN) {
+    } else if (segment.endIndex() == LogSegment.OPEN) {
       // Ratis takes every entry that it finds for durable, but a killed process may not have
       // synced.
-      DataDirectory.syncPath(segment.path);
+      DataDirectory.syncPath(segment.path());
     }
     return prefix.entryCount;
   }

@@ -39,6 +39,7 @@ public final class GroupMember extends StoreInstance {
   private final ReplicationSource replicationSource;
   private final Counter entryCount;
   private final Counter duplicateCount;
+  private long maxRowBytes = Long.MAX_VALUE;
   private Mode role = Mode.UNAVAILABLE;
   private @Nullable String leaderId;
 
@@ -53,6 +54,11 @@ public final class GroupMember extends StoreInstance {
     this.replicationSource = new ReplicationSource(context, settings, this);
   }
 
+  /** Refuses writes that add data once the rows take {@code byteCount} of memory. */
+  public void setMaxRowBytes(long byteCount) {
+    maxRowBytes = byteCount;
+  }
+
   /** Returns a handler that serves replicas and passes all other messages to {@code next}. */
   public ConnectionHandler wrapHandler(ConnectionHandler next) {
     return new MessageRouter(ReplicationMessage.class, replicationSource, next);
@@ -62,6 +68,14 @@ public final class GroupMember extends StoreInstance {
   public void commit(Transaction transaction, Callback<Receipt> callback) {
     if (getState().mode() != Mode.PRIMARY) {
       callback.onFailure(createNotPrimaryError());
+    } else if (getStoreState().estimateRowMemoryBytes() >= maxRowBytes
+        && transaction.writes().stream().anyMatch(getStoreState()::isGrowingWrite)) {
+      callback.onFailure(
+          createError(
+              ErrorCode.OVERLOADED,
+              "the store is full at row_bytes="
+                  + maxRowBytes
+                  + "; delete rows or raise store_heap"));
     } else if (!proposals.offerCommit(transaction, callback)) {
       callback.onFailure(createError(ErrorCode.OVERLOADED, "the commit queue is full"));
     }

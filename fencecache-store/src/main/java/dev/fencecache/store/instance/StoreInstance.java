@@ -35,6 +35,11 @@ public abstract class StoreInstance extends AbstractDatabase {
     return storeState.getByteCount();
   }
 
+  /** Returns the approximate heap space of the data. */
+  public final long estimateMemoryBytes() {
+    return storeState.estimateMemoryBytes();
+  }
+
   /** Captures the data as of the last applied entry. */
   public final Snapshot openSnapshot(boolean includeRequestIds) {
     return storeState.openSnapshot(includeRequestIds);

@@ -30,7 +30,7 @@ public record StoreSettings(
     if (!(readsPerSecond > 0)) {
       throw new IllegalArgumentException("readsPerSecond=" + readsPerSecond + " must be positive");
     }
-    Limits.checkRange("batchBytes", batchBytes, 1, Limits.MAX_TRANSACTION_BYTES / 2);
+    Limits.checkRange("batchBytes", batchBytes, 1, Limits.MAX_TRANSACTION_BYTES / 4);
   }
 
   /** Returns the default settings with the given read capacity. */

@@ -83,7 +83,8 @@ final class FollowerAppender extends LogAppenderBase {
         }
       } catch (InterruptedIOException e) {
         throw e;
-      } catch (IOException e) {
+      } catch (IOException | IllegalStateException e) {
+        // Ratis throws the latter if the snapshot that is being sent has been replaced.
         LOGGER.debug("Replication to {} failed", getFollowerId(), e);
         metrics.getCounter("raft_failed_appends_total").increment();
         synchronizedWithFollower = false;

@@ -16,6 +16,8 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
 
 /**
@@ -60,8 +62,7 @@ final class GuardedProtocol {
     return switch (request.procedure()) {
       case GET_STATUS -> getStatus().encode();
       case REQUEST_VOTE -> requestVote(RequestVoteRequestProto.parseFrom(payload)).toByteArray();
-      case APPEND_ENTRIES ->
-          appendEntries(AppendEntriesRequestProto.parseFrom(payload)).toByteArray();
+      case APPEND_ENTRIES -> appendEntries(parseAppendRequest(payload)).toByteArray();
       case INSTALL_SNAPSHOT ->
           installSnapshot(InstallSnapshotRequestProto.parseFrom(payload)).toByteArray();
       case START_ELECTION ->
@@ -72,6 +73,13 @@ final class GuardedProtocol {
   /** Makes this member a candidate, once no append is in progress. */
   synchronized boolean replaceLeader(String leaderId) throws IOException {
     return startElection(ratis.createElectionRequest(leaderId)).getServerReply().getSuccess();
+  }
+
+  /** Parses without copying the entries, which then share the array {@code payload}. */
+  private static AppendEntriesRequestProto parseAppendRequest(byte[] payload) throws IOException {
+    CodedInputStream input = UnsafeByteOperations.unsafeWrap(payload).newCodedInput();
+    input.enableAliasing(true);
+    return AppendEntriesRequestProto.parseFrom(input);
   }
 
   private MemberStatus getStatus() throws IOException, InterruptedException {

@@ -2,11 +2,20 @@ package dev.fencecache.store.raft;
 
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.LogSegment;
 import dev.fencecache.store.disk.SnapshotFile;
 import dev.fencecache.store.group.GroupMember;
 import dev.fencecache.store.state.Snapshot;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -17,6 +26,11 @@ import org.apache.ratis.server.raftlog.RaftLog;
  */
 final class LogCompactor {
   private static final Duration THROTTLE_INTERVAL = Duration.ofMillis(5);
+  private static final Duration PURGE_TIMEOUT = Duration.ofSeconds(5);
+
+  // Freeing gigabytes at once stalls every sync on the file system.
+  private static final long DELETE_STEP_BYTES = 16 * 1024 * 1024;
+  private static final Duration DELETE_INTERVAL = Duration.ofMillis(40);
 
   /** Approximates the memory in which Ratis indexes an entry, so that barriers count too. */
   private static final int ENTRY_OVERHEAD_BYTES = 512;
@@ -85,10 +99,45 @@ final class LogCompactor {
           }
         });
     if (storage.publishSnapshot(file)) {
-      // Not awaited: Ratis drops this task without completing it if a snapshot is installed.
-      var _ = log.purge(file.index());
+      for (LogSegment segment : directory.listSegments()) {
+        if (segment.endIndex() <= file.index()) {
+          purgeSegment(segment, log);
+        }
+      }
+      deleteGradually(directory.getRetiredSnapshotPath());
       context.getMetrics().getCounter("raft_snapshots_total").increment();
     }
+  }
+
+  /**
+   * Ratis deletes files on the thread that syncs commits. Holding the file open moves the slow
+   * part, freeing its blocks, to this thread.
+   */
+  private static void purgeSegment(LogSegment segment, RaftLog log)
+      throws IOException, InterruptedException {
+    try (var _ = FileChannel.open(segment.path())) {
+      log.purge(segment.endIndex()).get(PURGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (NoSuchFileException | TimeoutException e) {
+      // Installing a snapshot deletes the segments, and drops a pending purge without completing
+      // it.
+      return;
+    } catch (ExecutionException e) {
+      throw new IOException("cannot purge file=" + segment.path(), e);
+    }
+    Thread.sleep(DELETE_INTERVAL);
+  }
+
+  private static void deleteGradually(Path file) throws IOException, InterruptedException {
+    if (Files.notExists(file)) {
+      return;
+    }
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      while (channel.size() > DELETE_STEP_BYTES) {
+        channel.truncate(channel.size() - DELETE_STEP_BYTES);
+        Thread.sleep(DELETE_INTERVAL);
+      }
+    }
+    Files.delete(file);
   }
 
   private long computeByteAllowance(long startedAtNanos) {

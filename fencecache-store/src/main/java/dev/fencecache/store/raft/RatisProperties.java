@@ -49,9 +49,9 @@ final class RatisProperties {
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(maxEntryBytes));
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf(maxEntryBytes + 1024));
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(MIB));
-    long segmentBytes = Math.min(32L * MIB, settings.minLogBytes() / 4);
+    long segmentBytes = Math.min(16L * MIB, settings.minLogBytes() / 4);
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
-    Log.setSegmentCacheNumMax(properties, 2);
+    Log.setSegmentCacheNumMax(properties, 1);
     Log.setPurgeGap(properties, 1);
     // Ratis preallocates by writing zeroes, which would double the bytes written to the disk.
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf(64 * 1024));

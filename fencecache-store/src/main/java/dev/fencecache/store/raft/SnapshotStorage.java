@@ -35,7 +35,7 @@ final class SnapshotStorage implements StateMachineStorage {
     }
     directory.publishSnapshot(file);
     readLatestSnapshot();
-    directory.deleteOtherSnapshots(file);
+    directory.retireOtherSnapshots(file);
     return true;
   }
 

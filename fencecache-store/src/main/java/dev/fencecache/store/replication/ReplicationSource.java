@@ -23,8 +23,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /**
  * Serves recent entries and snapshots of a group member to replicas. Each replica has at most one
@@ -34,8 +32,6 @@ public final class ReplicationSource implements ConnectionHandler {
   private static final long POLL_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
   private static final long TRANSFER_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
-  private record BacklogEntry(AppliedEntry entry, long appliedAtNanos) {}
-
   private record Poll(Connection connection, FetchRequest request, Timer timeout) {}
 
   private record Transfer(long id, Snapshot snapshot, int nextBlockIndex, Timer timeout) {}
@@ -43,15 +39,15 @@ public final class ReplicationSource implements ConnectionHandler {
   private final NodeContext context;
   private final StoreSettings settings;
   private final StoreInstance instance;
-  private final NavigableMap<Long, BacklogEntry> backlogByAfter = new TreeMap<>();
+  private final EntryBacklog backlog;
   private final Map<String, Poll> pollsByReplica = new LinkedHashMap<>();
   private final Map<String, Transfer> transfersByReplica = new LinkedHashMap<>();
-  private long backlogBytes;
 
   public ReplicationSource(NodeContext context, StoreSettings settings, StoreInstance instance) {
     this.context = context;
     this.settings = settings;
     this.instance = instance;
+    this.backlog = new EntryBacklog(settings.backlogBytes());
   }
 
   /** Adds the entry that the instance has just applied, and answers the polls that wait for it. */
@@ -59,11 +55,7 @@ public final class ReplicationSource implements ConnectionHandler {
     if (entry.through() == entry.after()) {
       return;
     }
-    backlogByAfter.put(entry.after(), new BacklogEntry(entry, context.getClock().readNanos()));
-    backlogBytes += entry.getByteCount();
-    while (backlogBytes > settings.backlogBytes() && backlogByAfter.size() > 1) {
-      backlogBytes -= backlogByAfter.pollFirstEntry().getValue().entry.getByteCount();
-    }
+    backlog.addEntry(entry, context.getClock().readNanos());
     for (Poll poll : List.copyOf(pollsByReplica.values())) {
       if (poll.request.after().position() < entry.through()) {
         completePoll(poll.connection.getPeerId());
@@ -73,8 +65,7 @@ public final class ReplicationSource implements ConnectionHandler {
 
   /** Drops the backlog and the open snapshots, after the instance's data was replaced. */
   public void clear() {
-    backlogByAfter.clear();
-    backlogBytes = 0;
+    backlog.clear();
     List.copyOf(transfersByReplica.keySet()).forEach(this::closeTransfer);
   }
 
@@ -118,19 +109,19 @@ public final class ReplicationSource implements ConnectionHandler {
       return createFailure(request, ErrorCode.HISTORY_MISMATCH);
     } else if (after > state.position()) {
       return createFailure(request, ErrorCode.BEHIND);
-    } else if (after < state.position() && !backlogByAfter.containsKey(after)) {
-      return createFailure(request, ErrorCode.TRUNCATED);
     }
     var entries = new ArrayList<AppliedEntry>();
     long byteCount = 0;
     long ageNanos = 0;
-    for (BacklogEntry next : backlogByAfter.tailMap(after).values()) {
-      byteCount += next.entry.getByteCount();
-      if (!entries.isEmpty() && byteCount > settings.batchBytes()) {
-        break;
+    while (after < state.position() && byteCount < settings.batchBytes()) {
+      EntryBacklog.TimedEntry next = backlog.findEntry(after);
+      if (next == null) {
+        return createFailure(request, ErrorCode.TRUNCATED);
       }
-      entries.add(next.entry);
-      ageNanos = context.getClock().readNanos() - next.appliedAtNanos;
+      entries.add(next.entry());
+      after = next.entry().through();
+      byteCount += next.entry().getByteCount();
+      ageNanos = context.getClock().readNanos() - next.appliedAtNanos();
     }
     return new FetchReply(
         request.callId(), state.historyId(), Duration.ofNanos(ageNanos).toMillis(), entries);

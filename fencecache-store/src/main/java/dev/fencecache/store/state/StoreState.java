@@ -37,6 +37,9 @@ public final class StoreState {
   /** The transaction changed nothing. */
   public record Rejected(RequestError error) implements Outcome {}
 
+  /** The array header and padding, and the row's share of the hash table. */
+  private static final int ROW_OVERHEAD_BYTES = 40;
+
   final RowTable rows = new RowTable();
   final RequestTable requests = new RequestTable();
   private final Outbox outbox;
@@ -79,6 +82,24 @@ public final class StoreState {
   /** Returns the approximate size of a snapshot. */
   public long getByteCount() {
     return rows.getByteCount() + outbox.getByteCount() + requests.getByteCount();
+  }
+
+  /** Returns the approximate heap space of the rows. */
+  public long estimateRowMemoryBytes() {
+    return rows.getByteCount() + rows.getRowCount() * ROW_OVERHEAD_BYTES;
+  }
+
+  /** Returns the approximate heap space of the rows, the outbox and the request ids. */
+  public long estimateMemoryBytes() {
+    return estimateRowMemoryBytes() + outbox.getByteCount() + requests.getByteCount();
+  }
+
+  /** Returns whether {@code write} would create a value or lengthen one. */
+  public boolean isGrowingWrite(Write write) {
+    byte[] row = rows.findRow(write.key());
+    byte[] value = write.value();
+    return value != null
+        && (row == null || row.length < Row.computeLength(write.key(), value.length));
   }
 
   public Answer readRow(Key key) {

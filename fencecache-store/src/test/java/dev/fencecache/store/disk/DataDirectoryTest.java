@@ -61,6 +61,15 @@ class DataDirectoryTest {
     assertThat(received).doesNotExist();
   }
 
+  @Test
+  void deletesSegmentThatCrashLeftBeforeInstalledSnapshot() throws IOException {
+    Path segment = TestFiles.findFile(root, "log_5-5");
+    Path obsoleteSegment = Files.copy(segment, segment.resolveSibling("log_inprogress_1"));
+
+    assertThat(recoverState().getPosition()).isEqualTo(4);
+    assertThat(obsoleteSegment).doesNotExist();
+  }
+
   private StoreState recoverState() throws IOException {
     try (var directory = new DataDirectory(root)) {
       return directory.recoverState();

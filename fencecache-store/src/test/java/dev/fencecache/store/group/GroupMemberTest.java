@@ -1,6 +1,7 @@
 package dev.fencecache.store.group;
 
 import static dev.fencecache.store.RecordingCallback.recordCall;
+import static dev.fencecache.store.Transactions.createDelete;
 import static dev.fencecache.store.Transactions.createPut;
 import static dev.fencecache.store.Transactions.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +14,7 @@ import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.simulatedruntime.SimulatedNetwork;
 import dev.fencecache.simulatedruntime.SimulatedProcess;
@@ -174,6 +176,24 @@ class GroupMemberTest {
     assertThat(readOutbox(600).getResult().completeThrough()).isEqualTo(1000);
   }
 
+  @Test
+  void fullStoreRefusesOnlyWritesThatAddData() {
+    member.setMaxRowBytes(1);
+    startCommit();
+    commitEntries();
+
+    var insert = startCommit(createPut("other", ""));
+    var longerValue = startCommit(createPut("key", "longer value"));
+    var sameLength = startCommit(createPut("key", "VALUE"));
+    var delete = startCommit(createDelete("key"));
+    commitEntries();
+
+    assertThat(insert.getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(longerValue.getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(sameLength.getResult().position()).isEqualTo(2);
+    assertThat(delete.getResult().position()).isEqualTo(3);
+  }
+
   private void commitEntries() {
     network.runFor(WINDOW);
     while (!uncommittedEntries.isEmpty()) {
@@ -182,8 +202,11 @@ class GroupMemberTest {
   }
 
   private RecordingCallback<Receipt> startCommit() {
-    return recordCall(
-        callback -> member.commit(createTransaction(createPut("key", "value")), callback));
+    return startCommit(createPut("key", "value"));
+  }
+
+  private RecordingCallback<Receipt> startCommit(Write write) {
+    return recordCall(callback -> member.commit(createTransaction(write), callback));
   }
 
   private RecordingCallback<List<Answer>> readKeys(int count) {

@@ -1,0 +1,55 @@
+package dev.fencecache.store;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.store.instance.StoreInstance;
+import dev.fencecache.store.instance.StoreSettings;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+
+/** Divides the maximum heap of a store process between its rows and its buffers. */
+record HeapBudget(long heapBytes) {
+  private static final long MIB = 1024 * 1024;
+  private static final long MAX_BUFFER_BYTES = 1024 * MIB;
+  private static final long COLLECTOR_HEADROOM_BYTES = 900 * MIB;
+  private static final Duration TARGET_UPDATE_INTERVAL = Duration.ofMillis(250);
+
+  static HeapBudget ofThisProcess() {
+    return new HeapBudget(Runtime.getRuntime().maxMemory());
+  }
+
+  /** Returns {@code settings} with each buffer reduced to its share of a small heap. */
+  StoreSettings limitBuffers(StoreSettings settings) {
+    return new StoreSettings(
+        settings.readsPerSecond(),
+        settings.outboxRetention(),
+        Math.min(settings.maxOutboxBytes(), heapBytes / 16),
+        settings.groupCommitWindow(),
+        settings.batchBytes(),
+        Math.min(settings.maxQueuedBytes(), heapBytes / 16),
+        Math.min(settings.backlogBytes(), heapBytes / 10),
+        Math.min(settings.replicaBufferBytes(), heapBytes / 4));
+  }
+
+  /** Returns the memory that rows may take without starving the buffers or the collector. */
+  long computeMaxRowBytes() {
+    return (long)
+        (0.85 * (double) heapBytes
+            - Math.min(0.55 * (double) heapBytes, (double) MAX_BUFFER_BYTES));
+  }
+
+  /**
+   * Keeps the collector's target size a little above the data. Otherwise ZGC lets garbage fill the
+   * maximum heap, which wastes that memory and stalls the event loop in page faults.
+   */
+  void startTracking(NodeContext context, StoreInstance instance) {
+    var virtualMachine = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    context.scheduleRepeating(
+        TARGET_UPDATE_INTERVAL.toNanos(),
+        () -> {
+          long targetBytes = instance.estimateMemoryBytes() * 9 / 8 + COLLECTOR_HEADROOM_BYTES;
+          virtualMachine.setVMOption(
+              "SoftMaxHeapSize", Long.toString(Math.min(heapBytes, targetBytes)));
+        });
+  }
+}
