@@ -25,8 +25,12 @@ import java.util.function.LongFunction;
  */
 final class PeerRefill {
   // Concurrency grows with the slot count, so that round trips do not dominate in a small cluster.
-  private static final int MIN_CONCURRENCY = 2;
-  private static final int SLOTS_PER_CONCURRENT_COPY = 64;
+  private static final int MIN_CONCURRENCY = 1;
+  private static final int SLOTS_PER_CONCURRENT_COPY = 256;
+
+  // Each call is followed by a pause as long as the call took, so that copying slows down when this
+  // node or its source is short of processor time.
+  private static final long MAX_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
   private static final int MAX_SOURCE_COUNT = 4;
 
   // Longer than clients' reconnect backoff: a delete that misses this node after the copy would
@@ -47,6 +51,7 @@ final class PeerRefill {
   private int concurrency;
   private int activeCount;
   private long lastReplyNanos;
+  private boolean closed;
 
   PeerRefill(NodeContext context, CacheState state) {
     this.context = context;
@@ -85,10 +90,8 @@ final class PeerRefill {
   }
 
   void close() {
+    closed = true;
     queue.clear();
-    pendingSlots.clear();
-    silentSources.clear();
-    activeCount = 0;
     caller.cancelCalls();
   }
 
@@ -106,7 +109,8 @@ final class PeerRefill {
       queue.removeFirst().tryNextSource();
     }
     if (activeCount == 0) {
-      close();
+      silentSources.clear();
+      caller.cancelCalls();
     }
   }
 
@@ -136,15 +140,27 @@ final class PeerRefill {
     }
 
     private void callSource(Member source, LongFunction<Message> requestFactory) {
+      long sentAtNanos = context.getClock().readNanos();
       caller.callPeer(
           source,
           requestFactory,
-          Callback.of(reply -> handleReply(source, reply), error -> handleFailure(source, error)));
+          Callback.of(
+              reply -> handleReply(source, reply, sentAtNanos),
+              error -> handleFailure(source, error)));
     }
 
-    private void handleReply(Member source, Message reply) {
-      lastReplyNanos = context.getClock().readNanos();
+    private void handleReply(Member source, Message reply, long sentAtNanos) {
       int cursor = importReply(reply);
+      lastReplyNanos = context.getClock().readNanos();
+      context.schedule(
+          Math.min(MAX_PAUSE_NANOS, lastReplyNanos - sentAtNanos),
+          () -> continueCopy(source, cursor));
+    }
+
+    private void continueCopy(Member source, int cursor) {
+      if (closed) {
+        return;
+      }
       if (withEntries && cursor >= 0) {
         callSource(
             source,
