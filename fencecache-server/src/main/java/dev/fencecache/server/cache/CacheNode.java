@@ -26,12 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CacheNode implements ConnectionHandler {
   private static final RequestError STARTING_ERROR =
-      new RequestError(
-          ErrorCode.UNAVAILABLE,
-          "the node has not learned the database's history",
-          100,
-          null,
-          null);
+      new RequestError(ErrorCode.UNAVAILABLE, "the node is starting", 100, null, null);
 
   private final NodeContext context;
   private final Signer signer;
@@ -88,6 +83,10 @@ public final class CacheNode implements ConnectionHandler {
       if (service != null) {
         service.handleNotification(notification);
       }
+    } else if (message instanceof ControlMessage.Ping
+        && (service == null || service.isStarting())) {
+      // Clients send no reads to a node whose pings fail.
+      connection.send(new ControlMessage.Failure(message.callId(), STARTING_ERROR));
     } else {
       control.handleMessage(connection, message);
     }

@@ -3,7 +3,6 @@ package dev.fencecache.server.cache;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Answer;
-import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
@@ -18,9 +17,6 @@ import dev.fencecache.core.signing.Signer;
 
 /** Serves requests within one history. A new history replaces the whole service. */
 final class CacheService {
-  private static final RequestError REFILLING_ERROR =
-      new RequestError(
-          ErrorCode.UNAVAILABLE, "the slot is being copied from another node", 100, null, null);
 
   private final NodeContext context;
   private final Signer signer;
@@ -62,6 +58,10 @@ final class CacheService {
     return sampler;
   }
 
+  boolean isStarting() {
+    return refill.isStarting();
+  }
+
   boolean isReady() {
     return follower.getLowestAppliedPosition() != CacheState.NO_STREAM && refill.isFinished();
   }
@@ -84,7 +84,7 @@ final class CacheService {
   void handleRequest(Connection connection, CacheMessage.Request request) {
     if (refill.isPending(request.slot())) {
       context.getMetrics().getCounter("refused_requests_total", "reason", "refilling").increment();
-      connection.send(new ControlMessage.Failure(request.callId(), REFILLING_ERROR));
+      connection.send(new ControlMessage.Failure(request.callId(), PeerRefill.PENDING_ERROR));
       return;
     }
     switch (request) {

@@ -2,6 +2,7 @@ package dev.fencecache.server.cache;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.SlotAssignment;
+import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.database.Callback;
@@ -24,6 +25,10 @@ import java.util.function.LongFunction;
  * database. Until a slot is copied or has no source left, its readers are sent to the next node.
  */
 final class PeerRefill {
+  static final RequestError PENDING_ERROR =
+      new RequestError(
+          ErrorCode.UNAVAILABLE, "the slot is being copied from another node", 100, null, null);
+
   // Concurrency grows with the slot count, so that round trips do not dominate in a small cluster.
   private static final int MIN_CONCURRENCY = 1;
   private static final int SLOTS_PER_CONCURRENT_COPY = 256;
@@ -45,12 +50,13 @@ final class PeerRefill {
   private final PeerCaller caller;
   private final BitSet pendingSlots = new BitSet();
   private final Deque<SlotCopy> queue = new ArrayDeque<>();
-  private final Set<Member> silentSources = new HashSet<>();
+  private final Set<Member> skippedSources = new HashSet<>();
   private SlotSet trackedSlots = SlotSet.of();
   private SlotSet storedSlots = SlotSet.of();
   private int concurrency;
   private int activeCount;
   private long lastReplyNanos;
+  private boolean starting = true;
   private boolean closed;
 
   PeerRefill(NodeContext context, CacheState state) {
@@ -62,6 +68,11 @@ final class PeerRefill {
 
   boolean isPending(int slot) {
     return pendingSlots.get(slot);
+  }
+
+  /** Returns whether the slots of the first view are still being copied. */
+  boolean isStarting() {
+    return starting;
   }
 
   boolean isFinished() {
@@ -82,6 +93,7 @@ final class PeerRefill {
         queue.add(new SlotCopy(slot, withEntries, sources.iterator()));
       }
     }
+    starting = starting && !isFinished();
     trackedSlots = newTrackedSlots;
     storedSlots = newStoredSlots;
     concurrency = Math.max(MIN_CONCURRENCY, queue.size() / SLOTS_PER_CONCURRENT_COPY);
@@ -109,7 +121,8 @@ final class PeerRefill {
       queue.removeFirst().tryNextSource();
     }
     if (activeCount == 0) {
-      silentSources.clear();
+      starting = false;
+      skippedSources.clear();
       caller.cancelCalls();
     }
   }
@@ -129,7 +142,7 @@ final class PeerRefill {
       while (sources.hasNext()
           && context.getClock().readNanos() - lastReplyNanos < MAX_SILENT_NANOS) {
         Member source = sources.next();
-        if (!silentSources.contains(source)) {
+        if (!skippedSources.contains(source)) {
           callSource(
               source,
               callId -> new CacheMessage.SlotFencesRequest(callId, state.getHistoryId(), slot));
@@ -184,8 +197,9 @@ final class PeerRefill {
     }
 
     private void handleFailure(Member source, RequestError error) {
-      if (error.equals(PeerCaller.NO_REPLY_ERROR)) {
-        silentSources.add(source);
+      // A source that started together with this node has nothing to offer.
+      if (error.equals(PeerCaller.NO_REPLY_ERROR) || (starting && error.equals(PENDING_ERROR))) {
+        skippedSources.add(source);
       }
       tryNextSource();
       startCopies();

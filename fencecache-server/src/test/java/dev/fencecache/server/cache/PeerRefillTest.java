@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.message.ControlMessage;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +28,7 @@ class PeerRefillTest {
   }
 
   @Test
-  void refusesReadsUntilEveryPageIsCopied() {
+  void refusesReadsAndPingsUntilEveryPageIsCopied() {
     String value = "x".repeat(40_000);
     SAME_SLOT_KEYS.forEach(
         key -> peer.fillWithoutLease(key, upstream.commitWrite(key, value).position()));
@@ -35,8 +36,16 @@ class PeerRefillTest {
     fixture.advanceMillis(300);
     assertThat(node.sendGet(KEY, 1).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
 
+    assertThat(node.sendMessage(new ControlMessage.Ping(1)).getErrorCode())
+        .isEqualTo(ErrorCode.UNAVAILABLE);
+
     node.waitUntilReady();
 
+    assertThat(
+            node.sendMessage(new ControlMessage.Ping(2))
+                .getReply(ControlMessage.Pong.class)
+                .callId())
+        .isEqualTo(2);
     assertThat(SAME_SLOT_KEYS).allMatch(key -> node.sendGet(key, 1).getValue().equals(value));
   }
 

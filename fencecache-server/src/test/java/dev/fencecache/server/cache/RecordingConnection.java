@@ -38,7 +38,7 @@ final class RecordingConnection implements Connection {
     return getReply(ControlMessage.Failure.class).error().code();
   }
 
-  private <T extends Message> T getReply(Class<T> type) {
+  <T extends Message> T getReply(Class<T> type) {
     assertThat(replies).singleElement().isInstanceOf(type);
     return type.cast(replies.getFirst());
   }
