@@ -1,8 +1,8 @@
 package dev.fencecache.launcher;
 
-import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.node.AotCache;
 import java.util.ArrayList;
 import java.util.List;

@@ -174,6 +174,10 @@ public final class MemberCommand {
     Deployment deployment = options.loadDeployment();
     ClusterConfig config = deployment.config();
     MemberConfig member = config.getMember(nodeId);
+    if (config.postgres() != null) {
+      throw new IllegalArgumentException(
+          "`member replace` applies only to the built-in store; edit the file and run `config publish`");
+    }
     if (member.role() != Role.PRIMARY_GROUP) {
       throw new IllegalArgumentException(
           "node_id="

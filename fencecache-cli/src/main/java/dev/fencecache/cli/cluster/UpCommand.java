@@ -10,6 +10,7 @@ import dev.fencecache.launcher.Membership;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Secrets;
 import dev.fencecache.launcher.config.Topology;
@@ -52,10 +53,8 @@ public final class UpCommand implements Runnable {
   public void run() {
     Duration timeout = timeoutOption.getTimeout();
     ClusterDirectory directory = dataDirectory.getDirectory();
-    try (LocalCluster cluster =
-        Files.exists(directory.getConfigFile())
-            ? openCluster(directory)
-            : createCluster(directory)) {
+    boolean existing = Files.exists(directory.getConfigFile());
+    try (LocalCluster cluster = existing ? openCluster(directory) : createCluster(directory)) {
       if (nodeIds == null) {
         startAll(cluster, timeout);
         printEndpoints(cluster);
@@ -64,6 +63,12 @@ public final class UpCommand implements Runnable {
         cluster.waitUntilServing(nodeIds, timeout);
         console.printLine("Serving: %s", String.join(", ", nodeIds));
       }
+    } catch (RuntimeException e) {
+      // A new cluster that never served must not make the next attempt's options an error.
+      if (!existing && nodeIds == null) {
+        FileOperations.deleteRecursively(directory.getConfigFile());
+      }
+      throw e;
     }
   }
 

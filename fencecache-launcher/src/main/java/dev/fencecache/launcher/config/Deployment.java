@@ -10,7 +10,6 @@ import dev.fencecache.transport.AccessPolicy;
 import dev.fencecache.transport.TlsContexts;
 import dev.fencecache.transport.TransportSettings;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
@@ -43,7 +42,7 @@ public record Deployment(Path configFile, ClusterConfig config, Secrets secrets)
 
   /** Copies the configuration and its secrets, or generates secrets if it has none. */
   public void copyTo(Path targetConfigFile) {
-    if (Files.isDirectory(secrets.directory())) {
+    if (secrets.hasNodeCredential()) {
       secrets.listFiles().forEach(Secrets.locate(targetConfigFile)::importFile);
       ConfigFile.write(targetConfigFile, config);
     } else {

@@ -8,6 +8,7 @@ import dev.fencecache.core.signing.Signer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -41,6 +42,11 @@ public record Secrets(Path directory) {
     }
   }
 
+  /** Returns whether the directory holds the secrets of a node. */
+  boolean hasNodeCredential() {
+    return Files.exists(directory.resolve(formatCredentialName(Permission.NODE)));
+  }
+
   public byte[] readSigningSecret() {
     return readSecret(SIGNING_SECRET).getBytes(UTF_8);
   }
@@ -62,6 +68,12 @@ public record Secrets(Path directory) {
         throw new IllegalArgumentException("secret file=" + file + " is empty");
       }
       return secret;
+    } catch (NoSuchFileException e) {
+      throw new IllegalArgumentException(
+          "secret file="
+              + file
+              + " does not exist; copy it from the directory in which the cluster was generated, or for a new cluster run `fencecache config generate`",
+          e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -6,6 +6,7 @@ import dev.fencecache.server.admin.NodeStatus;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -84,22 +85,34 @@ public record NodeSummary(
             : Math.max(0, primary.getMetric("applied_position") - position),
         member.role() == Role.RELAY
             ? null
-            : computeRate(origin ? "database_reads_total" : "reads_total", current, previous),
+            : computeRate(
+                status -> status.sumMetric(origin ? "database_reads_total" : "reads_total"),
+                current,
+                previous),
         isPrimary || member.role() == Role.REPLICA ? metrics.get("read_capacity") : null,
-        isPrimary ? computeRate("commits_total", current, previous) : null,
-        computeRate("refusals_total", current, previous),
+        isPrimary
+            ? computeRate(status -> status.sumMetric("commits_total"), current, previous)
+            : null,
+        computeRate(NodeSummary::countRefusals, current, previous),
         metrics.get("memory_used_bytes"),
         (double) current.residentBytes());
   }
 
+  /** Sums the counters in which origins, cache nodes and gateways respectively record a refusal. */
+  private static double countRefusals(NodeStatus status) {
+    return status.sumMetric("refusals_total")
+        + status.getMetric("reads_total", "result", "refused")
+        + status.getMetric("reads_total", "result", "error");
+  }
+
   private static @Nullable Double computeRate(
-      String counter, NodeStatus current, @Nullable NodeStatus previous) {
+      ToDoubleFunction<NodeStatus> counter, NodeStatus current, @Nullable NodeStatus previous) {
     if (previous == null
         || previous.pid() != current.pid()
         || previous.uptimeMillis() >= current.uptimeMillis()) {
       return null;
     }
-    return (current.sumMetric(counter) - previous.sumMetric(counter))
+    return (counter.applyAsDouble(current) - counter.applyAsDouble(previous))
         * 1000
         / (current.uptimeMillis() - previous.uptimeMillis());
   }
