@@ -64,7 +64,7 @@ active proctype cache_node() {
        :: forget_fence()
        :: fence_floor < LAST_POSITION -> fence_floor++   /* Another key's fence is forgotten. */
        :: drop_entry()                                   /* Eviction. */
-       :: restart_node()
+       :: drop_slot()
        fi;
        check_hit();
        clear_arguments()

@@ -1,104 +1,103 @@
 /*
- * The client's near cache. The event loop maintains it like a slot of a cache node, but
- * application threads read it without a lock, so each of their loads is a step of its own.
+ * The client's near cache. An entry that passed the fence is attached to a stream and proven through
+ * that stream's position. A write detaches it, frozen at the position proven so far. Application
+ * threads read without a lock, so each load and each store of a shared field is a step of its own.
  *
- * Property: a local hit reflects every write at or before its validThrough, and its own write is
- * at or before its validFrom, also after a revalidation that carried no value.
+ * Property: a local answer reflects every write at or before its validThrough.
+ *
+ * Entries do not affect each other, so the model follows any one of them. A reader can still hold
+ * it after it has left the table.
  */
-#include "include/slot.pml"
+#include "include/database.pml"
 
-byte entry_valid_from;
+byte applied_position, fence_floor, recorded_fence;
 
-/* Stands for a comparison of stream identities: true while the reader's stream is the current one. */
-bool is_same_stream;
+mtype = { UNUSED, IN_TABLE, REMOVED, DETACHED, CURRENT_STREAM, ENDED_STREAM };
 
-#define IS_ABSENT(v) (v % 2 == 0) /* Even versions are deletes, which have no visible version. */
-#define IS_NOT_MODIFIED \
-  (version == entry_version || (IS_ABSENT(version) && IS_ABSENT(entry_version)))
+mtype entry_state = UNUSED;
+byte entry_version, entry_through;
+bool is_attached;
+mtype entry_stream = DETACHED; /* The stream to which the entry was attached when it was stored. */
+byte ended_position;           /* The last appliedPosition of that stream, once it has ended. */
 
-/* A "not modified" reply is an answer without its value: its positions replace the entry's. */
+#ifdef MUTANT_ENTRY_OF_OTHER_STREAM
+#define STREAM_POSITION applied_position
+#else
+#define STREAM_POSITION (entry_stream == CURRENT_STREAM -> applied_position : ended_position)
+#endif
+
 inline store_answer() {
   choose_answer();
-#ifdef MUTANT_REVALIDATION_KEEPS_VALID_FROM
-  position = (has_entry && IS_NOT_MODIFIED -> entry_valid_from : write_position[version]);
+  entry_state = IN_TABLE; entry_version = version; entry_through = valid_through;
+#ifdef MUTANT_ATTACH_WITHOUT_FENCE
+  is_attached = true;
 #else
-  position = write_position[version];
+  is_attached = valid_through >= MAX(recorded_fence, fence_floor);
 #endif
-  store_fill();
-  entry_valid_from = (has_entry && entry_version == version -> position : entry_valid_from)
+  entry_stream = (is_attached -> CURRENT_STREAM : DETACHED);
+  clear_arguments()
+}
+
+inline detach_entry() {
+  entry_through = (is_attached -> MAX(entry_through, STREAM_POSITION) : entry_through);
+  is_attached = false
 }
 
 /* Starts a stream at any position, before or after the old appliedPosition. */
 inline replace_stream() {
-  choose_value(stream_start, 0, LAST_POSITION);
-  applied_position = stream_start; fence_floor = stream_start; recorded_fence = 0;
-  is_same_stream = false
+  if
+  :: entry_stream == CURRENT_STREAM -> entry_stream = ENDED_STREAM; ended_position = applied_position
+  :: else
+  fi;
+  choose_value(applied_position, 0, LAST_POSITION);
+  fence_floor = applied_position
 }
 
-proctype application_thread() {
-  byte loaded_start, loaded_position, loaded_version, loaded_through;
-  do
-  :: atomic { /* Loads the stream. */
-       loaded_start = stream_start;
-       loaded_position = applied_position;
-       is_same_stream = true
-     }
-     atomic { /* Loads the entry. */
-       has_entry;
-       assert(write_position[entry_version] <= entry_valid_from);
-       loaded_version = entry_version;
-       loaded_through = entry_through;
-#ifndef MUTANT_ENTRY_OF_OTHER_STREAM
-       loaded_position = (is_same_stream -> loaded_position : 0)
+/* Applies the batch (position, valid_through]. */
+inline apply_batch() {
+  atomic { position = applied_position; choose_value(valid_through, position, LAST_POSITION) }
+#ifdef MUTANT_POSITION_PUBLISHED_FIRST
+  applied_position = valid_through;
 #endif
-     }
-#ifdef MUTANT_POSITION_LOADED_AFTER_ENTRY
-     loaded_position = (is_same_stream -> applied_position : 0);
-#endif
-     atomic {
-       loaded_through =
-         (loaded_through >= loaded_start -> MAX(loaded_through, loaded_position) : loaded_through);
-       assert(REFLECTS_WRITES_THROUGH(loaded_version, loaded_through));
-       loaded_start = 0; loaded_position = 0; loaded_version = 0; loaded_through = 0;
-       is_same_stream = false
-     }
-  od
+  for (version : 1 .. WRITE_COUNT) {
+    if
+    :: position < write_position[version] && write_position[version] <= valid_through ->
+       recorded_fence = write_position[version];
+       if
+       :: entry_state == IN_TABLE && entry_stream == CURRENT_STREAM &&
+          entry_through < write_position[version] -> detach_entry()
+       :: else
+       fi
+    :: else
+    fi
+  }
+  atomic { applied_position = valid_through; clear_arguments() }
 }
 
 active proctype event_loop() {
-  byte batch_end;
-  atomic {
-    choose_history();
-    run application_thread()
-  }
+  atomic { choose_history() }
   do
-  :: atomic { /* A batch takes two steps: its records, and then its position. */
-       choose_value(batch_end, applied_position, LAST_POSITION);
-#ifdef MUTANT_POSITION_PUBLISHED_FIRST
-       position = applied_position;
-       applied_position = batch_end
-     }
-     atomic {
-       apply_records(position, batch_end);
-       position = 0;
-#else
-       apply_records(applied_position, batch_end)
-     }
-     atomic {
-       applied_position = batch_end;
+  :: apply_batch()
+  :: atomic { replace_stream() }
+  :: atomic { entry_state == UNUSED -> store_answer() }
+  :: entry_state == IN_TABLE -> /* Eviction or replacement. */
+#ifndef MUTANT_REMOVE_WITHOUT_DETACH
+     detach_entry();
 #endif
-       batch_end = 0
-     }
-  :: atomic {
-       if
-       :: store_answer()
-       :: choose_receipt(); apply_invalidation(position) /* This client's own commit. */
-       :: forget_fence()
-       :: drop_entry()
-       :: replace_stream()
-       fi;
-       entry_valid_from = (has_entry -> entry_valid_from : 0);
-       clear_arguments()
-     }
+     entry_state = REMOVED
   od
+}
+
+active proctype application_thread() {
+  byte loaded_position;
+  entry_state == IN_TABLE;
+  if
+  :: is_attached -> loaded_position = STREAM_POSITION
+  :: else
+  fi;
+#ifndef MUTANT_ATTACHMENT_NOT_RECHECKED
+  /* The position is a proof only if the entry is still attached after it was loaded. */
+  loaded_position = (is_attached -> loaded_position : 0);
+#endif
+  assert(REFLECTS_WRITES_THROUGH(entry_version, MAX(entry_through, loaded_position)))
 }

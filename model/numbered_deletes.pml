@@ -161,7 +161,7 @@ active proctype cache_node() {
        :: forget_fence()
        :: drop_entry()
        :: early_sequences = 0 /* The set is bounded. */
-       :: restart_node();
+       :: drop_slot();
 #ifndef MUTANT_SEQUENCES_OUTLIVE_FENCES
           contiguous_sequence = 0;
           early_sequences = 0

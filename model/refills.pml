@@ -70,7 +70,7 @@ active proctype cache_node() {
        :: forget_fence()
        :: drop_entry()
        :: has_frozen = false; frozen_version = 0; frozen_through = 0
-       :: restart_node()
+       :: drop_slot()
        fi;
        check_hit();
        check_frozen_value();

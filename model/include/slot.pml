@@ -112,9 +112,14 @@ inline forget_fence() {
   recorded_fence = 0
 }
 
-inline restart_node() {
+/* The slot is reassigned, which keeps its fences, or the node restarts. */
+inline drop_slot() {
   drop_entry();
-  stream_start = NO_STREAM; applied_position = 0; fence_floor = 0; recorded_fence = 0
+  stream_start = NO_STREAM; applied_position = 0;
+  if
+  :: fence_floor = 0; recorded_fence = 0
+  :: true
+  fi
 }
 
 inline check_hit() {
