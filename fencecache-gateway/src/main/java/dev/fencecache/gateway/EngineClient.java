@@ -11,6 +11,8 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.gateway.command.ClusterClient;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One session of the Java client's engine, which all connections of a gateway share. */
 public final class EngineClient implements ClusterClient {
@@ -26,6 +28,16 @@ public final class EngineClient implements ClusterClient {
   @Override
   public void read(Key key, ReadRequirement requirement, ReadCallback callback) {
     engine.read(session, key, requirement, callback);
+  }
+
+  @Override
+  public @Nullable Answer readNearCache(Key key, ReadRequirement requirement) {
+    return engine.readNearCache(session, key, requirement);
+  }
+
+  @Override
+  public void prefetchKeys(List<Key> keys) {
+    engine.prefetchKeys(session, keys);
   }
 
   @Override

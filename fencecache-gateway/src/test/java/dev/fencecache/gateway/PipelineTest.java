@@ -88,6 +88,19 @@ class PipelineTest {
   }
 
   @Test
+  void keepsNearCacheHitsInOrderAndInToken() {
+    caller.sendCommands("GET a");
+    client.nearCacheKeys.add(Key.of("a"));
+    client.putRow("a", "2");
+    client.paused = true;
+
+    assertThat(caller.sendCommands("GET a", "DB.TOKEN", "DB.PUT a 3", "GET a"))
+        .isEqualTo(joinLines("$1", "2", "$3", "1@2"));
+    client.resume();
+    assertThat(caller.receiveText()).isEqualTo(joinLines(":3", "$1", "3"));
+  }
+
+  @Test
   void groupsOnlyUnconditionalCommitsWithoutRequestId() {
     client.paused = true;
     caller.sendCommands(

@@ -19,8 +19,10 @@ import dev.fencecache.gateway.command.ClusterClient;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 
 /** A client over an in-memory table. While it is paused, the test completes calls in any order. */
@@ -28,6 +30,7 @@ final class ScriptedClient implements ClusterClient {
   final List<Transaction> transactions = new ArrayList<>();
   final List<ReadRequirement> requirements = new ArrayList<>();
   final List<Runnable> pendingCalls = new ArrayList<>();
+  final Set<Key> nearCacheKeys = new HashSet<>();
   boolean paused;
   long historyId = 1;
   long position;
@@ -67,6 +70,13 @@ final class ScriptedClient implements ClusterClient {
             callback.onAnswer(answer, ageNanos);
           }
         });
+  }
+
+  @Override
+  public Answer readNearCache(Key key, ReadRequirement requirement) {
+    return nearCacheKeys.contains(key) && requirement.minimum().historyId() == historyId
+        ? findRow(key)
+        : null;
   }
 
   @Override

@@ -37,8 +37,15 @@ public final class JvmOptions {
                   "-Xms128m",
                   "-Xmx" + config.storeHeap().byteCount(),
                   "-XX:CICompilerCount=2");
-          case RELAY, GATEWAY ->
-              List.of("-XX:+UseZGC", "-Xms128m", "-Xmx1g", "-XX:CICompilerCount=2");
+          case GATEWAY ->
+              List.of(
+                  "-XX:+UseG1GC",
+                  "-XX:MaxGCPauseMillis=5",
+                  "-XX:ParallelGCThreads=2",
+                  "-Xms128m",
+                  "-Xmx" + config.gateway().computeHeapBytes(),
+                  "-XX:CICompilerCount=2");
+          case RELAY -> List.of("-XX:+UseZGC", "-Xms128m", "-Xmx1g", "-XX:CICompilerCount=2");
           case CACHE ->
               List.of(
                   "-XX:+UseSerialGC",
@@ -55,6 +62,9 @@ public final class JvmOptions {
         options.add("-XX:TieredStopAtLevel=1");
       }
       options.addAll(AotCache.getOptions(List.copyOf(options), config.tls()));
+    }
+    if (role == Role.GATEWAY && System.getProperty("os.name").equals("Linux")) {
+      options.add("-XX:+UseTransparentHugePages");
     }
     options.addAll(config.jvmOptions().getOrDefault(role, List.of()));
     return options;

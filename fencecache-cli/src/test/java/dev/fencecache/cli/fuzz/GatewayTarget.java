@@ -116,8 +116,13 @@ record GatewayTarget(BiConsumer<ConnectionRegistry, Channel> initializer, List<S
 
     @Override
     public void read(Key key, ReadRequirement requirement, ReadCallback callback) {
+      callback.onAnswer(readNearCache(key, requirement), 0);
+    }
+
+    @Override
+    public Answer readNearCache(Key key, ReadRequirement requirement) {
       calls.add(Arrays.toString(key.getBytes()) + requirement);
-      callback.onAnswer(new Answer(1, key.getBytes(), 1, 1, 1), 0);
+      return new Answer(1, key.getBytes(), 1, 1, 1);
     }
 
     @Override

@@ -26,6 +26,7 @@ public final class ClientEngine {
   private final EngineComponents components;
   private final ViewWatcher viewWatcher;
   private final NearCacheFeed nearCacheFeed;
+  private final NearCachePrefetcher prefetcher;
   private final int maxSessionKeyCount;
 
   /** Creates an engine that learns the view from any of {@code seeds}. */
@@ -33,6 +34,7 @@ public final class ClientEngine {
     this.components = new EngineComponents(context, settings);
     this.viewWatcher = new ViewWatcher(context, seeds, this::updateView);
     this.nearCacheFeed = new NearCacheFeed(components, settings.nearCache());
+    this.prefetcher = components.nearCache.createPrefetcher();
     this.maxSessionKeyCount = settings.maxSessionKeyCount();
   }
 
@@ -99,6 +101,19 @@ public final class ClientEngine {
       components.readQueue.submit(
           new ReadOperation(components, session, key, requirement, nowNanos, callback));
     }
+  }
+
+  /** Returns a near-cache answer that passes the freshness rule, or null. Calls no other node. */
+  public @Nullable Answer readNearCache(
+      SessionState session, Key key, ReadRequirement requirement) {
+    ReadOutcome outcome =
+        components.readNearCache(session, key, requirement, components.clock.readNanos());
+    return outcome == null ? null : outcome.answer();
+  }
+
+  /** Speeds up the near-cache reads of {@code keys} that follow. Call it on the event loop. */
+  public void prefetchKeys(SessionState session, List<Key> keys) {
+    prefetcher.prefetchKeys(session, keys);
   }
 
   /** Reads several keys, and delivers an outcome for each, in order. */

@@ -144,6 +144,10 @@ final class NearCache {
     stream.appliedPosition = batch.completeThrough();
   }
 
+  NearCachePrefetcher createPrefetcher() {
+    return new NearCachePrefetcher(table);
+  }
+
   void clear() {
     table.clear();
   }

@@ -16,6 +16,8 @@ final class NearEntry {
   private static final int OVERHEAD_BYTES = 144;
 
   private static final int MAX_USE_COUNT = 3;
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_PREFETCH_BYTES = 1024;
 
   /** The progress of one gap-free stream. */
   static final class StreamProgress {
@@ -78,6 +80,24 @@ final class NearEntry {
 
   boolean hasKey(Key key) {
     return keyHash == key.getHash() && Arrays.equals(keyBytes, key.getBytes());
+  }
+
+  /** Loads both ends of this object into the processor's cache; the result is arbitrary. */
+  long loadFields() {
+    return keyHash + (stream == null ? 0 : 1);
+  }
+
+  /** Loads the start of the value into the processor's cache; the result is arbitrary. */
+  int loadValueStart() {
+    int sum = 0;
+    if (value != null) {
+      for (int index = 0;
+          index < Math.min(value.length, MAX_PREFETCH_BYTES);
+          index += CACHE_LINE_BYTES) {
+        sum += value[index];
+      }
+    }
+    return sum;
   }
 
   Answer toAnswer() {

@@ -42,8 +42,12 @@ final class NearTable {
     return evictionList.size();
   }
 
+  @Nullable NearEntry getFirstInBucket(Key key) {
+    return buckets.get(getBucketIndex(key.getHash()));
+  }
+
   @Nullable NearEntry findEntry(Key key) {
-    NearEntry entry = buckets.get(getBucketIndex(key.getHash()));
+    NearEntry entry = getFirstInBucket(key);
     while (entry != null && !entry.hasKey(key)) {
       entry = entry.nextInBucket;
     }

@@ -62,6 +62,11 @@ public final class SessionState {
     }
   }
 
+  /** Returns the key's floor without the lock, so the result proves nothing. */
+  long peekFloor(Key key) {
+    return floors.getFloor(key.getHash());
+  }
+
   long getFloor(Key key) {
     long stamp = lock.readLock();
     try {

@@ -8,6 +8,8 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The calls of the Java client that the gateway makes, all in one session. Every decision about
@@ -15,6 +17,12 @@ import dev.fencecache.core.data.Transaction;
  */
 public interface ClusterClient {
   void read(Key key, ReadRequirement requirement, ReadCallback callback);
+
+  /** Returns the answer of a {@link #read} that needs no other node, or null. */
+  @Nullable Answer readNearCache(Key key, ReadRequirement requirement);
+
+  /** Hints that {@code keys} are about to be read. */
+  default void prefetchKeys(List<Key> keys) {}
 
   void commit(Transaction transaction, ResultCallback<Receipt> callback);
 

@@ -1,7 +1,12 @@
 package dev.fencecache.gateway.command;
 
+import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one connection's commands so that they take effect, and are answered, in the order sent.
@@ -42,6 +47,28 @@ public final class CommandQueue {
     byteCount += command.getByteCount();
     waiting.add(command);
     advance();
+  }
+
+  /** Hints that plain reads of {@code keys} follow. */
+  public void prefetchKeys(List<Key> keys) {
+    client.prefetchKeys(keys);
+  }
+
+  /**
+   * Returns the answer of a plain read if it is a near-cache hit and no earlier reply is pending.
+   * The caller writes it at once, so it needs no command and no second check.
+   */
+  public @Nullable Answer tryReadNow(Key key) {
+    ReadRequirement requirement = floor.findRequirement();
+    Answer answer =
+        requirement != null && isEmpty() && output.isWritable()
+            ? client.readNearCache(key, requirement)
+            : null;
+    if (answer != null) {
+      floor.observePosition(answer.historyId(), answer.validFrom());
+      replyCount++;
+    }
+    return answer;
   }
 
   /** Writes the replies that are ready and starts the commands that can start. */

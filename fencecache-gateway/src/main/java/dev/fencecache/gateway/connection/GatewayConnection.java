@@ -62,8 +62,8 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   /** Takes ownership of an inbound message. */
   protected abstract void bufferInput(Object message);
 
-  /** Moves one buffered request to the queue; returns false if none is complete. */
-  protected abstract boolean parseRequest();
+  /** Dispatches some of the buffered requests and returns their count: 0 if none is complete. */
+  protected abstract int parseRequests();
 
   /** Passes any reply bytes that the subclass has accumulated to the channel. */
   protected void writeBufferedOutput() {}
@@ -192,7 +192,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
     runPending = true;
     try {
       queue.advance();
-      boolean needsInput = parseRequests();
+      boolean needsInput = consumeInput();
       writeBufferedOutput();
       channel.flush();
       if (state == State.OPEN && needsInput && inputEnded) {
@@ -212,15 +212,18 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   }
 
   /** Returns whether parsing stopped for lack of input. */
-  private boolean parseRequests() {
-    for (int count = 0; state == State.OPEN && canQueueRequest() && isWritable(); count++) {
-      if (count == MAX_REQUESTS_PER_RUN) {
+  private boolean consumeInput() {
+    int totalCount = 0;
+    while (state == State.OPEN && canQueueRequest() && isWritable()) {
+      if (totalCount >= MAX_REQUESTS_PER_RUN) {
         channel.eventLoop().schedule(this::serveRequests, 0, TimeUnit.NANOSECONDS);
         return false;
       }
-      if (!parseRequest()) {
+      int requestCount = parseRequests();
+      if (requestCount == 0) {
         return true;
       }
+      totalCount += requestCount;
     }
     return false;
   }

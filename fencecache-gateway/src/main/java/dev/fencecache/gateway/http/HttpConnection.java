@@ -68,10 +68,10 @@ public final class HttpConnection extends GatewayConnection {
   }
 
   @Override
-  protected boolean parseRequest() {
+  protected int parseRequests() {
     HttpObject object = input.poll();
     if (object == null) {
-      return false;
+      return 0;
     }
     inputBytes -= countBytes(object);
     try {
@@ -92,7 +92,7 @@ public final class HttpConnection extends GatewayConnection {
     } finally {
       ReferenceCountUtil.release(object);
     }
-    return true;
+    return 1;
   }
 
   /** Pipelining is rare in HTTP, and one request at a time bounds the headers that are retained. */

@@ -1,11 +1,13 @@
 package dev.fencecache.gateway.resp;
 
+import dev.fencecache.core.data.Key;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
 import dev.fencecache.gateway.connection.GatewayConnection;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.ByteToMessageDecoder;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Serves RESP2 and RESP3 on one channel. */
@@ -16,6 +18,9 @@ public final class RespConnection extends GatewayConnection {
    */
   private static final int MAX_READ_AHEAD_BYTES = 32 << 20;
 
+  private static final int MAX_GET_BATCH_SIZE = 16;
+
+  private final List<Key> getKeys = new ArrayList<>();
   private final RespWriter writer;
   private final RespDispatcher dispatcher;
   private RespParser parser = new RespParser();
@@ -42,15 +47,33 @@ public final class RespConnection extends GatewayConnection {
   }
 
   @Override
-  protected boolean parseRequest() {
+  protected int parseRequests() {
+    int requestCount = dispatcher.runsGetsAtOnce() ? parseGets() : 0;
+    if (requestCount == 0 && parseCommand()) {
+      requestCount = 1;
+    }
+    if (!input.isReadable()) {
+      releaseBuffer();
+    }
+    return requestCount;
+  }
+
+  private int parseGets() {
+    for (Key key; getKeys.size() < MAX_GET_BATCH_SIZE && (key = parser.parseGet(input)) != null; ) {
+      getKeys.add(key);
+    }
+    int keyCount = getKeys.size();
+    dispatcher.dispatchGets(getKeys);
+    getKeys.clear();
+    return keyCount;
+  }
+
+  private boolean parseCommand() {
     try {
       List<byte[]> arguments =
           parser.parseCommand(
               input,
               isAuthenticated() ? RespParser.MAX_COMMAND_BYTES : RespParser.MAX_INLINE_BYTES);
-      if (!input.isReadable()) {
-        releaseBuffer();
-      }
       if (arguments == null) {
         return false;
       }
@@ -66,7 +89,7 @@ public final class RespConnection extends GatewayConnection {
 
   @Override
   protected void writeBufferedOutput() {
-    writer.completeBuffer();
+    writer.completeReplies();
   }
 
   @Override

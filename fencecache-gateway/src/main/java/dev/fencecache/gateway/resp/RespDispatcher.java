@@ -1,12 +1,15 @@
 package dev.fencecache.gateway.resp;
 
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.gateway.command.Command;
 import dev.fencecache.gateway.command.CommandQueue;
 import dev.fencecache.gateway.command.CommitCommand;
 import dev.fencecache.gateway.command.ReadCommand;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Authorizes one connection's RESP commands and adds them to its queue. */
@@ -53,6 +56,28 @@ final class RespDispatcher {
       enqueueOperation(translateRequest(request));
     } else {
       dispatchInBlock(request, block);
+    }
+  }
+
+  /** Returns whether {@link #dispatchGets} may be used. */
+  boolean runsGetsAtOnce() {
+    return multiBlock == null && isAuthenticated();
+  }
+
+  /**
+   * Serves consecutive {@code GET} commands, with less work per hit than {@link #dispatchRequest}.
+   */
+  void dispatchGets(List<Key> keys) {
+    if (keys.size() > 1) {
+      queue.prefetchKeys(keys);
+    }
+    for (Key key : keys) {
+      Answer answer = queue.tryReadNow(key);
+      if (answer == null) {
+        enqueueOperation(DataCommands.createGet(key));
+      } else {
+        writer.writeBulkString(answer.value());
+      }
     }
   }
 

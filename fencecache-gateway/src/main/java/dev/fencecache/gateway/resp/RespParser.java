@@ -2,8 +2,10 @@ package dev.fencecache.gateway.resp;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -25,6 +27,15 @@ final class RespParser {
   private static final int MAX_LENGTH_DIGIT_COUNT = 10;
   private static final int LINE_END_BYTES = 2;
   private static final long INCOMPLETE = -1;
+  private static final byte[] GET_PREFIX = "*2\r\n$3\r\nget\r\n$".getBytes(ISO_8859_1);
+  private static final int GET_PREFIX_BYTES = GET_PREFIX.length;
+  private static final long GET_HEADER = ByteBuffer.wrap(GET_PREFIX).getLong(0);
+  private static final long GET_NAME =
+      ByteBuffer.wrap(GET_PREFIX).getLong(GET_PREFIX_BYTES - Long.BYTES);
+
+  /** The case bit of each letter in {@link #GET_NAME}. */
+  private static final long LOWER_CASE_BITS = 0x0000_2020_2000_0000L;
+
   private static final Pattern INLINE_ARGUMENT = Pattern.compile("[^ \t\r]+");
   private static final Pattern HTTP_LINE =
       Pattern.compile("^host:| HTTP/[0-9.]+\r?$", Pattern.CASE_INSENSITIVE);
@@ -63,6 +74,42 @@ final class RespParser {
       }
     }
     return finishCommand();
+  }
+
+  /**
+   * Consumes the next command if it is a complete, valid {@code GET}, and returns its key.
+   * Otherwise it consumes nothing and returns null, which leaves every error to {@link
+   * #parseCommand}.
+   */
+  @Nullable Key parseGet(ByteBuf input) {
+    int start = input.readerIndex();
+    int end = input.writerIndex();
+    int index = start + GET_PREFIX_BYTES;
+    if (remainingArgumentCount > 0
+        || index >= end
+        || input.getLong(start) != GET_HEADER
+        || (input.getLong(index - Long.BYTES) | LOWER_CASE_BITS) != GET_NAME) {
+      return null;
+    }
+    int length = 0;
+    for (; index < end && length <= Limits.MAX_KEY_BYTES; index++) {
+      int digit = input.getByte(index) - '0';
+      if (digit < 0 || digit > 9) {
+        break;
+      }
+      length = length * 10 + digit;
+    }
+    int keyEnd = index + LINE_END_BYTES + length;
+    if (length == 0
+        || length > Limits.MAX_KEY_BYTES
+        || keyEnd + LINE_END_BYTES > end
+        || input.getShort(index) != RespWriter.LINE_END
+        || input.getShort(keyEnd) != RespWriter.LINE_END) {
+      return null;
+    }
+    byte[] key = new byte[length];
+    input.getBytes(keyEnd - length, key).readerIndex(keyEnd + LINE_END_BYTES);
+    return Key.wrap(key);
   }
 
   /** Returns the heap size of the incomplete command. */

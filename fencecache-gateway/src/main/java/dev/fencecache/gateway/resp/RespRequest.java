@@ -6,14 +6,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.gateway.command.Arguments;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
 /** A command's name and a cursor over its arguments. Throws {@link IllegalArgumentException}. */
 final class RespRequest {
   private static final int MAX_KEYWORD_BYTES = 64;
-  private static final byte[] GET = "GET".getBytes(US_ASCII);
 
   private final List<byte[]> arguments;
   private final String name;
@@ -21,8 +19,7 @@ final class RespRequest {
 
   RespRequest(List<byte[]> arguments) {
     this.arguments = arguments;
-    byte[] nameBytes = arguments.getFirst();
-    this.name = Arrays.equals(nameBytes, GET) ? "GET" : decodeKeyword(nameBytes);
+    this.name = decodeKeyword(arguments.getFirst());
   }
 
   /** Returns the name in upper case. */

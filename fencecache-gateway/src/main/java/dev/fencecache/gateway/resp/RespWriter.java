@@ -24,6 +24,7 @@ final class RespWriter {
   private final byte[] header = new byte[MAX_HEADER_BYTES];
   private @Nullable ByteBuf buffer;
   private int nextBufferBytes = MIN_BUFFER_BYTES;
+  private long completedBytes;
   private int protocolVersion = 2;
 
   /** Creates a writer whose {@code sink} takes ownership of each completed buffer. */
@@ -94,13 +95,22 @@ final class RespWriter {
     }
   }
 
-  /** Passes the current buffer to the sink, and sizes the next one by its use. */
-  void completeBuffer() {
+  /** Passes the current buffer to the sink, and sizes the next one for a similar run of replies. */
+  void completeReplies() {
+    completeBuffer();
+    if (completedBytes > 0) {
+      nextBufferBytes =
+          Math.clamp(completedBytes + completedBytes / 4, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+      completedBytes = 0;
+    }
+  }
+
+  private void completeBuffer() {
     ByteBuf completed = buffer;
     if (completed != null) {
       buffer = null;
-      nextBufferBytes =
-          Math.clamp(2L * completed.readableBytes(), MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+      completedBytes += completed.readableBytes();
+      nextBufferBytes = Math.min(2 * nextBufferBytes, MAX_BUFFER_BYTES);
       sink.accept(completed);
     }
   }

@@ -13,10 +13,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param redisWriteModes the mode of each gateway's RESP listener, by node id; the default rejects
  * @param bufferMemory the memory for the requests, answers and replies of all connections
+ * @param nearCacheMemory the memory for the near cache of the gateway's client
  */
 public record GatewayConfig(
-    Map<String, RedisWriteMode> redisWriteModes, int maxConnectionCount, ByteSize bufferMemory) {
-  public static final GatewayConfig DEFAULTS = applyDefaults(null, null, null);
+    Map<String, RedisWriteMode> redisWriteModes,
+    int maxConnectionCount,
+    ByteSize bufferMemory,
+    ByteSize nearCacheMemory) {
+  public static final GatewayConfig DEFAULTS = applyDefaults(null, null, null, null);
 
   public GatewayConfig {
     redisWriteModes = Map.copyOf(redisWriteModes);
@@ -27,17 +31,24 @@ public record GatewayConfig(
   static GatewayConfig applyDefaults(
       @JsonProperty("redis_write_modes") @Nullable Map<String, RedisWriteMode> redisWriteModes,
       @JsonProperty("max_connection_count") @Nullable Integer maxConnectionCount,
-      @JsonProperty("buffer_memory") @Nullable ByteSize bufferMemory) {
+      @JsonProperty("buffer_memory") @Nullable ByteSize bufferMemory,
+      @JsonProperty("near_cache_memory") @Nullable ByteSize nearCacheMemory) {
     return new GatewayConfig(
         Objects.requireNonNullElse(redisWriteModes, Map.of()),
         Objects.requireNonNullElse(
             maxConnectionCount, ConnectionLimits.DEFAULTS.maxConnectionCount()),
         Objects.requireNonNullElse(
-            bufferMemory, new ByteSize(ConnectionLimits.DEFAULTS.maxBufferedBytes())));
+            bufferMemory, new ByteSize(ConnectionLimits.DEFAULTS.maxBufferedBytes())),
+        Objects.requireNonNullElse(nearCacheMemory, ByteSize.ofMebibytes(256)));
   }
 
   public RedisWriteMode findRedisWriteMode(String nodeId) {
     return redisWriteModes.getOrDefault(nodeId, RedisWriteMode.REJECT);
+  }
+
+  /** Returns the maximum heap. The collector can round a large value up to twice its size. */
+  public long computeHeapBytes() {
+    return (512L << 20) + 2 * (bufferMemory.byteCount() + nearCacheMemory.byteCount());
   }
 
   public ConnectionLimits toLimits() {

@@ -27,6 +27,7 @@ final class GatewayServer implements RoleServer {
         FenceCacheClient.builder()
             .seeds(environment.getConfig().toView())
             .runtime(environment.runtime())
+            .nearCacheBytes(config.nearCacheMemory().byteCount())
             .connectTimeout(Duration.ZERO)
             .build();
     gateway =
