@@ -1,6 +1,7 @@
 package dev.fencecache.simulator;
 
 import dev.fencecache.client.engine.ClientSettings;
+import dev.fencecache.client.engine.NearCacheSettings;
 import dev.fencecache.server.cache.CacheSettings;
 import dev.fencecache.server.cache.entries.MemoryAllocator;
 import dev.fencecache.server.origin.OriginSettings;
@@ -42,6 +43,12 @@ final class PlanGenerator {
         ClientSettings.DEFAULTS
             .withTimeout(choices.chooseMillis(1000, 3000, 10_000))
             .withProbeInterval(choices.chooseMillis(100, 500, 2000))
+            .withMinHedgeDelay(choices.chooseMillis(1, 3, 100))
+            .withNearCache(
+                new NearCacheSettings(
+                    choices.chooseInt(0, 4096, 65_536),
+                    choices.chooseMillis(0, 150, 5000),
+                    choices.chooseInt(0, 1000, 1_000_000)))
             .withLimits(choices.chooseInt(32, 65_536), 1 << 20, choices.chooseInt(1, 2, 1024)));
   }
 
