@@ -45,6 +45,12 @@ final class StreamMessageCodec {
             out.writeLong(message.callId())
                 .writeObject(message.counts(), StreamMessageCodec::writeCounts),
         in -> new StreamMessage.SlotHeartbeat(in.readLong(), readCounts(in)));
+    codec.registerType(
+        68,
+        StreamMessage.HeartbeatRequest.class,
+        (out, message) ->
+            out.writeLong(message.callId()).writeObject(message.slots(), DataCodec::writeSlots),
+        in -> new StreamMessage.HeartbeatRequest(in.readLong(), DataCodec.readSlots(in)));
   }
 
   private static void writeBatch(WireWriter out, OutboxBatch batch) {

@@ -1,5 +1,7 @@
 package dev.fencecache.core.data;
 
+import java.util.Arrays;
+
 /**
  * A keyless heartbeat, read from one snapshot of the database.
  *
@@ -9,5 +11,15 @@ package dev.fencecache.core.data;
 public record SlotCounts(long historyId, long position, SlotSet slots, long[] counts) {
   public SlotCounts {
     Limits.checkRange("counts.length", counts.length, slots.size(), slots.size());
+  }
+
+  /** Returns the counts of {@code subset}. Requires that these counts cover every slot. */
+  public SlotCounts selectSlots(SlotSet subset) {
+    Limits.checkRange("counts.length", counts.length, Key.SLOT_COUNT, Key.SLOT_COUNT);
+    if (subset.equals(slots)) {
+      return this;
+    }
+    long[] selected = Arrays.stream(subset.toArray()).mapToLong(slot -> counts[slot]).toArray();
+    return new SlotCounts(historyId, position, subset, selected);
   }
 }

@@ -49,4 +49,7 @@ public sealed interface StreamMessage extends Message {
    * The primary's recent write counts for the subscription's slots. It can be ahead of the batches.
    */
   record SlotHeartbeat(long callId, SlotCounts counts) implements StreamMessage {}
+
+  /** Asks the primary's origin for its next {@link SlotHeartbeat}, when no relay forwards them. */
+  record HeartbeatRequest(long callId, SlotSet slots) implements StreamMessage {}
 }

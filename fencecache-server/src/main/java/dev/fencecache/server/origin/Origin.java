@@ -19,7 +19,6 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.signing.Signer;
 import dev.fencecache.server.control.ControlService;
 import dev.fencecache.server.stream.SubscriptionTable;
-import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
@@ -27,9 +26,6 @@ import java.util.function.Consumer;
  * feeds the relays. Confined to the event loop.
  */
 public final class Origin implements ConnectionHandler {
-  // Runs from the end of one read of the slot counts to the start of the next.
-  private static final long HEARTBEAT_INTERVAL_NANOS = Duration.ofMillis(101).toNanos();
-
   private final NodeContext context;
   private final Database database;
   private final RequestGate gate;
@@ -41,6 +37,7 @@ public final class Origin implements ConnectionHandler {
   private final ViewPublisher viewPublisher;
   private final SubscriptionTable subscriptions;
   private final OutboxFeed feed;
+  private final HeartbeatSource heartbeats;
   private volatile DatabaseState state =
       new DatabaseState(Mode.UNAVAILABLE, LogPosition.NO_HISTORY, 0, null);
 
@@ -66,6 +63,7 @@ public final class Origin implements ConnectionHandler {
     this.feed =
         new OutboxFeed(
             context, database, gate, subscriptions, viewPublisher::loadViewIfWritten, settings);
+    this.heartbeats = new HeartbeatSource(context, database, gate, subscriptions);
     Metrics metrics = context.getMetrics();
     metrics.registerGauge("applied_position", () -> (double) state.position());
     metrics.registerGauge("is_primary", () -> state.mode() == Mode.PRIMARY ? 1 : 0);
@@ -75,7 +73,7 @@ public final class Origin implements ConnectionHandler {
   public void start() {
     database.setStateListener(this::handleStateChange);
     handleStateChange();
-    scheduleHeartbeat();
+    heartbeats.scheduleHeartbeat();
   }
 
   /** Returns whether the database instance is available and the origin is not draining. */
@@ -105,6 +103,7 @@ public final class Origin implements ConnectionHandler {
       case OriginMessage.CommitRequest request -> commits.commitTransaction(connection, request);
       case OriginMessage.SlotRecordsRequest request -> reads.readSlotRecords(connection, request);
       case StreamMessage.Subscribe request -> feed.addSubscription(connection, request);
+      case StreamMessage.HeartbeatRequest request -> heartbeats.addRequest(connection, request);
       case StreamMessage.Unsubscribe request ->
           subscriptions.removeSubscription(connection, request.callId());
       default -> control.handleMessage(connection, message);
@@ -152,24 +151,5 @@ public final class Origin implements ConnectionHandler {
     if (error != null) {
       subscriptions.failAllSubscriptions(error);
     }
-  }
-
-  private void scheduleHeartbeat() {
-    context.schedule(HEARTBEAT_INTERVAL_NANOS, this::sendHeartbeat);
-  }
-
-  private void sendHeartbeat() {
-    if (subscriptions.getSubscriptions().stream()
-        .noneMatch(target -> target.getRequest().withHeartbeats())) {
-      scheduleHeartbeat();
-      return;
-    }
-    database.readSlotCounts(
-        Callback.of(
-            counts -> {
-              subscriptions.getSubscriptions().forEach(target -> target.sendSlotCounts(counts));
-              scheduleHeartbeat();
-            },
-            error -> scheduleHeartbeat()));
   }
 }

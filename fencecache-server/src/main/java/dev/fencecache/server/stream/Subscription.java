@@ -1,15 +1,12 @@
 package dev.fencecache.server.stream;
 
-import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.SlotCounts;
-import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.message.StreamMessage;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.Connection;
 import java.time.Duration;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The serving side of one subscription. Confined to the event loop. */
@@ -63,18 +60,11 @@ public final class Subscription {
 
   /** Sends the subscribed slots' part of {@code allCounts}, which must cover every slot. */
   public void sendSlotCounts(SlotCounts allCounts) {
-    SlotSet slots = request.slots();
-    if (!isWritable() || !request.withHeartbeats() || slots.size() == 0) {
-      return;
+    if (isWritable() && request.withHeartbeats() && request.slots().size() > 0) {
+      connection.send(
+          new StreamMessage.SlotHeartbeat(
+              request.callId(), allCounts.selectSlots(request.slots())));
     }
-    long[] counts =
-        slots.size() == Key.SLOT_COUNT
-            ? allCounts.counts()
-            : Arrays.stream(slots.toArray()).mapToLong(slot -> allCounts.counts()[slot]).toArray();
-    connection.send(
-        new StreamMessage.SlotHeartbeat(
-            request.callId(),
-            new SlotCounts(allCounts.historyId(), allCounts.position(), slots, counts)));
   }
 
   Connection getConnection() {
