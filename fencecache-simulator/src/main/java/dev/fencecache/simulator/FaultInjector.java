@@ -159,7 +159,9 @@ final class FaultInjector {
       case DELETE_LOSS ->
           links.addInterceptor(
               (_, _, message) ->
-                  !(message instanceof CacheMessage.Delete) || choices.drawChance(30));
+                  !(message instanceof CacheMessage.Delete
+                          || message instanceof CacheMessage.Replace)
+                      || choices.drawChance(30));
       case FAULTY_FILLS -> links.addInterceptor(faultyClient);
       case CLOCK_STEP ->
           processFaults.stepClocks(

@@ -175,6 +175,26 @@ class FailureScenarioTest {
   }
 
   @Test
+  void entriesStayProvenByWritersDeletesWhileEveryRelayIsDown() {
+    Scenario scenario = startWithCachedValue(DatabaseKind.STORE);
+    Runnable restartRelays =
+        scenario.faults.crashProcesses(scenario.cluster.getNodeIds(Role.RELAY));
+    long readCount = scenario.getDatabaseReadCount();
+
+    for (int second = 0; second < 12; second++) {
+      scenario.writer.commitWrites(Scenario.createWrites(Key.of("other"), "v" + second), _ -> {});
+      assertThat(scenario.readRepeatedly(scenario.reader, 1)).containsOnly("v1");
+    }
+    assertThat(scenario.getDatabaseReadCount()).isEqualTo(readCount);
+
+    restartRelays.run();
+    scenario.runMillis(2000);
+    long pollCount = scenario.getCount("cache polled_heartbeats_total");
+    assertServedFromCache(scenario, "v1");
+    assertThat(scenario.getCount("cache polled_heartbeats_total")).isEqualTo(pollCount);
+  }
+
+  @Test
   void heartbeatsDoNotOvertakeQueuedInvalidations() {
     Scenario scenario = startWithCachedValue(DatabaseKind.STORE);
     scenario.faults.throttleOutbox(10);

@@ -63,7 +63,8 @@ final class OriginServer implements RoleServer {
         new FailoverProber(
             environment.runtime(), origin.getView(), List.of(Role.RELAY, Role.PRIMARY_GROUP));
     origin.setViewListener(instance.viewListener().andThen(prober::updateView));
-    new FreshnessMonitor(environment.runtime(), prober, this::hasReached).start();
+    new FreshnessMonitor(environment.runtime(), prober, this::hasReached)
+        .start("freshness_age_seconds");
   }
 
   private boolean hasReached(LogPosition position) {

@@ -35,7 +35,9 @@ public final class CacheNode implements ConnectionHandler {
   private final FailoverProber prober;
   private final ControlService control;
   private final HistoryTracker historyTracker;
+  private final FreshnessMonitor freshness;
   private @Nullable CacheService service;
+  private @Nullable HeartbeatPoller poller;
 
   public CacheNode(NodeContext context, ClusterView view, Signer signer, CacheSettings settings) {
     this.context = context;
@@ -44,6 +46,9 @@ public final class CacheNode implements ConnectionHandler {
     memory = settings.allocator().allocateMemory(settings.memoryBytes());
     prober =
         new FailoverProber(context, view, List.of(Role.RELAY, Role.PRIMARY_GROUP, Role.REPLICA));
+    freshness =
+        new FreshnessMonitor(
+            context, prober, position -> service != null && service.hasReached(position));
     control = new ControlService(context, view, prober);
     historyTracker = new HistoryTracker(context, prober, this::adoptHistory);
     context.getMetrics().registerGauge("memory_limit_bytes", () -> (double) memory.byteSize());
@@ -51,9 +56,7 @@ public final class CacheNode implements ConnectionHandler {
 
   public void start() {
     historyTracker.verifyHistory();
-    new FreshnessMonitor(
-            context, prober, position -> service != null && service.hasReached(position))
-        .start();
+    freshness.start("freshness_age_seconds");
   }
 
   /** Returns whether every slot that this node tracks has a stream and is in service. */
@@ -129,6 +132,12 @@ public final class CacheNode implements ConnectionHandler {
     var follower =
         new StreamFollower(
             context, state, heartbeatTracker, historyTracker::verifyHistory, this::updateView);
+    if (poller != null) {
+      poller.close();
+    }
+    poller =
+        new HeartbeatPoller(
+            context, probe.historyId(), follower, repairer.getLocator(), freshness::getAgeSeconds);
     service = new CacheService(context, signer, settings, state, follower, repairer);
     service.applyView(control.getView());
   }

@@ -54,6 +54,10 @@ final class GapRepairer {
     retryAtNanos = readWindowStartNanos;
   }
 
+  PrimaryLocator getLocator() {
+    return locator;
+  }
+
   void recordRead(int slot) {
     readSlots.set(slot);
   }

@@ -22,6 +22,7 @@ final class StreamFollower implements StreamListener {
   private @Nullable StreamSubscriber subscriber;
   private SlotSet slotSet = SlotSet.of();
   private int[] slots = {};
+  private long relayedHeartbeatPosition = CacheState.NO_STREAM;
   private volatile long streamPosition = CacheState.NO_STREAM;
   private volatile long lowestAppliedPosition = CacheState.NO_STREAM;
 
@@ -38,6 +39,14 @@ final class StreamFollower implements StreamListener {
     this.viewListener = viewListener;
     context.getMetrics().registerGauge("stream_position", () -> (double) streamPosition);
     context.getMetrics().registerGauge("applied_position", () -> (double) lowestAppliedPosition);
+  }
+
+  SlotSet getSlots() {
+    return slotSet;
+  }
+
+  long getRelayedHeartbeatPosition() {
+    return relayedHeartbeatPosition;
   }
 
   long getLowestAppliedPosition() {
@@ -104,6 +113,11 @@ final class StreamFollower implements StreamListener {
 
   @Override
   public void onSlotCounts(SlotCounts counts) {
+    relayedHeartbeatPosition = Math.max(relayedHeartbeatPosition, counts.position());
+    applySlotCounts(counts);
+  }
+
+  void applySlotCounts(SlotCounts counts) {
     heartbeatTracker.handleHeartbeat(counts);
     updateLowestAppliedPosition();
   }

@@ -11,8 +11,8 @@ import java.util.Deque;
 import java.util.function.Predicate;
 
 /**
- * Exports {@code freshness_age_seconds}: the time since the latest probe whose position the node
- * has reached. It serves monitoring only; clients prove freshness themselves.
+ * Measures the time since the latest probe whose position the node has reached. No answer depends
+ * on it; clients prove freshness themselves.
  */
 public final class FreshnessMonitor {
   private static final long PROBE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
@@ -36,12 +36,15 @@ public final class FreshnessMonitor {
     this.hasReached = hasReached;
   }
 
-  public void start() {
+  /** Returns the time since the latest probe whose position the node has reached. Thread-safe. */
+  public double getAgeSeconds() {
+    return (double) (clock.readNanos() - provenAtNanos) / 1e9;
+  }
+
+  /** Starts to probe, and exports the age as {@code gaugeName}. */
+  public void start(String gaugeName) {
     provenAtNanos = clock.readNanos();
-    context
-        .getMetrics()
-        .registerGauge(
-            "freshness_age_seconds", () -> (double) (clock.readNanos() - provenAtNanos) / 1e9);
+    context.getMetrics().registerGauge(gaugeName, this::getAgeSeconds);
     context.scheduleRepeating(PROBE_INTERVAL_NANOS, this::sendProbe);
   }
 

@@ -26,7 +26,7 @@ import java.util.function.Consumer;
  * feeds the relays. Confined to the event loop.
  */
 public final class Origin implements ConnectionHandler {
-  private final NodeContext context;
+
   private final Database database;
   private final RequestGate gate;
   private final ProbeBatcher probeBatcher;
@@ -48,7 +48,7 @@ public final class Origin implements ConnectionHandler {
       Signer signer,
       OriginSettings settings) {
     var admission = new AdmissionController(context, settings);
-    this.context = context;
+
     this.database = database;
     this.gate = new RequestGate(context, database);
     this.probeBatcher = new ProbeBatcher(context, database::probe);

@@ -21,9 +21,9 @@ import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.server.control.ControlService;
+import dev.fencecache.server.control.FreshnessMonitor;
 import dev.fencecache.server.stream.Subscription;
 import dev.fencecache.server.stream.SubscriptionTable;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * It keeps no state that it cannot rebuild. Confined to the event loop.
  */
 public final class Relay implements ConnectionHandler {
-  private static final long LAG_SAMPLE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+
   private static final double MAX_READY_LAG_SECONDS = 2;
 
   private final NodeContext context;
@@ -42,7 +42,7 @@ public final class Relay implements ConnectionHandler {
   private final HistoryTracker history;
   private final ControlService control;
   private final SubscriptionTable subscriptions;
-  private final LagMonitor lagMonitor;
+  private final FreshnessMonitor freshness;
   private @Nullable StreamSubscriber upstream;
   private @Nullable FanOut fanOut;
   private @Nullable SlotCounts unsentCounts;
@@ -57,25 +57,22 @@ public final class Relay implements ConnectionHandler {
     this.history = new HistoryTracker(context, locator, probe -> startHistory(probe.historyId()));
     this.control = new ControlService(context, view, locator);
     this.subscriptions = new SubscriptionTable(context);
-    this.lagMonitor = new LagMonitor(context.getClock(), locator);
+    this.freshness = new FreshnessMonitor(context, locator, this::hasReached);
     Metrics metrics = context.getMetrics();
     metrics.registerGauge("applied_position", () -> (double) appliedPosition);
     metrics.registerGauge("retained_bytes", () -> (double) retainedBytes);
-    metrics.registerGauge("relay_lag_seconds", lagMonitor::getLagSeconds);
   }
 
   public void start() {
     history.verifyHistory();
     context.scheduleRepeating(settings.batchInterval().toNanos(), this::serveSubscriptions);
     // These probes also expose a deposed primary that still sends idle batches.
-    context.scheduleRepeating(
-        LAG_SAMPLE_INTERVAL_NANOS,
-        () -> lagMonitor.updateLag(new LogPosition(history.getHistoryId(), appliedPosition)));
+    freshness.start("relay_lag_seconds");
   }
 
   /** Returns whether the relay accepts subscribers and is close to the primary's position. */
   public boolean isReady() {
-    return fanOut != null && !draining && lagMonitor.getLagSeconds() < MAX_READY_LAG_SECONDS;
+    return fanOut != null && !draining && freshness.getAgeSeconds() < MAX_READY_LAG_SECONDS;
   }
 
   public ClusterView getView() {
@@ -130,6 +127,10 @@ public final class Relay implements ConnectionHandler {
     } else {
       fanOut.serveSubscription(subscription);
     }
+  }
+
+  private boolean hasReached(LogPosition position) {
+    return position.historyId() == history.getHistoryId() && position.position() <= appliedPosition;
   }
 
   private void serveSubscriptions() {

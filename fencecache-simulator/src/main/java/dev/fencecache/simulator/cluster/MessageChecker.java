@@ -45,6 +45,11 @@ final class MessageChecker implements UnreliableLinks.Interceptor {
       }
       case CacheMessage.Fill fill when !senderId.equals(FaultyClient.ID) ->
           answers.checkAnswer(senderId, fill.key(), fill.answer().answer());
+      case CacheMessage.Replace replace ->
+          answers.checkAnswer(senderId, replace.delete().record().key(), replace.answer().answer());
+      case CacheMessage.SlotEntries page ->
+          page.entries()
+              .forEach(entry -> answers.checkAnswer(senderId, entry.key(), entry.answer()));
       default -> {}
     }
     return true;
