@@ -62,8 +62,10 @@ public final class Checker {
           var read = (Operation) record;
           read.rows().forEach(row -> checkFinalRow(read, row, history, findings));
         });
-    return new Result(
-        findings.toVerdict(settings.clockErrorMicros()), statistics, history.getTimeline());
+    // All machines audit the same outbox, so one timeline serves the whole run.
+    AuditTimeline timeline =
+        settings.clientIndexes().contains(0) ? history.getTimeline() : new AuditTimeline(List.of());
+    return new Result(findings.toVerdict(settings.clockErrorMicros()), statistics, timeline);
   }
 
   /** The database's own answer after the run must include every acknowledged write. */

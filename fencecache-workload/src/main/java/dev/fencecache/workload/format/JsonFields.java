@@ -116,13 +116,17 @@ final class JsonFields {
         .toList();
   }
 
-  /** Parses an object that maps names to objects. */
+  /**
+   * Parses an object that maps names to objects, in name order: the order of JSON keys has no
+   * meaning.
+   */
   <T> List<T> getNamedObjects(String name, BiFunction<String, JsonFields, T> parser) {
     return getObject(
         name,
         entries ->
             entries.object.properties().stream()
                 .map(Map.Entry::getKey)
+                .sorted()
                 .map(key -> entries.getObject(key, fields -> parser.apply(key, fields)))
                 .toList());
   }

@@ -58,7 +58,9 @@ record MergedResults(
     }
     Verdict verdict =
         checkResults.stream().map(Checker.Result::verdict).reduce(Verdict::mergeWith).orElseThrow();
-    return new MergedResults(
-        workload, verdict, statistics, resources, checkResults.getFirst().timeline(), problems);
+    AuditTimeline timeline =
+        new AuditTimeline(
+            checkResults.stream().flatMap(result -> result.timeline().points().stream()).toList());
+    return new MergedResults(workload, verdict, statistics, resources, timeline, problems);
   }
 }

@@ -12,9 +12,9 @@ public final class DemoWorkload {
 
   private DemoWorkload() {}
 
-  /** Returns the demo sized for {@code processorCount}: 2,000 to 16,000 keys read per second. */
+  /** Returns the demo sized for {@code processorCount}: 1,500 to 6,000 keys read per second. */
   public static RunOptions createOptions(int processorCount) {
-    double scale = Math.clamp(processorCount, 2, 16) / 400.0;
+    double scale = Math.clamp(processorCount, 3, 12) / 800.0;
     boolean large = processorCount >= LARGE_MACHINE_PROCESSOR_COUNT;
     var overrides = new Overrides(scale, null, null, large ? 8 : 4, large ? 2 : 1, null);
     return new RunOptions(

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.zip.DataFormatException;
 import org.HdrHistogram.Histogram;
 
 /** A mergeable distribution of durations with an exact maximum. Not thread-safe. */
@@ -17,10 +16,10 @@ public final class Distribution {
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
-  Distribution(byte[] encoding) throws DataFormatException {
+  Distribution(byte[] encoding) {
     ByteBuffer buffer = ByteBuffer.wrap(encoding);
     maxMicros = buffer.getLong();
-    histogram = Histogram.decodeFromCompressedByteBuffer(buffer, 0);
+    histogram = Histogram.decodeFromByteBuffer(buffer, 0);
   }
 
   @JsonValue
@@ -28,7 +27,8 @@ public final class Distribution {
     ByteBuffer buffer =
         ByteBuffer.allocate(Long.BYTES + histogram.getNeededByteBufferCapacity())
             .putLong(maxMicros);
-    histogram.encodeIntoCompressedByteBuffer(buffer);
+    // The summary is compressed as a whole, which removes the repeated headers.
+    histogram.encodeIntoByteBuffer(buffer);
     return Arrays.copyOf(buffer.array(), buffer.position());
   }
 

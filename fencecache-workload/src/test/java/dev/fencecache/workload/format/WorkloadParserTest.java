@@ -56,7 +56,7 @@ class WorkloadParserTest {
     Phase backlog = workload.phases().getLast();
     assertThat(backlog.streams())
         .extracting(TrafficStream::keysPerSecond)
-        .containsExactly(64_000.0, 16_000.0, 1250.0, 1250.0);
+        .containsExactly(1250.0, 1250.0, 16_000.0, 64_000.0);
     assertThat(backlog.faults().getFirst().amount()).isEqualTo(500);
     assertThat(backlog.faults().getFirst().startMicros()).isEqualTo(50_000_000);
   }
