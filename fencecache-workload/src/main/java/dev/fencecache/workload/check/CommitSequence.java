@@ -13,6 +13,8 @@ final class CommitSequence {
   private static final int HISTORY_SHIFT = 56;
 
   private final WriteRecord[] writes;
+  // A copy of each write's commitMicros, so that a search touches one array.
+  private final long[] commitTimesMicros;
   private final int[] absentIndexes;
   // Element i is the earliest scheduled time among absentIndexes[i..], so the array is ascending.
   private final long[] absentScheduledMicros;
@@ -21,11 +23,13 @@ final class CommitSequence {
   CommitSequence(List<WriteRecord> ordered, long unorderedDeleteMicros) {
     this.writes = ordered.toArray(WriteRecord[]::new);
     this.unorderedDeleteMicros = unorderedDeleteMicros;
+    commitTimesMicros = new long[writes.length];
     long commitMicros = WriteRecord.NEVER;
     for (int index = writes.length - 1; index >= 0; index--) {
       // A write has committed by the time at which any later version is seen.
       commitMicros = Math.min(commitMicros, writes[index].commitMicros);
       writes[index].commitMicros = commitMicros;
+      commitTimesMicros[index] = commitMicros;
       writes[index].index = index;
     }
     absentIndexes =
@@ -59,8 +63,7 @@ final class CommitSequence {
   /** Returns the newest write that was known to have committed before {@code timeMicros}. */
   WriteRecord findNewestBefore(long timeMicros) {
     return writes[
-        BinarySearch.countBelow(writes.length, index -> writes[index].commitMicros, timeMicros)
-            - 1];
+        BinarySearch.countBelow(writes.length, index -> commitTimesMicros[index], timeMicros) - 1];
   }
 
   /** Returns the write after {@code write} that certainly exists in {@code historyIndex}. */

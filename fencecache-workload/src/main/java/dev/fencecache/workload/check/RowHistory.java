@@ -3,6 +3,7 @@ package dev.fencecache.workload.check;
 import dev.fencecache.workload.check.OutboxMatcher.AuditedWrite;
 import dev.fencecache.workload.log.LogRecord;
 import dev.fencecache.workload.traffic.Values;
+import io.netty.util.collection.LongObjectHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,6 +22,8 @@ final class RowHistory {
       Comparator.<WriteRecord>comparingLong(write -> write.fingerprint)
           .thenComparingLong(write -> write.scheduledMicros);
 
+  private static final int MIN_HASHED_ATTEMPT_COUNT = 8;
+
   /** An answer whose bytes fit several writes, as happens with very short values. */
   private record AmbiguousAnswer(long fingerprint, int historyIndex, long version) {}
 
@@ -28,6 +31,9 @@ final class RowHistory {
   private final List<WriteRecord> attempts = new ArrayList<>(1);
   private List<AuditedWrite> outboxRecords = new ArrayList<>(1);
   private @Nullable Map<AmbiguousAnswer, Long> ambiguousAnswerTimes;
+  // The attempts whose bytes no other state of the row has. A binary search of a hot row's attempts
+  // misses the CPU cache at every step, and took two thirds of the checker's time.
+  private @Nullable LongObjectHashMap<WriteRecord> uniqueAttempts;
   private CommitSequence commits = CommitSequence.EMPTY;
 
   RowHistory(long initialFingerprint) {
@@ -45,6 +51,20 @@ final class RowHistory {
 
   void indexAttempts() {
     attempts.sort(FINGERPRINT_ORDER);
+    if (attempts.size() < MIN_HASHED_ATTEMPT_COUNT) {
+      return;
+    }
+    uniqueAttempts = new LongObjectHashMap<>(2 * attempts.size());
+    long previousFingerprint = Values.CORRUPT;
+    for (WriteRecord write : attempts) {
+      if (write.fingerprint == previousFingerprint
+          || write.fingerprint == initialState.fingerprint) {
+        uniqueAttempts.remove(write.fingerprint);
+      } else {
+        uniqueAttempts.put(write.fingerprint, write);
+      }
+      previousFingerprint = write.fingerprint;
+    }
   }
 
   /** Records a receipt. Returns false if no such write was scheduled. */
@@ -65,6 +85,11 @@ final class RowHistory {
 
   /** Records that a read returned the value {@code fingerprint} at {@code timeMicros}. */
   void recordAnswer(long fingerprint, int historyIndex, long version, long timeMicros) {
+    WriteRecord unique = findUniqueAttempt(fingerprint);
+    if (unique != null) {
+      unique.recordObservation(historyIndex, version, timeMicros);
+      return;
+    }
     List<WriteRecord> candidates = findAttempts(fingerprint);
     if (candidates.size() == 1 && fingerprint != initialState.fingerprint) {
       candidates.getFirst().recordObservation(historyIndex, version, timeMicros);
@@ -126,6 +151,10 @@ final class RowHistory {
    * version only decides between writes of equal bytes.
    */
   @Nullable WriteRecord findCommitOfValue(long fingerprint, int historyIndex, long version) {
+    WriteRecord unique = findUniqueAttempt(fingerprint);
+    if (unique != null) {
+      return unique.index == WriteRecord.UNORDERED ? null : unique;
+    }
     WriteRecord claimed = commits.findVersion(historyIndex, version);
     if (claimed != null && claimed.fingerprint == fingerprint) {
       return claimed;
@@ -194,6 +223,10 @@ final class RowHistory {
         .filter(write -> !write.hasVersion())
         .findFirst()
         .orElse(null);
+  }
+
+  private @Nullable WriteRecord findUniqueAttempt(long fingerprint) {
+    return uniqueAttempts == null ? null : uniqueAttempts.get(fingerprint);
   }
 
   /** Returns the attempts to write {@code fingerprint}, by scheduled time. */

@@ -4,7 +4,7 @@ import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.workload.format.TrafficStream;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.log.Outcome;
-import dev.fencecache.workload.log.RunClock;
+import dev.fencecache.workload.log.RunTime;
 import dev.fencecache.workload.log.SharedRing;
 import dev.fencecache.workload.traffic.Request;
 import dev.fencecache.workload.traffic.StreamSchedule;
@@ -37,7 +37,7 @@ public final class LoadGenerator {
   private final int clientIndex;
   private final SystemClient client;
   private final TransactionWriter sqlWriter;
-  private final RunClock clock;
+  private final RunTime clock;
   private final SharedRing ring;
   private final RequestRecorder recorder;
   private final PriorityQueue<StreamSchedule> schedules =
@@ -48,7 +48,7 @@ public final class LoadGenerator {
       int clientIndex,
       SystemClient client,
       TransactionWriter sqlWriter,
-      RunClock clock,
+      RunTime clock,
       SharedRing ring,
       Metrics metrics) {
     this.workload = workload;

@@ -6,7 +6,7 @@ import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.log.LogEncoder;
 import dev.fencecache.workload.log.LogRecord;
 import dev.fencecache.workload.log.Outcome;
-import dev.fencecache.workload.log.RunClock;
+import dev.fencecache.workload.log.RunTime;
 import dev.fencecache.workload.log.SharedRing;
 import dev.fencecache.workload.traffic.Request;
 import java.util.List;
@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 /** Logs the end of each request of one client process, and enforces the timeout. Thread-safe. */
 final class RequestRecorder {
   private final Workload workload;
-  private final RunClock clock;
+  private final RunTime clock;
   private final SharedRing ring;
   private final LogEncoder encoder = new LogEncoder();
   private final Queue<PendingRequest> pendingRequests = new ConcurrentLinkedQueue<>();
@@ -25,7 +25,7 @@ final class RequestRecorder {
   private final Counter writeCounter;
   private final Counter errorCounter;
 
-  RequestRecorder(Workload workload, RunClock clock, SharedRing ring, Metrics metrics) {
+  RequestRecorder(Workload workload, RunTime clock, SharedRing ring, Metrics metrics) {
     this.workload = workload;
     this.clock = clock;
     this.ring = ring;

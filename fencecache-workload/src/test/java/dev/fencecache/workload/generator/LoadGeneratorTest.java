@@ -11,7 +11,7 @@ import dev.fencecache.workload.log.LogReader;
 import dev.fencecache.workload.log.LogRecord;
 import dev.fencecache.workload.log.LogRecord.Operation;
 import dev.fencecache.workload.log.Outcome;
-import dev.fencecache.workload.log.RunClock;
+import dev.fencecache.workload.log.RunTime;
 import dev.fencecache.workload.log.SharedRing;
 import dev.fencecache.workload.traffic.Request;
 import dev.fencecache.workload.traffic.StreamSchedule;
@@ -21,7 +21,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -79,14 +78,7 @@ class LoadGeneratorTest {
     var ring = new SharedRing(Files.createFile(directory.resolve("ring")));
     var client = new WriteOnlyClient();
     var generator =
-        new LoadGenerator(
-            workload,
-            0,
-            client,
-            client,
-            RunClock.startAt(Instant.now().plusMillis(500)),
-            ring,
-            new Metrics());
+        new LoadGenerator(workload, 0, client, client, new SimulatedTime(), ring, new Metrics());
     generator.prepareSchedule(false);
     generator.sendRequests();
     Path logFile = directory.resolve("log");
@@ -97,6 +89,20 @@ class LoadGeneratorTest {
     var records = new ArrayList<LogRecord>();
     LogReader.readRecords(logFile, records::add);
     return records.stream().filter(Operation.class::isInstance).map(Operation.class::cast).toList();
+  }
+
+  private static final class SimulatedTime implements RunTime {
+    private long nowMicros;
+
+    @Override
+    public long readMicros() {
+      return nowMicros;
+    }
+
+    @Override
+    public void sleepUntil(long timeMicros) {
+      nowMicros = Math.max(nowMicros, timeMicros);
+    }
   }
 
   /** Acknowledges every write at once and answers no read. */

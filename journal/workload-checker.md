@@ -1,0 +1,23 @@
+# Checking every read cheaply, also on many machines
+
+The flash sale has about 100 million reads and 5 million writes. The generators share their processors with the cluster, clients are killed without warning, and on many machines no checker has the other machines' receipts. The options below were weighed on paper; only the chosen ones were built.
+
+| Problem | Rejected | Chosen |
+|---|---|---|
+| Value bytes | Log a hash and compare it with the writer's: needs every writer's log. | Values follow from row id, tag and length. The reader compares all bytes and logs the tag. |
+| Logs that survive SIGKILL | A system call per record costs more than the read. A mapped disk file can block on the file system's journal, which Raft's fsync keeps busy. | A ring in shared memory that the runner drains. |
+| Writes of killed clients and of other machines | Log each write before sending it, and exchange the logs: hundreds of megabytes per machine. | Deterministic schedules, which any checker reproduces. |
+| Which outbox record belongs to a write without a receipt | Trust the version that the answer claims: old bytes with a new version would pass. | Counting. When n records of a row have been audited and only n writes scheduled, they are the same writes. A claimed version must name a free record of its write's group. |
+| Session order in bounded memory | An entry per session and key grows with the reads. | Entries expire 5 s after their commit, when P2 takes over. |
+| A request that never returns | Rely on the client library's timeout, which is under test. | The generator logs the timeout itself, and still checks a later answer. |
+
+Counting is exact for rows whose writes are further apart than the clock error. On hot rows, and after a write that never committed, a group has many writes; a false version is then caught only if it collides with a receipt or with another read.
+
+## Does it catch anything?
+
+`CheckerTest` has constructed histories that break each promise. The peer systems are a second test, with real processes: behind a lagging replica all three fail P2 and P3, and none gets a P1.
+
+## Found along the way
+
+- Reordering the keys of `streams` changed the requests, because seeds followed the file's order. Streams are now sorted by name.
+- A machine's summary was 382 KB, mostly separately compressed histograms and the audit timeline. Histograms are now compressed together, and only one machine reports the timeline.
