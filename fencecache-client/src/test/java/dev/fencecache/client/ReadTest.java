@@ -79,7 +79,10 @@ class ReadTest {
     dropProbeReplies();
     cluster.advanceMillis(4600);
 
-    assertThat(cluster.awaitFailure(client.getAsync("a")))
+    var read = client.getAsync("a");
+    cluster.advanceMillis(100);
+    assertThat(read).isDone();
+    assertThat(cluster.awaitFailure(read))
         .isInstanceOf(FreshnessUnprovenException.class)
         .hasMessageContaining("probe");
   }

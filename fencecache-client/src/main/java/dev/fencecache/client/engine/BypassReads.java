@@ -7,6 +7,7 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.message.OriginMessage.ReadPriority;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * reads of a key share one instead. Confined to the event loop.
  */
 final class BypassReads {
+  private static final long FAILURE_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+
   private final Map<Key, SharedRead> readsByKey = new HashMap<>();
 
   /** Delivers an answer that usually meets {@code floor}: a shared read can have an earlier one. */
@@ -56,6 +59,15 @@ final class BypassReads {
 
     @Override
     void onFailure(RequestError error) {
+      if (Errors.toFinalException(error) == null) {
+        // The callers retry. Until then new ones join this read, which limits the key's read rate.
+        engine.context.schedule(FAILURE_DELAY_NANOS, () -> failCallbacks(error));
+      } else {
+        failCallbacks(error);
+      }
+    }
+
+    private void failCallbacks(RequestError error) {
       readsByKey.remove(key, this);
       callbacks.forEach(callback -> callback.onFailure(error));
     }

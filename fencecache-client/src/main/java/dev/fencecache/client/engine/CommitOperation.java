@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * the session's floors and invalidates the cache nodes before the caller learns the result.
  */
 final class CommitOperation extends Operation {
-  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMillis(200).toNanos();
   private static final int OVERHEAD_BYTES = 1024;
 
   private final Transaction transaction;
@@ -71,7 +72,7 @@ final class CommitOperation extends Operation {
     }
     Peer primary = engine.router.findPrimary();
     if (primary == null) {
-      resumeAfter(RETRY_DELAY_NANOS, "the primary is unreachable");
+      resumeAfter(computeRetryDelayNanos(), "the primary is unreachable");
     } else {
       unresolvedAttemptCount++;
       primary.sendCall(new CommitCall(primary));
@@ -94,6 +95,11 @@ final class CommitOperation extends Operation {
     var unknown = new CommitOutcomeUnknownException(String.valueOf(error.getMessage()), requestId);
     unknown.initCause(error);
     callback.onFailure(unknown);
+  }
+
+  private long computeRetryDelayNanos() {
+    long elapsedNanos = engine.clock.readNanos() - startedAtNanos;
+    return Math.max(MIN_RETRY_DELAY_NANOS, Math.min(MAX_RETRY_DELAY_NANOS, elapsedNanos / 2));
   }
 
   private void handleReply(OriginMessage.CommitReply reply) {
@@ -143,7 +149,7 @@ final class CommitOperation extends Operation {
     engine.router.reportPrimaryError(error);
     engine.counters.commitRetries.increment();
     resumeAfter(
-        Math.max(RETRY_DELAY_NANOS, TimeUnit.MILLISECONDS.toNanos(error.retryAfterMillis())),
+        Math.max(computeRetryDelayNanos(), TimeUnit.MILLISECONDS.toNanos(error.retryAfterMillis())),
         error.detail());
   }
 

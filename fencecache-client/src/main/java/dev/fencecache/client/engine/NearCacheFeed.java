@@ -65,8 +65,11 @@ final class NearCacheFeed {
             + counters.databaseReads.getCount();
     long earnedCredit = (readCount - previousReadCount) * settings.maxRecordsPerRead() - FIXED_COST;
     previousReadCount = readCount;
+    long savedCredit = Math.max(0, recordCredit);
     recordCredit =
-        Math.min(Math.max(0, recordCredit) + earnedCredit, earnedCredit * MAX_SAVED_CHECK_COUNT);
+        Math.min(
+            savedCredit + earnedCredit,
+            Math.max(savedCredit, earnedCredit * MAX_SAVED_CHECK_COUNT));
     ProbeWindow window = engine.prober.getWindow();
     if (recordCredit <= 0 || window.historyId != subscribedHistoryId) {
       unsubscribe();

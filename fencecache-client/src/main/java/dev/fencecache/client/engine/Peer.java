@@ -67,6 +67,12 @@ final class Peer implements ConnectionHandler {
     return isConnected() && !health.isUnreachable();
   }
 
+  void checkHealth() {
+    if (connected) {
+      health.checkPeer();
+    }
+  }
+
   void startBackoff(long durationNanos) {
     backoffEndNanos = clock.readNanos() + durationNanos;
   }
@@ -133,8 +139,10 @@ final class Peer implements ConnectionHandler {
 
   @Override
   public void onOpen(Connection connection) {
-    connected = true;
-    health.clearSuspicion();
+    if (!connected) {
+      connected = true;
+      health.checkRestartedPeer();
+    }
   }
 
   @Override

@@ -23,8 +23,8 @@ final class PeerHealth extends DeadlineQueue.Entry {
     HEALTHY,
     /** A call was slow, and a ping is in flight. */
     CHECKING,
-    /** A ping is overdue, and none has been answered recently. */
-    SILENT,
+    /** Pings are unanswered, or refused by a node that is starting. */
+    UNAVAILABLE,
     /** Pings are answered, but late. */
     SLOW
   }
@@ -33,6 +33,7 @@ final class PeerHealth extends DeadlineQueue.Entry {
   private final DeadlineQueue deadlines;
   private final Peer peer;
   private State state = State.HEALTHY;
+  private boolean starting;
   private long suspectedAtNanos;
   private long pongAtNanos;
   private long pingLatencyNanos;
@@ -44,17 +45,17 @@ final class PeerHealth extends DeadlineQueue.Entry {
   }
 
   boolean isSuspected() {
-    return state == State.SILENT || state == State.SLOW;
+    return state == State.UNAVAILABLE || state == State.SLOW;
   }
 
   /** Returns whether more calls would only time out. */
   boolean isUnreachable() {
-    return state == State.SILENT
+    return state == State.UNAVAILABLE
         || (state == State.SLOW && pingLatencyNanos > MAX_USEFUL_LATENCY_NANOS);
   }
 
   boolean hasLastingSuspicion() {
-    return isSuspected() && readNanos() - suspectedAtNanos > LASTING_SUSPICION_NANOS;
+    return starting || (isSuspected() && readNanos() - suspectedAtNanos > LASTING_SUSPICION_NANOS);
   }
 
   void checkPeer() {
@@ -64,7 +65,24 @@ final class PeerHealth extends DeadlineQueue.Entry {
     }
   }
 
-  void clearSuspicion() {
+  /** Keeps reads off a peer that has reconnected, until it answers a ping. */
+  void checkRestartedPeer() {
+    starting = true;
+    markUnavailable();
+    peer.sendCall(new PingCall(peer));
+  }
+
+  private void markUnavailable() {
+    if (!isSuspected()) {
+      suspectedAtNanos = readNanos();
+      context.getMetrics().getCounter("suspected_peers_total").increment();
+    }
+    state = State.UNAVAILABLE;
+    deadlines.schedule(this, readNanos() + MAX_PING_INTERVAL_NANOS);
+  }
+
+  private void clearSuspicion() {
+    starting = false;
     state = State.HEALTHY;
     deadlines.cancel(this);
   }
@@ -76,7 +94,7 @@ final class PeerHealth extends DeadlineQueue.Entry {
       return;
     }
     if (readNanos() - pongAtNanos > 2 * (MAX_PING_INTERVAL_NANOS + pingLatencyNanos)) {
-      state = State.SILENT;
+      state = State.UNAVAILABLE;
     }
     deadlines.schedule(this, readNanos() + MAX_PING_INTERVAL_NANOS);
     peer.sendCall(new PingCall(peer));
@@ -113,18 +131,19 @@ final class PeerHealth extends DeadlineQueue.Entry {
 
     @Override
     void onError(RequestError error) {
-      if (!slow) {
-        clearSuspicion();
-      }
+      starting = true;
+      markUnavailable();
+    }
+
+    @Override
+    void onLoss(String cause) {
+      // A reconnection or the periodic ping decides.
     }
 
     @Override
     boolean onSlow() {
       if (state == State.CHECKING) {
-        state = State.SILENT;
-        suspectedAtNanos = readNanos();
-        context.getMetrics().getCounter("suspected_peers_total").increment();
-        deadlines.schedule(PeerHealth.this, suspectedAtNanos + MAX_PING_INTERVAL_NANOS);
+        markUnavailable();
       }
       return true;
     }

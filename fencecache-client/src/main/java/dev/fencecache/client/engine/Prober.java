@@ -8,6 +8,7 @@ import dev.fencecache.core.link.FailoverProber;
 import dev.fencecache.core.link.HistoryTracker;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class Prober {
   private static final List<Role> SOURCE_ROLES =
       List.of(Role.RELAY, Role.PRIMARY_GROUP, Role.CACHE, Role.REPLICA);
+
+  /** Longer than a failover of the primary. */
+  private static final long OUTAGE_NANOS = Duration.ofMillis(2500).toNanos();
 
   /** The order and time at which a probe was sent. */
   record Ticket(long sequence, long sentAtNanos, long sentAtWallMillis) {}
@@ -44,6 +48,7 @@ final class Prober {
   private long nextSequence;
   private long firstSequenceOfHistory;
   private long newestSampleSequence;
+  private long unansweredNanos;
   private boolean probeRequested;
   private boolean closed;
 
@@ -62,7 +67,7 @@ final class Prober {
   void updateView(ClusterView view) {
     source.updateView(view);
     if (timer == null) {
-      timer = context.scheduleRepeating(intervalNanos, this::sendProbe);
+      timer = context.scheduleRepeating(intervalNanos, this::sendPeriodicProbe);
       historyTracker.verifyHistory();
     }
   }
@@ -73,6 +78,11 @@ final class Prober {
       timer.cancel();
     }
     source.close();
+  }
+
+  /** Returns whether probes have failed for so long that a caller should not wait for one. */
+  boolean isInOutage() {
+    return unansweredNanos > OUTAGE_NANOS + intervalNanos;
   }
 
   void addWaiter(Waiter waiter) {
@@ -99,6 +109,7 @@ final class Prober {
 
   /** Records the result of the probe that was sent after {@code ticket} was issued. */
   void recordProbe(Ticket ticket, LogPosition result) {
+    unansweredNanos = 0;
     ProbeWindow current = window;
     if (ticket.sequence() < firstSequenceOfHistory) {
       return;
@@ -145,6 +156,12 @@ final class Prober {
     if (!closed) {
       source.probe(callback);
     }
+  }
+
+  private void sendPeriodicProbe() {
+    // Summing intervals keeps a pause of this process from counting as an outage.
+    unansweredNanos += intervalNanos;
+    sendProbe();
   }
 
   private void sendProbe() {

@@ -31,6 +31,9 @@ final class ReadOperation extends Operation {
   /** A request that is this old is taken to be lost, and is replaced whatever the budget. */
   private static final long LOST_CALL_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** After this long and two nodes, an origin is asked, so that a refusal still comes promptly. */
+  private static final long MAX_CACHE_TIER_NANOS = Duration.ofMillis(100).toNanos();
+
   private final Key key;
   private final ReadRequirement requirement;
   private final ReadCallback callback;
@@ -75,6 +78,7 @@ final class ReadOperation extends Operation {
     }
     long sessionFloor = Math.max(session.getFloor(key), minimum == null ? 0 : minimum.position());
     if (!isCacheable() || rejectionCount >= MAX_REJECTION_COUNT) {
+      limitWaitDuringOutage();
       if (!directReadPending) {
         directReadPending = true;
         new PrimaryRead(new LogPosition(window.historyId, sessionFloor)).startWithProbe();
@@ -83,6 +87,7 @@ final class ReadOperation extends Operation {
     }
     long stalenessFloor = findStalenessFloor(window);
     if (stalenessFloor == ProbeWindow.NO_FLOOR) {
+      limitWaitDuringOutage();
       awaitProbe();
       return;
     }
@@ -127,7 +132,19 @@ final class ReadOperation extends Operation {
         maxAgeNanos - maxAgeNanos / 16, engine.clock.readNanos(), engine.clock.readWallMillis());
   }
 
+  private void limitWaitDuringOutage() {
+    if (engine.prober.isInOutage()) {
+      failAfter(
+          REFUSAL_DELAY_NANOS,
+          new FreshnessUnprovenException("no probe of the primary has succeeded for seconds"));
+    }
+  }
+
   private @Nullable Peer takeNextCacheNode() {
+    if (Integer.bitCount(triedRanks) > 1
+        && engine.clock.readNanos() - startedAtNanos > MAX_CACHE_TIER_NANOS) {
+      return null;
+    }
     Peer[] nodes = engine.router.getPreferenceList(key);
     int rank = engine.router.selectRank(nodes, triedRanks);
     if (rank == Router.NO_RANK) {
@@ -261,6 +278,8 @@ final class ReadOperation extends Operation {
       pendingAttemptCount--;
       if (error.code() == ErrorCode.HISTORY_MISMATCH) {
         engine.prober.reportHistoryMismatch();
+      } else if (error.code() == ErrorCode.UNAVAILABLE) {
+        peer.checkHealth();
       }
       FenceCacheException exception = Errors.toFinalException(error);
       if (exception != null) {
@@ -280,7 +299,8 @@ final class ReadOperation extends Operation {
     }
 
     private boolean tryJustifyHedge() {
-      if (engine.clock.readNanos() - sentAtNanos > LOST_CALL_NANOS
+      if (engine.clock.readNanos() - sentAtNanos
+              > (peer.isResponsive() ? LOST_CALL_NANOS : MAX_CACHE_TIER_NANOS)
           || (!peer.isWorthAwaiting() && !peer.isReachable())) {
         return true;
       }
