@@ -5,9 +5,11 @@ import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
+import dev.fencecache.core.flow.TokenBucket;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.runtime.Clock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +20,15 @@ final class CacheUpdater {
   /** A larger value would delay the urgent message that it shares a write with. */
   private static final int MAX_DEFERRED_VALUE_BYTES = 32 * 1024;
 
-  private final Router router;
+  /** Beyond this rate the serving node, too, gets its message with the next read. */
+  private static final int MAX_URGENT_WRITES_PER_SECOND = 200;
 
-  CacheUpdater(Router router) {
+  private final Router router;
+  private final TokenBucket urgentWrites;
+
+  CacheUpdater(Clock clock, Router router) {
+    this.urgentWrites =
+        new TokenBucket(clock, MAX_URGENT_WRITES_PER_SECOND, MAX_URGENT_WRITES_PER_SECOND);
     this.router = router;
   }
 
@@ -75,11 +83,12 @@ final class CacheUpdater {
       if (!node.isConnected()) {
         continue;
       }
+      boolean urgent = serving && urgentWrites.tryAcquire(1);
       boolean keepsValue = remainingCopyCount-- > 0 || serving;
       if (replace != null && keepsValue && node.isWritable()) {
-        sendMessage(node, replace, serving || isLarge(write.value()));
+        sendMessage(node, replace, urgent || isLarge(write.value()));
       } else if (keepsValue || rank < router.getView().getTrackingCount()) {
-        sendMessage(node, delete, serving);
+        sendMessage(node, delete, urgent);
       }
     }
   }

@@ -35,7 +35,7 @@ final class EngineComponents {
     nearCache = new NearCache(context, prober, settings);
     router = new Router(context, deadlines, settings.minHedgeDelay());
     hedgeBudget = new HedgeBudget(context.getMetrics());
-    cacheUpdater = new CacheUpdater(router);
+    cacheUpdater = new CacheUpdater(clock, router);
     readQueue =
         new SubmissionQueue(context, "max_pending_read_count", settings.maxPendingReadCount());
     commitQueue =
