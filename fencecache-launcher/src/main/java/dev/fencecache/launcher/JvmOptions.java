@@ -2,7 +2,6 @@ package dev.fencecache.launcher;
 
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ClusterConfig;
-import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.node.AotCache;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +17,8 @@ public final class JvmOptions {
           // Compilation yields to event loops when the processors are busy.
           "-XX:ThreadPriorityPolicy=1",
           "-XX:CompilerThreadPriority=19",
+          // Profiling code is three times slower, and a lightly loaded node runs it for a minute.
+          "-XX:CompileThresholdScaling=0.3",
           "-Dio.netty.leakDetection.level=disabled",
           "-Dorg.slf4j.simpleLogger.showDateTime=true",
           "-Dorg.slf4j.simpleLogger.dateTimeFormat=yyyy-MM-dd'T'HH:mm:ss.SSSXXX",
@@ -57,8 +58,7 @@ public final class JvmOptions {
     if (role == Role.CACHE) {
       // Each JVM compiles the same code. With more nodes than processors, the optimizing compiler
       // occupies the machine for minutes, and no node receives enough requests to repay it.
-      if (config.getMembers(role).stream().filter(MemberConfig::isLoopbackOnly).count()
-          > Runtime.getRuntime().availableProcessors()) {
+      if (SharedHost.isOversubscribed(config)) {
         options.add("-XX:TieredStopAtLevel=1");
       }
       options.addAll(AotCache.getOptions(List.copyOf(options), config.tls()));

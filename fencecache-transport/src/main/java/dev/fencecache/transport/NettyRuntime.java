@@ -18,13 +18,12 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ServerChannel;
-import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -45,13 +44,10 @@ import org.jspecify.annotations.Nullable;
 public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 1500;
 
-  /** Tasks yield to socket reads and flushes after this long; Netty's default is a second. */
-  private static final int TASK_QUANTUM_MILLIS = 1;
-
   private final String nodeId;
   private final TransportSettings settings;
   private final Metrics metrics;
-  private final SingleThreadIoEventLoop eventLoop;
+  private final PacedEventLoop eventLoop;
   private final ConnectionSet connections;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   // Name resolution blocks, so it stays off the event loop.
@@ -69,14 +65,7 @@ public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
     this.nodeId = nodeId;
     this.settings = settings;
     this.metrics = metrics;
-    eventLoop =
-        new SingleThreadIoEventLoop(
-            null,
-            new DefaultThreadFactory("fencecache-loop", true),
-            Sockets.createIoHandlerFactory(),
-            Integer.MAX_VALUE,
-            RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MILLIS);
+    eventLoop = new PacedEventLoop();
     connections = new ConnectionSet(eventLoop, settings, metrics);
   }
 
@@ -195,6 +184,16 @@ public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
     return eventLoop.inEventLoop()
         ? supplier.get()
         : eventLoop.submit(supplier::get).syncUninterruptibly().getNow();
+  }
+
+  /**
+   * Makes a busy event loop poll its sockets once per {@code interval}. That saves a fifth of its
+   * CPU and most scheduling delays, but adds up to {@code interval} to each message, so it is off
+   * by default. Turn it on where processes far outnumber processors; see journal/one-machine.md.
+   * Thread-safe.
+   */
+  public void setPollInterval(Duration interval) {
+    execute(() -> eventLoop.setPollInterval(interval));
   }
 
   /** Replaces the injected faults. Thread-safe. */

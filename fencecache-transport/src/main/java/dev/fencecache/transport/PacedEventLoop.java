@@ -3,7 +3,9 @@ package dev.fencecache.transport;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An event loop that can poll its sockets at a fixed interval while events arrive faster than that,
@@ -14,13 +16,7 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
   /** Tasks yield to socket reads and flushes after this long; Netty's default is a second. */
   private static final int TASK_QUANTUM_MILLIS = 1;
 
-  private static final int INTERVALS_PER_WINDOW = 50;
-
-  private volatile long pollIntervalNanos = Long.getLong("x.poll", 0) * 1000;
-  private long polledAtNanos;
-  private long windowStartNanos;
-  private long windowEventCount;
-  private boolean pacing;
+  private @Nullable PollPacer pacer;
 
   PacedEventLoop() {
     super(
@@ -32,28 +28,20 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
         TASK_QUANTUM_MILLIS);
   }
 
-  void setPollIntervalNanos(long nanos) {
-    pollIntervalNanos = nanos;
+  void setPollInterval(Duration interval) {
+    pacer = interval.isZero() ? null : new PollPacer(interval.toNanos(), System.nanoTime());
   }
 
   @Override
   protected int runIo() {
-    long intervalNanos = pollIntervalNanos;
-    if (intervalNanos == 0) {
+    PollPacer current = pacer;
+    if (current == null) {
       return super.runIo();
     }
-    if (pacing) {
-      LockSupport.parkNanos(polledAtNanos + intervalNanos - System.nanoTime());
-    }
-    polledAtNanos = System.nanoTime();
-    long windowNanos = polledAtNanos - windowStartNanos;
-    if (windowNanos > INTERVALS_PER_WINDOW * intervalNanos) {
-      pacing = windowEventCount * intervalNanos > windowNanos;
-      windowStartNanos = polledAtNanos;
-      windowEventCount = 0;
-    }
+    LockSupport.parkNanos(current.computeDelayNanos(System.nanoTime()));
+    long polledAtNanos = System.nanoTime();
     int eventCount = super.runIo();
-    windowEventCount += eventCount;
+    current.recordPoll(polledAtNanos, eventCount);
     return eventCount;
   }
 }

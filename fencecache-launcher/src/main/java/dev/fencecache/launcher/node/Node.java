@@ -2,6 +2,7 @@ package dev.fencecache.launcher.node;
 
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.InjectedFaults;
+import dev.fencecache.launcher.SharedHost;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.PemFiles;
@@ -57,6 +58,8 @@ final class Node implements AutoCloseable {
             deployment.createNodeTransportSettings(nodeId).withCodec(StoreCodec.createCodec()));
     try {
       runtime.setFaults(faults);
+      runtime.setPollInterval(
+          SharedHost.selectNodePollInterval(deployment.config(), member.role()));
       server = serverFactory.apply(new NodeEnvironment(deployment, member, runtime, dataDirectory));
       runtime.execute(this::checkReadiness);
 

@@ -68,6 +68,7 @@ final class TrainingRun {
         FenceCacheClient client =
             deployment
                 .createClientBuilder(Permission.COMMIT)
+                .nearCacheBytes(0)
                 .timeout(timeout)
                 .connectTimeout(timeout)
                 .build();

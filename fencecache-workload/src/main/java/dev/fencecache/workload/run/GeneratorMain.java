@@ -5,6 +5,7 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.ClusterDirectory;
+import dev.fencecache.launcher.SharedHost;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.server.admin.NodeState;
 import dev.fencecache.server.admin.NodeStatus;
@@ -75,6 +76,7 @@ public final class GeneratorMain {
   private void generateLoad(
       RunPlan plan, Deployment deployment, int clientIndex, SharedRing ring, boolean restarted) {
     Workload workload = plan.options().parseWorkload();
+    runtime.setPollInterval(SharedHost.selectClientPollInterval(deployment.config()));
     faultsReceived.join();
     SystemClient client =
         plan.options()

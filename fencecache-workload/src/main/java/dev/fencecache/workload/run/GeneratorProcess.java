@@ -165,6 +165,11 @@ final class GeneratorProcess implements ManagedProcess {
                 "-XX:+UseZGC",
                 "-XX:ConcGCThreads=1",
                 "-XX:CICompilerCount=2",
+                "-XX:+AlwaysPreTouch",
+                "-Xms"
+                    + ((128L << 20)
+                        + Math.min(256L << 20, 2 * memory.clientBytes())
+                        + 2 * memory.clientBytes()),
                 "-XX:SoftMaxHeapSize=" + ((384L << 20) + 2 * memory.clientBytes()),
                 "-Xmx" + ((2L << 30) + 2 * memory.clientBytes()),
                 "-XX:+DisplayVMOutputToStderr"));
