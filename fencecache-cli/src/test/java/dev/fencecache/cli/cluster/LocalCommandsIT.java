@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.fencecache.cli.TestCluster;
+import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.status.NodeSummary;
+import dev.fencecache.server.admin.KeyStatistics;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -109,6 +112,22 @@ class LocalCommandsIT {
       assertThat(cluster.fetchStatus().warnings()).contains("Not serving: cache-1");
     } finally {
       cluster.runCommand("start", "cache-1").assertSuccess();
+    }
+  }
+
+  @Test
+  void reportsAKeyThatIsHotOnlyInTheNearCache() {
+    try (FenceCacheClient client =
+        cluster.loadDeployment().createClientBuilder(Permission.READ).build()) {
+      client.getAll(IntStream.range(0, 1000).mapToObj(index -> "cold:" + index).toList());
+      for (int index = 0; index < 200_000; index++) {
+        client.get("hot");
+      }
+
+      KeyStatistics.HotKey hottest = cluster.fetchStatus().keys().hottest().getFirst();
+
+      assertThat(hottest.key()).isEqualTo("hot");
+      assertThat(client.getStatistics().nearCacheHitCount()).isGreaterThan(100_000);
     }
   }
 

@@ -23,6 +23,7 @@ final class EngineComponents {
   final CacheUpdater cacheUpdater;
   final SubmissionQueue readQueue;
   final SubmissionQueue commitQueue;
+  private final NearHitReporter nearHitReporter;
 
   EngineComponents(NodeContext context, ClientSettings settings) {
     this.context = context;
@@ -36,6 +37,7 @@ final class EngineComponents {
     router = new Router(context, deadlines, settings.minHedgeDelay());
     hedgeBudget = new HedgeBudget(context.getMetrics());
     cacheUpdater = new CacheUpdater(clock, router);
+    nearHitReporter = new NearHitReporter(context, router, counters.nearCacheHits);
     readQueue =
         new SubmissionQueue(context, "max_pending_read_count", settings.maxPendingReadCount());
     commitQueue =
@@ -53,7 +55,7 @@ final class EngineComponents {
     if (ageNanos == FreshnessRule.REJECTED) {
       return null;
     }
-    counters.nearCacheHits.increment();
+    nearHitReporter.recordHit(key);
     return new ReadOutcome(answer, ageNanos, null);
   }
 }

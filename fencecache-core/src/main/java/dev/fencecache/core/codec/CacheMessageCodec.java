@@ -50,6 +50,11 @@ final class CacheMessageCodec {
                 .writeObject(message.error(), DataCodec::writeError),
         in -> new CacheMessage.ReleaseLease(in.readKey(), in.readLong(), DataCodec.readError(in)));
     codec.registerType(
+        120,
+        CacheMessage.ReadSample.class,
+        (out, message) -> out.writeKey(message.key()),
+        in -> new CacheMessage.ReadSample(in.readKey()));
+    codec.registerType(
         101,
         CacheMessage.Delete.class,
         CacheMessageCodec::writeDelete,

@@ -48,6 +48,12 @@ public sealed interface CacheMessage extends Message {
   /** Offers an answer for storage. One-way. */
   record Fill(Key key, long leaseId, SignedAnswer answer) implements CacheMessage, ReaderMessage {}
 
+  /** One of every {@link #READ_COUNT} reads that a client answered itself. One-way. */
+  record ReadSample(Key key) implements CacheMessage, ReaderMessage {
+    /** A prime, so that a repeating sequence of keys is sampled evenly. */
+    public static final int READ_COUNT = 1021;
+  }
+
   /** Gives up a lease because the holder's read failed with {@code error}. One-way. */
   record ReleaseLease(Key key, long leaseId, RequestError error)
       implements CacheMessage, ReaderMessage {}

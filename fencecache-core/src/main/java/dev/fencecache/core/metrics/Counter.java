@@ -12,6 +12,10 @@ public final class Counter {
     add(1);
   }
 
+  public long incrementAndGet() {
+    return count.incrementAndGet();
+  }
+
   public void add(long amount) {
     count.addAndGet(amount);
   }

@@ -115,6 +115,8 @@ final class CacheService {
         handleDelete(delete);
         handleFill(delete.record().key(), CacheMessage.NO_LEASE, answer);
       }
+      case CacheMessage.ReadSample(Key key) ->
+          sampler.recordReads(key, CacheMessage.ReadSample.READ_COUNT);
       case CacheMessage.ReleaseLease release -> leases.handleRelease(release);
       default -> context.getMetrics().getCounter("unexpected_messages_total").increment();
     }

@@ -38,8 +38,13 @@ final class KeySampler {
       return;
     }
     readsUntilSample = context.getRandom().nextInt(1, 2 * MEAN_SAMPLE_INTERVAL);
+    recordReads(key, MEAN_SAMPLE_INTERVAL);
+  }
+
+  /** Adds a sample that stands for {@code readCount} reads. */
+  void recordReads(Key key, int readCount) {
     decaySamples();
-    sampleCounts.merge(key, 1, Integer::sum);
+    sampleCounts.merge(key, Math.ceilDiv(readCount, MEAN_SAMPLE_INTERVAL), Integer::sum);
     if (sampleCounts.size() > CANDIDATE_COUNT) {
       sampleCounts.replaceAll((_, count) -> count - 1);
       sampleCounts.values().removeIf(count -> count <= 0);
