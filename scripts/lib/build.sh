@@ -23,6 +23,7 @@ create_build() {
   IFS=: read -r -a jars <<<"$(<"$target_directory/runtime-classpath.txt")"
   cp "${jars[@]}" "$target_directory"/fencecache-cli-*.jar "$staging_directory"
   chmod 755 "$staging_directory"
+  sync "$staging_directory"/*.jar "$staging_directory"
   mv "$staging_directory" "$1/lib"
 }
 

@@ -42,6 +42,12 @@ record ProcessList(List<Node> nodes) {
         }
       }
       return pids;
+    } catch (UncheckedIOException e) {
+      throw new IllegalArgumentException(
+          "file="
+              + directory.getProcessListFile()
+              + " is not a valid process list; delete it once no node is running",
+          e);
     } catch (NoSuchFileException e) {
       return pids;
     } catch (IOException e) {

@@ -22,7 +22,7 @@ public final class FileOperations {
 
   static void replaceFile(Path file, String contents, String permissions) {
     try {
-      Path directory = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+      Path directory = createDirectoriesDurably(file.toAbsolutePath().resolveSibling(""));
       Path temporaryFile =
           Files.createTempFile(
               directory,
@@ -30,10 +30,34 @@ public final class FileOperations {
               ".tmp",
               PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
       Files.writeString(temporaryFile, contents);
-      Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+      moveDurably(temporaryFile, file);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Renames the file so that, even after a power loss, {@code target} has its complete contents.
+   */
+  public static void moveDurably(Path source, Path target) throws IOException {
+    syncPath(source);
+    Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(target.toAbsolutePath().resolveSibling(""));
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+
+  private static Path createDirectoriesDurably(Path directory) throws IOException {
+    if (!Files.isDirectory(directory)) {
+      Path parent = createDirectoriesDurably(directory.resolveSibling(""));
+      Files.createDirectories(directory);
+      syncPath(parent);
+    }
+    return directory;
   }
 
   /** Creates a temporary directory that only this user can read. */

@@ -11,7 +11,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -103,7 +102,7 @@ public final class AotCache {
       process.destroyForcibly();
       throw new IOException("the training run failed; see log_file=" + logFile);
     }
-    Files.move(partialFile, file, StandardCopyOption.ATOMIC_MOVE);
+    FileOperations.moveDurably(partialFile, file);
   }
 
   private static List<String> appendFormatOptions(List<String> options) {
