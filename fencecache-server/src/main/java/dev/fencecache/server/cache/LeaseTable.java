@@ -33,7 +33,8 @@ final class LeaseTable {
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(10).toNanos();
 
   // After the database refuses a holder, older waiters share the refusal and a newer one retries.
-  private static final long MAX_RETRY_WAIT_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long MAX_OVERLOADED_WAIT_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long MAX_FAILED_WAIT_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final RequestError FULL_ERROR =
       new RequestError(ErrorCode.OVERLOADED, "max_lease_count is reached", 50, null, null);
@@ -119,9 +120,10 @@ final class LeaseTable {
           }
           countEndedLeases("released", 1);
           keyLeases.pauseGrants();
-          if (release.error().code() == ErrorCode.OVERLOADED) {
-            keyLeases.refuseWaiters(MAX_RETRY_WAIT_NANOS, release.error());
-          }
+          boolean overloaded = release.error().code() == ErrorCode.OVERLOADED;
+          keyLeases.refuseWaiters(
+              overloaded ? MAX_OVERLOADED_WAIT_NANOS : MAX_FAILED_WAIT_NANOS,
+              overloaded ? release.error() : WAIT_TIMEOUT_ERROR);
         });
   }
 
