@@ -1,6 +1,7 @@
 package dev.fencecache.core.link;
 
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
@@ -76,7 +77,8 @@ public final class PeerLink {
     @Override
     public void onOpen(Connection source) {
       open = true;
-      backoffNanos = MIN_BACKOFF_NANOS;
+      // Many cache nodes can fail at once, and others serve their keys, so retries can wait.
+      backoffNanos = member.role() == Role.CACHE ? MAX_BACKOFF_NANOS : MIN_BACKOFF_NANOS;
       handler.onOpen(source);
     }
 
