@@ -138,13 +138,18 @@ public final class LocalCluster implements AutoCloseable {
   public void startNodes(List<String> nodeIds) {
     checkNodeIds(nodeIds);
     var pids = new ConcurrentHashMap<String, Long>();
+    List<String> cacheIds = getNodeIds(Role.CACHE);
+    // While most cache nodes serve, their latency matters more than the others' start-up time.
+    long establishedCount =
+        cacheIds.stream().filter(id -> getProcess(id).hasRunFor(Duration.ofSeconds(5))).count();
     try {
       runConcurrently(
           nodeIds,
           nodeId -> {
             List<String> jvmOptions =
                 JvmOptions.create(getConfig(), getConfig().getMember(nodeId).role());
-            pids.put(nodeId, getProcess(nodeId).start(jvmOptions, lifetime));
+            boolean confined = 2 * establishedCount > cacheIds.size() && cacheIds.contains(nodeId);
+            pids.put(nodeId, getProcess(nodeId).start(jvmOptions, lifetime, confined));
           });
     } finally {
       ProcessList.recordPids(directory, getConfig().members(), pids);

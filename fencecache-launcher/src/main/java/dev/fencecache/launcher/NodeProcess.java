@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.launcher.node.NodeMain;
+import dev.fencecache.launcher.process.CpuScheduling;
 import dev.fencecache.launcher.process.JavaCommand;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
@@ -15,8 +16,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The operating system process of one local node, across its restarts. Thread-safe. */
@@ -57,8 +60,12 @@ final class NodeProcess {
                         .endsWith(String.join(" ", listArguments())));
   }
 
-  /** Starts the process unless it is running, and returns its pid. */
-  synchronized long start(List<String> jvmOptions, Lifetime lifetime) {
+  /**
+   * Starts the process unless it is running, and returns its pid.
+   *
+   * @param confined whether the node leaves most CPUs to other processes until it serves
+   */
+  synchronized long start(List<String> jvmOptions, Lifetime lifetime, boolean confined) {
     Optional<ProcessHandle> running = findHandle();
     if (running.isPresent()) {
       return running.get().pid();
@@ -76,8 +83,10 @@ final class NodeProcess {
     try {
       Files.createDirectories(logFile.resolveSibling(""));
       Files.createDirectories(directory.getNodeDirectory(nodeId));
+      Function<ProcessBuilder, Process> starter =
+          lifetime == Lifetime.OWNED ? OwnedProcesses::start : NodeProcess::startDetached;
       handle =
-          (lifetime == Lifetime.OWNED ? OwnedProcesses.start(builder) : startDetached(builder))
+          (confined ? CpuScheduling.startConfined(builder, starter) : starter.apply(builder))
               .toHandle();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -85,6 +94,13 @@ final class NodeProcess {
     child = true;
     paused = false;
     return handle.pid();
+  }
+
+  boolean hasRunFor(Duration duration) {
+    return findHandle()
+        .flatMap(process -> process.info().startInstant())
+        .filter(startTime -> startTime.plus(duration).isBefore(Instant.now()))
+        .isPresent();
   }
 
   /** Sends SIGTERM and waits for the exit; kills the process if that times out. */
@@ -152,8 +168,12 @@ final class NodeProcess {
         directory.getConfigFile(), nodeId, directory.getNodeDirectory(nodeId));
   }
 
-  private static Process startDetached(ProcessBuilder builder) throws IOException {
+  private static Process startDetached(ProcessBuilder builder) {
     builder.command().addAll(0, List.of("sh", "-c", DETACH_SCRIPT, "sh"));
-    return builder.redirectInput(new File("/dev/null")).start();
+    try {
+      return builder.redirectInput(new File("/dev/null")).start();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

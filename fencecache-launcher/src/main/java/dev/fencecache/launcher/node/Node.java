@@ -6,6 +6,7 @@ import dev.fencecache.launcher.SharedHost;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.PemFiles;
+import dev.fencecache.launcher.process.CpuScheduling;
 import dev.fencecache.launcher.status.ClusterMonitor;
 import dev.fencecache.launcher.status.StatusPage;
 import dev.fencecache.server.admin.AdminServer;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,7 @@ final class Node implements AutoCloseable {
 
   private final long startNanos = System.nanoTime();
   private final AtomicReference<NodeState> state = new AtomicReference<>(NodeState.STARTING);
+  private final CountDownLatch servingLatch = new CountDownLatch(1);
   private final Deployment deployment;
   private final MemberConfig member;
   private final NettyRuntime runtime;
@@ -74,6 +77,13 @@ final class Node implements AutoCloseable {
     adminServer = deployment.startAdminServer(member, member.adminPort(), createRoutes());
   }
 
+  /** Applies the scheduler hints of a node that has its own process. Blocks until it serves. */
+  void tuneScheduling() throws InterruptedException {
+    runtime.execute(CpuScheduling::requestShortSlice);
+    servingLatch.await();
+    CpuScheduling.endConfinement();
+  }
+
   NodeState getState() {
     return Objects.requireNonNull(state.get());
   }
@@ -97,6 +107,7 @@ final class Node implements AutoCloseable {
     if (!server.isReady()) {
       runtime.schedule(READINESS_INTERVAL_NANOS, this::checkReadiness);
     } else if (state.compareAndSet(NodeState.STARTING, NodeState.SERVING)) {
+      servingLatch.countDown();
       LOGGER.info(
           "node_id={} is serving at address={}", member.id(), member.formatAddress(member.port()));
     }

@@ -47,13 +47,14 @@ public final class NodeMain {
                   },
                   "shutdown"));
       node.startAdminServer();
+      node.tuneScheduling();
     } catch (IllegalArgumentException e) {
       LOGGER.error("The node cannot start: {}", e.getMessage());
       Runtime.getRuntime().halt(2);
     } catch (UncheckedIOException e) {
       LOGGER.error("The node cannot start: {}", e.getMessage());
       Runtime.getRuntime().halt(1);
-    } catch (RuntimeException e) {
+    } catch (InterruptedException | RuntimeException e) {
       haltProcess(e);
     }
     new CompletableFuture<Void>().join();

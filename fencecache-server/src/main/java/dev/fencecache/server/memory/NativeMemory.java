@@ -1,12 +1,12 @@
 package dev.fencecache.server.memory;
 
+import static dev.fencecache.server.memory.NativeFunctions.callFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 
 /**
@@ -60,16 +60,5 @@ public final class NativeMemory {
   private static boolean adviseKernel(MemorySegment memory, int advice) {
     var type = FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT);
     return (int) callFunction("madvise", type, memory, memory.byteSize(), advice) == 0;
-  }
-
-  private static Object callFunction(String name, FunctionDescriptor type, Object... arguments) {
-    Linker linker = Linker.nativeLinker();
-    try {
-      return linker
-          .downcallHandle(linker.defaultLookup().findOrThrow(name), type)
-          .invokeWithArguments(arguments);
-    } catch (Throwable e) {
-      throw new IllegalStateException("the call to C function=" + name + " failed", e);
-    }
   }
 }

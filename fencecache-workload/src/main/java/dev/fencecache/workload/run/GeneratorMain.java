@@ -7,6 +7,7 @@ import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.SharedHost;
 import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.process.CpuScheduling;
 import dev.fencecache.server.admin.NodeState;
 import dev.fencecache.server.admin.NodeStatus;
 import dev.fencecache.transport.NettyRuntime;
@@ -78,6 +79,8 @@ public final class GeneratorMain {
     Workload workload = plan.options().parseWorkload();
     runtime.setPollInterval(SharedHost.selectClientPollInterval(deployment.config()));
     faultsReceived.join();
+    CpuScheduling.requestShortSlice();
+    runtime.execute(CpuScheduling::requestShortSlice);
     SystemClient client =
         plan.options()
             .system()

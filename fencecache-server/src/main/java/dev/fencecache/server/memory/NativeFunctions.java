@@ -1,0 +1,21 @@
+package dev.fencecache.server.memory;
+
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+
+/** Makes infrequent calls to the C library. */
+@SuppressWarnings("restricted") // The launcher passes --enable-native-access.
+public final class NativeFunctions {
+  private NativeFunctions() {}
+
+  public static Object callFunction(String name, FunctionDescriptor type, Object... arguments) {
+    Linker linker = Linker.nativeLinker();
+    try {
+      return linker
+          .downcallHandle(linker.defaultLookup().findOrThrow(name), type)
+          .invokeWithArguments(arguments);
+    } catch (Throwable e) {
+      throw new IllegalStateException("the call to C function=" + name + " failed", e);
+    }
+  }
+}
