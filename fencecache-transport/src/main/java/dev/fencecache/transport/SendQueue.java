@@ -28,6 +28,7 @@ final class SendQueue {
   private @Nullable ByteBuf openChunk;
 
   private long byteCount;
+  private boolean hasWritten;
 
   SendQueue(NodeContext context, TransportSettings settings, SendBufferCache buffers) {
     this.context = context;
@@ -90,9 +91,12 @@ final class SendQueue {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The void promise reports to the pipeline.
   private void writeFrames(Channel channel, ByteBuf frames) {
-    if (plaintext && Sockets.tryWriteDirectly(channel, frames)) {
+    // The first write loads the channel's write path. If a failing peer caused that later, the new
+    // classes would deoptimize the buffer allocator at the worst time.
+    if (plaintext && hasWritten && Sockets.tryWriteDirectly(channel, frames)) {
       buffers.recycleBuffer(frames);
     } else {
+      hasWritten = true;
       channel.writeAndFlush(frames, channel.voidPromise());
     }
   }

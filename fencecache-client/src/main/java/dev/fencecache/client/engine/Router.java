@@ -26,6 +26,10 @@ final class Router {
 
   private static final Duration SLOW_PRIMARY_LATENCY = Duration.ofMillis(100);
 
+  // Linked in advance: doing so at the first node failure deoptimizes the read path.
+  private static final Predicate<Peer> IS_WORTH_AWAITING = Peer::isWorthAwaiting;
+  private static final Predicate<Peer> IS_REACHABLE = Peer::isReachable;
+
   private final NodeContext context;
   private final DeadlineQueue deadlines;
   private final LatencyEstimator cacheLatency;
@@ -115,9 +119,9 @@ final class Router {
     if (rank == NO_RANK) {
       // Later nodes are cold, so a brief stall of every copy must not send their load to the
       // database.
-      rank = findRank(nodes, view.getTrackingCount(), excludedRanks, Peer::isWorthAwaiting);
+      rank = findRank(nodes, view.getTrackingCount(), excludedRanks, IS_WORTH_AWAITING);
     }
-    return rank == NO_RANK ? findRank(nodes, nodes.length, excludedRanks, Peer::isReachable) : rank;
+    return rank == NO_RANK ? findRank(nodes, nodes.length, excludedRanks, IS_REACHABLE) : rank;
   }
 
   /** Like {@link #selectRank}, among the responsive nodes that keep the slot's values. */

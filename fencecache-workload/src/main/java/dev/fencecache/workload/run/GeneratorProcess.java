@@ -165,6 +165,11 @@ final class GeneratorProcess implements ManagedProcess {
                 "-XX:+UseZGC",
                 "-XX:ConcGCThreads=1",
                 "-XX:CICompilerCount=2",
+                // Compiles branches that have not run yet, so that a first failure deoptimizes
+                // less.
+                "-XX:PerMethodTrapLimit=0",
+                "-XX:PerBytecodeTrapLimit=0",
+                "-XX:-ProfileExceptionHandlers",
                 "-XX:+AlwaysPreTouch",
                 "-Xms"
                     + ((128L << 20)
