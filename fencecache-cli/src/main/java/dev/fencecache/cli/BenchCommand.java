@@ -1,5 +1,6 @@
 package dev.fencecache.cli;
 
+import dev.fencecache.cli.postgres.BenchPostgresCommand;
 import dev.fencecache.cli.store.BenchStoreCommand;
 import picocli.CommandLine.Command;
 
@@ -9,6 +10,7 @@ import picocli.CommandLine.Command;
     description = "Run a benchmark.",
     subcommands = {
       BenchStoreCommand.class,
+      BenchPostgresCommand.class,
       BenchRelayCommand.class,
     })
 final class BenchCommand {}

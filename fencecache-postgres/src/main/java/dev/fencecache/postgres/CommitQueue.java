@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * fails or delays only its own transaction. Confined to the event loop.
  */
 final class CommitQueue {
-  private static final int MAX_GROUP_COUNT = 8;
+  private static final int MAX_GROUP_COUNT = 12;
   private static final int MAX_GROUP_ROW_COUNT = 128;
   private static final int MAX_GROUP_BYTES = 1024 * 1024;
   private static final int MAX_QUEUED_COMMIT_COUNT = 8192;
@@ -30,8 +30,8 @@ final class CommitQueue {
   private static final Duration GROUP_LOCK_TIMEOUT = Duration.ofMillis(50);
   private static final Duration RETRY_LOCK_TIMEOUT = Duration.ofMillis(900);
 
-  /** How long a transaction waits for others to share its group. */
-  private static final Duration GROUP_DELAY = Duration.ofMillis(1);
+  /** Each group costs a WAL flush on every instance and a round, whatever its size. */
+  private static final Duration MIN_GROUP_INTERVAL = Duration.ofMillis(8);
 
   private record Entry(PendingCommit commit, long byteCount, long queuedAtNanos) {}
 
@@ -46,6 +46,7 @@ final class CommitQueue {
   private final Set<Key> keysInFlight = new HashSet<>();
   private long queuedBytes;
   private int groupCount;
+  private long groupStartNanos;
   private boolean isStartScheduled;
 
   private CommitQueue(
@@ -57,6 +58,7 @@ final class CommitQueue {
     this.executor = executor;
     this.catalogCache = catalogCache;
     this.retryQueue = retryQueue;
+    this.groupStartNanos = context.getClock().readNanos();
   }
 
   static CommitQueue create(NodeContext context, SqlExecutor executor, CatalogCache catalogCache) {
@@ -83,7 +85,9 @@ final class CommitQueue {
   private void scheduleStart() {
     if (!isStartScheduled && !entries.isEmpty()) {
       isStartScheduled = true;
-      context.schedule(GROUP_DELAY.toNanos(), this::startGroups);
+      long delayNanos =
+          groupStartNanos + MIN_GROUP_INTERVAL.toNanos() - context.getClock().readNanos();
+      context.schedule(Math.max(0, delayNanos), this::startGroups);
     }
   }
 
@@ -129,6 +133,9 @@ final class CommitQueue {
 
   private void startGroup(List<PendingCommit> group) {
     groupCount++;
+    if (retryQueue != null) {
+      groupStartNanos = context.getClock().readNanos();
+    }
     group.forEach(commit -> keysInFlight.addAll(commit.getKeys()));
     List<Transaction> transactions = group.stream().map(PendingCommit::getTransaction).toList();
     boolean isRetry = retryQueue == null;

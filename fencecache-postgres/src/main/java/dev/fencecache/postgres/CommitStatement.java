@@ -1,5 +1,6 @@
 package dev.fencecache.postgres;
 
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.postgres.jdbc.Row;
@@ -12,14 +13,15 @@ import java.security.NoSuchAlgorithmException;
 import java.sql.Connection;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
 
 /** Applies a group of API transactions in one database transaction and one round trip. */
 final class CommitStatement {
-  /** The outcomes of {@code fencecache.apply_transaction}. */
+  /** The outcomes of {@code fencecache.apply_transactions}. */
   enum Outcome {
     APPLIED,
     REPEATED,
@@ -34,18 +36,45 @@ final class CommitStatement {
    */
   record Result(Outcome outcome, long[] writeNumbers, long[] versions, boolean hasSameValues) {}
 
+  /**
+   * A {@code fencecache.api_write}.
+   *
+   * @param callIndex a condition on a key that the group has written needs a later call of the SQL function
+   */
+  private record PlannedWrite(
+      int callIndex,
+      int transactionIndex,
+      String requestId,
+      byte[] digest,
+      int step,
+      RowAddress address,
+      Write write) {
+    /**
+     * Keeps the order across tables, and of deletes and upserts, since constraints depend on it.
+     */
+    int computeNextStep(RowAddress nextAddress, Write nextWrite) {
+      boolean isSameKind =
+          address.table().equals(nextAddress.table())
+              && (write.value() == null) == (nextWrite.value() == null);
+      return isSameKind ? step : step + 1;
+    }
+  }
+
   private static final String SQL =
       Sql.wrapInTransaction(
           """
           SELECT set_config('lock_timeout', ?, true);
-          SELECT r.outcome, coalesce(r.write_numbers, '{}') AS write_numbers,
-                 coalesce(r.versions, '{}') AS versions, r.has_same_values
-            FROM unnest(?::uuid[], ?::bytea[], ?::integer[], ?::integer[])
-                   WITH ORDINALITY t (id, digest, low, high, index),
-                 fencecache.apply_transaction(
-                   t.id, t.digest, (?::text[])[low:high], (?::text[])[low:high],
-                   (?::bytea[])[low:high], (?::bigint[])[low:high]) r
-           ORDER BY t.index;
+          SELECT r.*
+            FROM (SELECT array_agg((transaction_index, request_id, request_digest, step, key_prefix,
+                                    primary_key, value, expected_version)::fencecache.api_write
+                                   ORDER BY ordinality) AS writes
+                    FROM unnest(?::integer[], ?::integer[], ?::uuid[], ?::bytea[], ?::integer[],
+                                ?::text[], ?::text[], ?::bytea[], ?::bigint[]) WITH ORDINALITY
+                         w (call_index, transaction_index, request_id, request_digest, step,
+                            key_prefix, primary_key, value, expected_version)
+                   GROUP BY call_index ORDER BY call_index) calls,
+                 fencecache.apply_transactions(calls.writes) r
+           ORDER BY r.index;
           SELECT fencecache.require_current_tables(?::uuid, ?::text[])
           """);
 
@@ -57,43 +86,57 @@ final class CommitStatement {
       List<Transaction> transactions,
       long lockTimeoutMillis)
       throws SQLException {
-    List<Write> writes =
-        transactions.stream().flatMap(transaction -> transaction.writes().stream()).toList();
-    var keyPrefixes = new String[writes.size()];
-    var primaryKeys = new String[writes.size()];
-    byte[] @Nullable [] values = new byte[writes.size()][];
-    for (int index = 0; index < writes.size(); index++) {
-      RowAddress address = resolveKey(catalog, writes.get(index));
-      keyPrefixes[index] = address.table().keyPrefix();
-      primaryKeys[index] = address.primaryKey();
-      values[index] = writes.get(index).value();
-    }
-    var lowerBounds = new int[transactions.size()];
-    var upperBounds = new int[transactions.size()];
-    for (int index = 0, writeCount = 0; index < transactions.size(); index++) {
-      lowerBounds[index] = writeCount + 1;
-      writeCount += transactions.get(index).writes().size();
-      upperBounds[index] = writeCount;
-    }
+    List<PlannedWrite> writes = planWrites(catalog, transactions);
+    String[] keyPrefixes =
+        writes.stream().map(planned -> planned.address.table().keyPrefix()).toArray(String[]::new);
     List<List<Row>> results =
         Sql.runStatements(
             connection,
             SQL,
             Long.toString(lockTimeoutMillis),
-            transactions.stream()
-                .map(Transaction::requestId)
-                .map(id -> new UUID(id.high(), id.low()).toString())
-                .toArray(String[]::new),
-            transactions.stream().map(CommitStatement::computeDigest).toArray(byte[][]::new),
-            lowerBounds,
-            upperBounds,
-            connection.createArrayOf("text", keyPrefixes),
-            connection.createArrayOf("text", primaryKeys),
-            values,
-            writes.stream().mapToLong(Write::expectedVersion).toArray(),
+            writes.stream().mapToInt(PlannedWrite::callIndex).toArray(),
+            writes.stream().mapToInt(PlannedWrite::transactionIndex).toArray(),
+            writes.stream().map(PlannedWrite::requestId).toArray(String[]::new),
+            writes.stream().map(PlannedWrite::digest).toArray(byte[][]::new),
+            writes.stream().mapToInt(PlannedWrite::step).toArray(),
+            keyPrefixes,
+            writes.stream().map(planned -> planned.address.primaryKey()).toArray(String[]::new),
+            writes.stream().map(planned -> planned.write.value()).toArray(byte[][]::new),
+            writes.stream().mapToLong(planned -> planned.write.expectedVersion()).toArray(),
             catalog.definitionId(),
             Arrays.stream(keyPrefixes).distinct().toArray(String[]::new));
     return results.get(2).stream().map(CommitStatement::decodeResult).toList();
+  }
+
+  private static List<PlannedWrite> planWrites(TableCatalog catalog, List<Transaction> transactions)
+      throws SQLException {
+    var plannedWrites = new ArrayList<PlannedWrite>();
+    var lastWritesByKey = new HashMap<Key, PlannedWrite>();
+    for (int index = 0; index < transactions.size(); index++) {
+      Transaction transaction = transactions.get(index);
+      int callIndex = 0;
+int firstStep = 0;
+for (Write write : transaction.writes()) {
+PlannedWrite earlier = lastWritesByKey.get(write.key());
+if (earlier != null) {
+boolean isConditional = write.expectedVersion() != Write.ANY_VERSION;
+callIndex = Math.max(callIndex, earlier.callIndex + (isConditional ? 1 : 0));
+firstStep = Math.max(firstStep, earlier.step + 1);
+}
+}
+      String requestId =
+          new UUID(transaction.requestId().high(), transaction.requestId().low()).toString();
+      byte[] digest = computeDigest(transaction);
+      PlannedWrite previous = null;
+      for (Write write : transaction.writes()) {
+        RowAddress address = resolveKey(catalog, write);
+        int step = previous == null ? firstStep : previous.computeNextStep(address, write);
+        previous = new PlannedWrite(callIndex, index, requestId, digest, step, address, write);
+        plannedWrites.add(previous);
+        lastWritesByKey.put(write.key(), previous);
+      }
+    }
+    return plannedWrites;
   }
 
   private static RowAddress resolveKey(TableCatalog catalog, Write write) throws SQLException {

@@ -20,17 +20,19 @@ public final class DeploymentCheck {
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration MAX_CHECKPOINT_AGE = Duration.ofSeconds(30);
   private static final String SERVER_QUERY =
-      """
+      Sql.wrapInTransaction(
+          """
       SELECT (pg_control_system()).system_identifier || '/' || current_database() AS database,
              pg_postmaster_start_time()::text AS started_at,
              current_setting('fsync')::boolean AS has_fsync,
              current_setting('autovacuum')::boolean AS has_autovacuum,
              current_setting('hot_standby_feedback')::boolean AS has_feedback,
+             EXISTS (SELECT FROM pg_stat_wal_receiver) AS is_streaming,
              (SELECT count(*) FROM pg_stat_replication r
                WHERE application_name NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal')
                  AND pid NOT IN (SELECT pid FROM pg_stat_activity WHERE datid IS NOT NULL)
              ) AS standby_count
-      """;
+      """);
   private static final String GROWTH_QUERY =
       """
       SELECT extract(epoch FROM now() - checkpoint_at)::bigint AS checkpoint_age_s,
@@ -75,6 +77,18 @@ public final class DeploymentCheck {
       check.addFinding(Severity.ERROR, "primary=" + primaryUrl + ": " + Sql.describeFailure(e));
     }
     return check.findings;
+  }
+
+  /** Throws {@link IllegalArgumentException} unless {@code url} leads to a standby. */
+  public static void requireStandby(JdbcUrl url) {
+    try (Connection connection = url.openConnection(SOCKET_TIMEOUT)) {
+      if (!ServerStatus.fetch(connection, url).isStandby()) {
+        throw new IllegalArgumentException("instance=" + url + " is not a standby");
+      }
+    } catch (SQLException e) {
+      throw new IllegalArgumentException(
+          "standby=" + url + " is unreachable: " + Sql.describeFailure(e), e);
+    }
   }
 
   private void checkPrimary(Connection connection, List<Instance> standbys, List<String> tableNames)
@@ -160,7 +174,7 @@ public final class DeploymentCheck {
         return;
       }
       connectedStandbyCount += server.getLong("standby_count");
-      if (Sql.queryRows(connection, "SELECT pid FROM pg_stat_wal_receiver").isEmpty()) {
+      if (!server.isTrue("is_streaming")) {
         addFinding(Severity.WARNING, label + " is not streaming");
       } else {
         listedStandbyStartTimes.add(server.getString("started_at"));

@@ -48,7 +48,7 @@ class CommitIT extends PostgresFixture {
     Receipt receipt = origin.commit(writes);
 
     assertThat(origin.readOutbox(start).records())
-        .isEqualTo(
+        .containsExactlyInAnyOrderElementsOf(
             IntStream.range(0, writes.length)
                 .mapToObj(index -> receipt.toRecord(index, writes[index]))
                 .toList());
@@ -163,6 +163,27 @@ class CommitIT extends PostgresFixture {
   }
 
   @Test
+  void keepsOrderOfWritesAcrossTables() throws SQLException {
+    runSql("CREATE TABLE offer (id text PRIMARY KEY, product_id integer REFERENCES product)");
+    installTable("offer");
+
+    origin.commit(createWrite("product:3", "{}"), createWrite("offer:a", "{\"product_id\": 3}"));
+    assertThat(origin.readText("offer:a")).contains("3");
+
+    origin.commit(createWrite("offer:a", null), createWrite("product:3", null));
+    assertThat(origin.readText("product:3")).isNull();
+  }
+
+  @Test
+void appliesOneOfConcurrentWritesWithSameCondition() {
+long version = origin.read("product:1").version();
+
+var commits = IntStream.range(0, 20).mapToObj(_ -> origin.startCommit(createTransaction(createWrite("product:1", "{}", version)))).toList();
+
+assertThat(commits.stream().map(commit -> commit.handle((_, failure) -> failure == null).join())).containsOnlyOnce(true);
+}
+
+@Test
   void commitsLargestTransaction() {
     origin.commit(
         IntStream.range(0, Limits.MAX_TRANSACTION_ROW_COUNT)

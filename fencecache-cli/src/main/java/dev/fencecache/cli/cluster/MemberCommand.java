@@ -12,6 +12,7 @@ import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.HostBundle;
 import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.launcher.process.PortReservation;
 import java.nio.file.Files;
@@ -89,7 +90,12 @@ public final class MemberCommand {
               names = "--id",
               paramLabel = "NODE_ID",
               description = "By default, the role with the lowest unused number.")
-          @Nullable String requestedId) {
+          @Nullable String requestedId,
+      @Option(
+              names = "--postgres-replica-url",
+              paramLabel = "JDBC_URL",
+              description = "The standby of a new replica of a PostgreSQL cluster.")
+          @Nullable String postgresUrl) {
     if (role == Role.PRIMARY_GROUP) {
       throw new IllegalArgumentException(
           "the primary group has a fixed size; use `member replace`");
@@ -111,7 +117,17 @@ public final class MemberCommand {
               + " is already a member; `member enable` returns a drained node to service");
     }
     MemberConfig member = address.createMember(config, nodeId, role).withDrained(true);
+    if ((role == Role.REPLICA && config.postgres() != null) != (postgresUrl != null)) {
+      throw new IllegalArgumentException(
+          "--postgres-replica-url is required for a replica of a PostgreSQL cluster, and only for that");
+    }
+    if (postgresUrl != null) {
+      PostgresConfig.addStandby(deployment, nodeId, postgresUrl);
+    }
     deployment = Deployment.save(deployment.configFile(), config.withMember(member));
+    if (postgresUrl != null) {
+      restartOrigins(deployment, PostgresConfig.listOriginIds(config), timeoutOption);
+    }
     if (isLocal(deployment)) {
       enableMember(options, timeoutOption, nodeId);
     } else {
@@ -206,6 +222,24 @@ public final class MemberCommand {
         "Replaced %s. %s",
         nodeId,
         isLocal(deployment) ? "It has caught up." : describeManualStart(deployment, replacement));
+  }
+
+  /** Origins read at start-up which standbys they must watch for a promotion. */
+  private void restartOrigins(
+      Deployment deployment, List<String> nodeIds, StartTimeoutOption timeoutOption) {
+    if (!isLocal(deployment)) {
+      console.printLine("Update the files of %s and restart these nodes.", nodeIds);
+    }
+    runIfLocal(
+        deployment,
+        cluster -> {
+          for (String nodeId : nodeIds) {
+            if (cluster.findProcess(nodeId).isPresent()) {
+              cluster.stopNode(nodeId);
+              startNode(cluster, nodeId, timeoutOption);
+            }
+          }
+        });
   }
 
   private static void startNode(

@@ -2,6 +2,7 @@ package dev.fencecache.launcher.config;
 
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.postgres.DeploymentCheck;
 import dev.fencecache.postgres.PostgresSettings.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import java.util.List;
@@ -27,7 +28,13 @@ public record PostgresConfig(List<String> unpromotableReplicas) {
     }
   }
 
-  public static void writeUrl(Secrets secrets, String nodeId, String url) {
+  /** Stores the URL of a new replica. It must be reachable, since probes will depend on it. */
+  public static void addStandby(Deployment deployment, String nodeId, String url) {
+    DeploymentCheck.requireStandby(new JdbcUrl(url));
+    writeUrl(deployment.secrets(), nodeId, url);
+  }
+
+  private static void writeUrl(Secrets secrets, String nodeId, String url) {
     secrets.writeSecret(formatSecretName(nodeId), url);
   }
 

@@ -120,9 +120,11 @@ public final class LocalServer implements AutoCloseable {
     runSql("ALTER SYSTEM SET " + name + " = " + Sql.quoteLiteral(value), "SELECT pg_reload_conf()");
   }
 
-  /** Runs a PostgreSQL program against this server and its data directory. */
-  public void runProgram(String name, String... arguments) {
-    Programs.runCommand(createCommand(name, arguments));
+  /**
+   * Runs a PostgreSQL program against this server and its data directory, and returns its output.
+   */
+  public String runProgram(String name, String... arguments) {
+    return Programs.runCommand(createCommand(name, arguments));
   }
 
   /** Starts the server without waiting for it, unless it is running. */

@@ -38,14 +38,15 @@ public final class Programs {
     return builder;
   }
 
-  /** Runs {@code command} to its end, and throws with its output if it fails. */
-  public static void runCommand(ProcessBuilder command) {
+  /** Runs {@code command} to its end and returns its output. Throws if it fails. */
+  public static String runCommand(ProcessBuilder command) {
     try {
       Process process = command.start();
       String output = new String(process.getInputStream().readAllBytes(), UTF_8);
       if (process.onExit().join().exitValue() != 0) {
         throw new IllegalStateException("command=" + command.command() + " failed: " + output);
       }
+      return output;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,0 +1,40 @@
+package dev.fencecache.cli.postgres;
+
+import dev.fencecache.cli.Console;
+import dev.fencecache.cli.FenceCacheCommand;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.workload.postgres.PostgresBenchmark;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The {@code bench postgres} command. */
+@Command(
+    name = "postgres",
+    description = "Measure the trigger's cost and the write rate on a temporary PostgreSQL server.")
+public final class BenchPostgresCommand implements Callable<Integer> {
+  @Mixin private final Console console = new Console();
+
+  @Option(names = "--rows", paramLabel = "N", description = "The rows in each table.")
+  private int rowCount = 1_000_000;
+
+  @Option(names = "--seconds", paramLabel = "N", description = "The duration of each run.")
+  private int runSeconds = 5;
+
+  @Option(names = "--runs", paramLabel = "N", description = "The runs of each case.")
+  private int runCount = 3;
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    Limits.checkRange("--rows", rowCount, 1, Integer.MAX_VALUE);
+    Limits.checkRange("--seconds", runSeconds, 1, 3600);
+    Limits.checkRange("--runs", runCount, 1, 100);
+    new PostgresBenchmark(rowCount, Duration.ofSeconds(runSeconds), runCount, console.getOut())
+        .runBenchmark();
+    return FenceCacheCommand.EXIT_SUCCESS;
+  }
+}

@@ -1,0 +1,123 @@
+package dev.fencecache.cli.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.fencecache.cli.CommandResult;
+import dev.fencecache.cli.FenceCacheCommand;
+import dev.fencecache.cli.TestCluster;
+import dev.fencecache.launcher.process.OwnedProcesses;
+import dev.fencecache.launcher.process.PortReservation;
+import dev.fencecache.postgres.local.LocalServer;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The path from an existing table to a cached read, and a workload run with a failover. */
+class PostgresCommandsIT {
+  @TempDir Path directory;
+
+  @Test
+  void servesExistingTableWithoutExposingPassword() throws IOException {
+    try (var ports = PortReservation.reserve(2);
+        var server =
+            LocalServer.createPrimary(
+                OwnedProcesses::start, ports.getPorts().getFirst(), List.of())) {
+      server.start();
+      server.runSql(
+          "CREATE TABLE product (id bigint PRIMARY KEY, title text, stock integer); INSERT INTO product VALUES (42, 'Lamp', 3)");
+      String url = server.getUrl();
+      assertThat(runPostgres("install", url, "--dry-run").assertSuccess())
+          .contains("CREATE SCHEMA");
+      assertThat(runPostgres("check", url).exitCode()).isEqualTo(FenceCacheCommand.EXIT_FAILURE);
+      new TestCluster(directory)
+          .runCommand("up", "--postgres-url", url, "--table", "product")
+          .assertError(FenceCacheCommand.EXIT_FAILURE, "postgres install");
+      runPostgres("install", url, "--columns", "name")
+          .assertError(FenceCacheCommand.EXIT_USAGE, "column=name");
+      runPostgres("install", url, "--columns", "title").assertSuccess();
+
+      try (var cluster =
+              TestCluster.start(
+                  directory,
+                  "--postgres-url",
+                  url,
+                  "--table",
+                  "product",
+                  "--caches",
+                  "1",
+                  "--relays",
+                  "1");
+          var standby = server.createStandby(ports.getPorts().getLast())) {
+        assertThat(cluster.runCommand("get", "product:42").assertSuccess())
+            .contains("{\"id\":42,\"title\":\"Lamp\"}");
+        server.runSql("UPDATE product SET title = 'Desk'");
+        assertThat(cluster.runCommand("get", "product:42").assertSuccess()).contains("Desk");
+        cluster.runCommand("put", "product:43", "{\"title\": \"Chair\"}").assertSuccess();
+        assertThat(cluster.runCommand("get", "product:43").assertSuccess()).contains("Chair");
+
+        standby.start();
+        cluster
+            .runCommand("member", "add", "replica")
+            .assertError(FenceCacheCommand.EXIT_USAGE, "--postgres-replica-url");
+        cluster
+            .runCommand("member", "add", "replica", "--postgres-replica-url", standby.getUrl())
+            .assertSuccess();
+        runPostgres("check", url, "--replica-url", standby.getUrl()).assertSuccess();
+        standby.runSql("SELECT pg_promote()", "UPDATE product SET title = 'Shelf'");
+        assertThat(cluster.runCommand("get", "product:42").assertSuccess()).contains("Shelf");
+        assertSecretIsHidden(url.substring(url.lastIndexOf('=') + 1));
+      }
+      runPostgres("uninstall", url).assertSuccess();
+    }
+  }
+
+  @Test
+  void keepsPromisesAndRecoversThroughCrashAndPromotion() throws IOException {
+    CommandResult.runCommand(
+            "run",
+            "src/test/resources/workloads/postgres_failover.json",
+            "--database",
+            "postgres",
+            "--output",
+            directory)
+        .assertSuccess();
+
+    JsonNode report = new ObjectMapper().readTree(directory.resolve("report.json").toFile());
+    assertThat(report.required("violation_count").asLong()).isZero();
+    assertThat(report.required("final_row_count").asLong()).isPositive();
+    assertThat(report.requiredAt("/phases/2/on_time_share").asDouble()).isPositive();
+  }
+
+  private static CommandResult runPostgres(String command, String url, String... options) {
+    return CommandResult.runCommand(
+        Stream.concat(
+                Stream.of("postgres", command, "--url", url, "--table", "product"),
+                Stream.of(options))
+            .toArray());
+  }
+
+  private void assertSecretIsHidden(String password) throws IOException {
+    assertThat(
+            ProcessHandle.current()
+                .descendants()
+                .map(process -> process.info().commandLine().orElse("")))
+        .isNotEmpty()
+        .noneMatch(commandLine -> commandLine.contains(password));
+    try (Stream<Path> files = Files.walk(directory)) {
+      assertThat(
+              files.filter(
+                  file -> Files.isRegularFile(file) && !file.getParent().endsWith("secrets")))
+          .isNotEmpty()
+          .allSatisfy(
+              file ->
+                  assertThat(file).content(StandardCharsets.ISO_8859_1).doesNotContain(password));
+    }
+  }
+}
