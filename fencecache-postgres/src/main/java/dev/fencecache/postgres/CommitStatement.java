@@ -39,7 +39,8 @@ final class CommitStatement {
   /**
    * A {@code fencecache.api_write}.
    *
-   * @param callIndex a condition on a key that the group has written needs a later call of the SQL function
+   * @param callIndex a condition on a key that the group has written needs a later call of the SQL
+   *     function
    */
   private record PlannedWrite(
       int callIndex,
@@ -115,15 +116,15 @@ final class CommitStatement {
     for (int index = 0; index < transactions.size(); index++) {
       Transaction transaction = transactions.get(index);
       int callIndex = 0;
-int firstStep = 0;
-for (Write write : transaction.writes()) {
-PlannedWrite earlier = lastWritesByKey.get(write.key());
-if (earlier != null) {
-boolean isConditional = write.expectedVersion() != Write.ANY_VERSION;
-callIndex = Math.max(callIndex, earlier.callIndex + (isConditional ? 1 : 0));
-firstStep = Math.max(firstStep, earlier.step + 1);
-}
-}
+      int firstStep = 0;
+      for (Write write : transaction.writes()) {
+        PlannedWrite earlier = lastWritesByKey.get(write.key());
+        if (earlier != null) {
+          boolean isConditional = write.expectedVersion() != Write.ANY_VERSION;
+          callIndex = Math.max(callIndex, earlier.callIndex + (isConditional ? 1 : 0));
+          firstStep = Math.max(firstStep, earlier.step + 1);
+        }
+      }
       String requestId =
           new UUID(transaction.requestId().high(), transaction.requestId().low()).toString();
       byte[] digest = computeDigest(transaction);

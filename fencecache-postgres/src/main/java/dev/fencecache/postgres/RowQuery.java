@@ -54,13 +54,7 @@ final class RowQuery {
     for (var entry : primaryKeysByTable.entrySet()) {
       CachedTable table = entry.getKey();
       List<Key> tableKeys = List.copyOf(entry.getValue().keySet());
-      List<Row> rows =
-          Sql.queryRows(
-              connection,
-              queriesByTable.computeIfAbsent(table, RowQuery::createQuery),
-              table.keyPrefix(),
-              catalog.definitionId(),
-              entry.getValue().values().toArray(new String[0]));
+      List<Row> rows = queryTable(connection, catalog, table, entry.getValue().values());
       if (rows.isEmpty()) {
         tableKeys.forEach(key -> results.put(key, new Untracked(table)));
       }
@@ -69,6 +63,30 @@ final class RowQuery {
       }
     }
     return results;
+  }
+
+  /** Returns a row per primary key, or none if the table is untracked. */
+  private List<Row> queryTable(
+      Connection connection,
+      TableCatalog catalog,
+      CachedTable table,
+      Collection<@Nullable String> primaryKeys)
+      throws SQLException {
+    try {
+      return Sql.queryRows(
+          connection,
+          queriesByTable.computeIfAbsent(table, RowQuery::createQuery),
+          table.keyPrefix(),
+          catalog.definitionId(),
+          primaryKeys.toArray(new String[0]));
+    } catch (SQLException e) {
+      // An undefined table, column or operator must not fail the merged reads of other tables.
+      if (!Sql.hasState(e, "42P01", "42703", "42883")) {
+        throw e;
+      }
+      Sql.runStatements(connection, "ROLLBACK");
+      return List.of();
+    }
   }
 
   private static Result decodeResult(Row row) {

@@ -175,15 +175,21 @@ class CommitIT extends PostgresFixture {
   }
 
   @Test
-void appliesOneOfConcurrentWritesWithSameCondition() {
-long version = origin.read("product:1").version();
+  void appliesOneOfConcurrentWritesWithSameCondition() {
+    long version = origin.read("product:1").version();
 
-var commits = IntStream.range(0, 20).mapToObj(_ -> origin.startCommit(createTransaction(createWrite("product:1", "{}", version)))).toList();
+    var commits =
+        IntStream.range(0, 20)
+            .mapToObj(
+                _ -> origin.startCommit(createTransaction(createWrite("product:1", "{}", version))))
+            .toList();
 
-assertThat(commits.stream().map(commit -> commit.handle((_, failure) -> failure == null).join())).containsOnlyOnce(true);
-}
+    assertThat(
+            commits.stream().map(commit -> commit.handle((_, failure) -> failure == null).join()))
+        .containsOnlyOnce(true);
+  }
 
-@Test
+  @Test
   void commitsLargestTransaction() {
     origin.commit(
         IntStream.range(0, Limits.MAX_TRANSACTION_ROW_COUNT)

@@ -176,7 +176,7 @@ class PlainSqlIT extends PostgresFixture {
 
     runSql("ALTER TABLE product RENAME price TO cost; UPDATE product SET cost = 2");
     assertThatThrownBy(() -> origin.read("product:1"))
-        .hasMessageContainingAll("UNAVAILABLE", "price");
+        .hasMessageContainingAll("UNAVAILABLE", "was altered");
   }
 
   @Test

@@ -55,12 +55,11 @@ class PostgresCommandsIT {
                   "--relays",
                   "1");
           var standby = server.createStandby(ports.getPorts().getLast())) {
-        assertThat(cluster.runCommand("get", "product:42").assertSuccess())
-            .contains("{\"id\":42,\"title\":\"Lamp\"}");
+        assertThat(readValue(cluster, "product:42")).contains("{\"id\":42,\"title\":\"Lamp\"}");
         server.runSql("UPDATE product SET title = 'Desk'");
-        assertThat(cluster.runCommand("get", "product:42").assertSuccess()).contains("Desk");
+        assertThat(readValue(cluster, "product:42")).contains("Desk");
         cluster.runCommand("put", "product:43", "{\"title\": \"Chair\"}").assertSuccess();
-        assertThat(cluster.runCommand("get", "product:43").assertSuccess()).contains("Chair");
+        assertThat(readValue(cluster, "product:43")).contains("Chair");
 
         standby.start();
         cluster
@@ -71,7 +70,7 @@ class PostgresCommandsIT {
             .assertSuccess();
         runPostgres("check", url, "--replica-url", standby.getUrl()).assertSuccess();
         standby.runSql("SELECT pg_promote()", "UPDATE product SET title = 'Shelf'");
-        assertThat(cluster.runCommand("get", "product:42").assertSuccess()).contains("Shelf");
+        assertThat(readValue(cluster, "product:42")).contains("Shelf");
         assertSecretIsHidden(url.substring(url.lastIndexOf('=') + 1));
       }
       runPostgres("uninstall", url).assertSuccess();
@@ -93,6 +92,13 @@ class PostgresCommandsIT {
     assertThat(report.required("violation_count").asLong()).isZero();
     assertThat(report.required("final_row_count").asLong()).isPositive();
     assertThat(report.requiredAt("/phases/2/on_time_share").asDouble()).isPositive();
+  }
+
+  private static String readValue(TestCluster cluster, String key) throws IOException {
+    return new ObjectMapper()
+        .readTree(cluster.runCommand("get", key, "--json").assertSuccess())
+        .required("value")
+        .asText();
   }
 
   private static CommandResult runPostgres(String command, String url, String... options) {
