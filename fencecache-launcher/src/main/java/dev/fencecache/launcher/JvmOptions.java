@@ -40,9 +40,7 @@ public final class JvmOptions {
                   "-XX:CICompilerCount=2");
           case GATEWAY ->
               List.of(
-                  "-XX:+UseG1GC",
-                  "-XX:MaxGCPauseMillis=5",
-                  "-XX:ParallelGCThreads=2",
+                  "-XX:+UseZGC",
                   "-Xms128m",
                   "-Xmx" + config.gateway().computeHeapBytes(),
                   "-XX:CICompilerCount=2");
@@ -62,9 +60,6 @@ public final class JvmOptions {
         options.add("-XX:TieredStopAtLevel=1");
       }
       options.addAll(AotCache.getOptions(List.copyOf(options), config.tls()));
-    }
-    if (role == Role.GATEWAY && System.getProperty("os.name").equals("Linux")) {
-      options.add("-XX:+UseTransparentHugePages");
     }
     options.addAll(config.jvmOptions().getOrDefault(role, List.of()));
     return options;
