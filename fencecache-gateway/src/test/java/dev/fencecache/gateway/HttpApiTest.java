@@ -193,6 +193,8 @@ class HttpApiTest {
         .startsWith("HTTP/1.1 414");
     assertThat(gateway.openHttp().exchange(formatRequest("GET /", "", "A: " + "a".repeat(9000))))
         .startsWith("HTTP/1.1 431");
+    assertThat(gateway.openHttp().exchange("GET / HTTP/1.1\r\n" + "a:\r\n".repeat(101)))
+        .startsWith("HTTP/1.1 431");
   }
 
   private String sendRequest(String requestLine, String body, String... headers) {

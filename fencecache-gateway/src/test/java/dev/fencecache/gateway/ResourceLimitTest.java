@@ -114,9 +114,9 @@ class ResourceLimitTest {
 
   @Test
   void countsIncompleteHttpHeaders() {
-    gateway.openHttp().exchange("GET / HTTP/1.1\r\n" + "a:\r\n".repeat(3000));
+    gateway.openHttp().exchange("GET / HTTP/1.1\r\n" + "a:\r\n".repeat(100));
 
-    assertThat(gateway.getBufferedBytes()).isGreaterThan(300_000);
+    assertThat(gateway.getBufferedBytes()).isGreaterThan(20_000);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.fencecache.gateway.connection;
 
 import dev.fencecache.gateway.command.CommandQueue;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -83,6 +84,10 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   public final void handlerAdded(ChannelHandlerContext context) {
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    // One read per turn, so that flow control applies before a decoder expands much input.
+    channel
+        .config()
+        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(1));
     registry.add(this);
   }
 

@@ -201,7 +201,8 @@ public final class HttpConnection extends GatewayConnection {
     if (cause instanceof TooLongFrameException) {
       throw reject(
           HttpResponseStatus.REQUEST_HEADER_FIELDS_TOO_LARGE,
-          "header_bytes exceeds the limit of " + MAX_HEADER_BYTES);
+          "the headers exceed %s bytes or %s fields"
+              .formatted(MAX_HEADER_BYTES, MeasuredRequestDecoder.MAX_HEADER_COUNT));
     }
     if (cause != null) {
       throw reject(HttpResponseStatus.BAD_REQUEST, "the request is not valid HTTP/1.1");

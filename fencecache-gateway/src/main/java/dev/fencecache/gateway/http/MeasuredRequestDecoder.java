@@ -5,6 +5,8 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.util.AsciiString;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,11 +16,15 @@ import org.jspecify.annotations.Nullable;
 final class MeasuredRequestDecoder extends HttpRequestDecoder {
   static final int MAX_REQUEST_LINE_BYTES = 4096;
   static final int MAX_HEADER_BYTES = 8192;
+  static final int MAX_HEADER_COUNT = 100;
 
   /** The approximate heap size of a header's objects, beyond its text. */
   private static final int HEADER_OVERHEAD_BYTES = 128;
 
   private @Nullable HttpMessage incompleteRequest;
+
+  // Of the current request, including the trailers of a chunked body.
+  private int headerCount;
 
   MeasuredRequestDecoder() {
     super(
@@ -52,7 +58,16 @@ final class MeasuredRequestDecoder extends HttpRequestDecoder {
   protected HttpMessage createMessage(String[] requestLine) throws Exception {
     HttpMessage request = super.createMessage(requestLine);
     incompleteRequest = request;
+    headerCount = 0;
     return request;
+  }
+
+  @Override
+  protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+    if (++headerCount > MAX_HEADER_COUNT) {
+      throw new TooLongHttpHeaderException();
+    }
+    return super.splitHeaderName(line, start, length);
   }
 
   @Override
