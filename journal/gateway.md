@@ -1,0 +1,41 @@
+# The gateway
+
+## Order and freshness
+
+All connections share one client session, and each adds its own opening probe as a minimum. Raising the shared `baseFloor` instead would make every new connection invalidate the near cache.
+
+Reads of a pipeline run concurrently, so a later one can get an older version. The client rechecks each answer when its reply is written. Rechecking the session floor more than once could starve an `MGET` of hot keys, because other connections keep raising it. Those calls overlap, so after one check at the head of the queue only staleness is checked again.
+
+A connection's token is one position, the highest that it has observed. Exporting the shared session would cost a scan per reply.
+
+## Bugs found under a memory cap
+
+The unit tests passed with all of these present. `scripts/check-limits` found them.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| 1,000 deep pipelines made another caller's reads fail | They filled the shared client's queue | A window per connection, in expected bytes |
+| 500 readers of 1 MiB values still timed out a small read | Each was guaranteed one read in flight | Only small reads are guaranteed; large ones share a window |
+| Heap exhausted by 5,000 incomplete HTTP headers | 3,000 empty fields fit in the byte limit, and the decoder's objects were not counted | They are counted, freed at once on close, and limited to 100. Counting alone was not enough |
+| An unrelated connection was closed | A half-closed Netty channel reports `Long.MAX_VALUE` pending bytes | Accounting stops before the output ends |
+| A cache node ran out of 256 MiB of direct memory with a 128 MiB limit | A frame just over 1 MiB was held in a 2 MiB buffer | Exact growth for large values |
+
+Jazzer ran five minutes on each of eight targets, 48 million inputs in all, and found nothing. That was before the `GET` fast path and the header count limit.
+
+## Speed
+
+CPU per near-cache hit, in microseconds, with redis-benchmark: 50 connections, depth 16, 100,000 keys of 1 KiB, alternating with Valkey 9.1. The machine was heavily shared, so only the ratios mean much.
+
+| Version | Gateway user | Gateway kernel | Valkey user | Valkey kernel |
+|---|---|---|---|---|
+| Every command through the queue, ZGC | 2.4-2.8 | 1.4-2.3 | 1.2-1.4 | 1.2-2.3 |
+| The same, Serial GC | 2.6-3.0 | 1.4-1.6 | 1.3-1.4 | 1.0-1.1 |
+| The same, G1 and huge pages | 1.8-2.1 | 1.2 | 1.3-1.4 | 1.0-1.1 |
+| Batched `GET`s with prefetch, ZGC | 1.5-1.6 | 1.2 | 1.4-1.5 | 1.1 |
+| The same, G1 and huge pages | 1.0-1.3 | 0.9-1.8 | 1.3-1.6 | 0.9-1.1 |
+
+The guess was that parsing and allocation would dominate. The profile showed a third of the time in dependent cache misses: bucket, entry, key and session floor. Up to 16 `GET`s are now parsed together and each step is loaded for all of them before the next. The direct `GET` parser and the queue bypass were measured together with that, not separately.
+
+G1 with huge pages saves about 15% but paused for 20 to 40 ms while the near cache filled, so the gateway stays on ZGC.
+
+The target of 1.5 times Valkey is missed; the two are about level. The kernel's share is equal for both, so the target needs 0.55 µs of user time. What remains is memory latency (about 20% of the total), Netty's read and flush path, and three clock reads per hit.
