@@ -6,6 +6,7 @@ import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.runtime.Timer;
 import dev.fencecache.simulatedruntime.SimulatedNetwork;
 import dev.fencecache.simulatedruntime.SimulatedProcess;
 import dev.fencecache.simulator.cluster.DatabaseBackend;
@@ -171,6 +172,7 @@ final class FaultInjector {
               drawTargets(), this::driftClock, process -> process.setClockRate(1));
       case REPLICA_LAG -> processFaults.delayReplicas(choices.chooseInt(20, 2000, 8000));
       case THROTTLE -> processFaults.throttleOutbox(choices.chooseInt(0, 0, 3));
+      case RESTART_DURING_BACKLOG -> restartDuringBacklog();
       case TRUNCATION -> runPermanentFault(backend::truncateLog);
       case BULK_WRITE -> runPermanentFault(() -> backend.commitBulkWrites(workload.drawWrites()));
       case FAILOVER -> runPermanentFault(() -> electPrimary(Role.PRIMARY_GROUP));
@@ -212,6 +214,17 @@ final class FaultInjector {
   private void driftClock(SimulatedProcess process) {
     boolean isClient = process.getNodeId().startsWith("client");
     process.setClockRate(choices.chooseInt(isClient ? 99 : 50, 101, 200) / 100.0);
+  }
+
+  private Runnable restartDuringBacklog() {
+    Timer restart =
+        network.schedule(
+            choices.drawIntervalNanos(1),
+            () -> processFaults.crashProcesses(drawTargets("cache")).run());
+    List<Runnable> undoSteps =
+        List.of(
+            processFaults.throttleOutbox(0), processFaults.delayReplicas(8000), restart::cancel);
+    return () -> undoSteps.forEach(Runnable::run);
   }
 
   private Runnable deposePrimary() {
@@ -260,10 +273,19 @@ final class FaultInjector {
 
   /** Returns the primary, or one, some or all of the processes of one role. */
   private List<String> drawTargets() {
-    String prefix =
+    return drawTargets(
         choices.chooseElement(
             List.of(
-                backend.getPrimaryId(), "primary", "replica", "relay", "cache", "cache", "client"));
+                backend.getPrimaryId(),
+                "primary",
+                "replica",
+                "relay",
+                "cache",
+                "cache",
+                "client")));
+  }
+
+  private List<String> drawTargets(String prefix) {
     List<String> ids =
         cluster.getProcessIds().stream().filter(id -> id.startsWith(prefix)).toList();
     if (!ids.isEmpty()) {

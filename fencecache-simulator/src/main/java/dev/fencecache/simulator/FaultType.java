@@ -28,6 +28,8 @@ enum FaultType {
   REPLICA_LAG,
   /** The invalidation pipeline slows down or stops. */
   THROTTLE,
+  /** The pipeline stops and the replicas lag, and meanwhile cache nodes restart. */
+  RESTART_DURING_BACKLOG,
   /** The database discards its outbox and tombstones. */
   TRUNCATION,
   /** A write that invalidates every key. */

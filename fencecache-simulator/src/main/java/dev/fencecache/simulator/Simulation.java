@@ -76,6 +76,7 @@ public final class Simulation {
     // A history change can have lost the latest member list, which an operator would commit again.
     cluster.publishView(cluster.getView().members());
     new RecoveryCheck(cluster, workload.getKeys().getFirst()).checkRecovery();
+    cluster.checkRefusedWrites();
     cluster.checkReadCapacity();
   }
 }

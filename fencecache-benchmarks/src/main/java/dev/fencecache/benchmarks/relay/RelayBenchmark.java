@@ -16,6 +16,7 @@ import dev.fencecache.core.database.Database;
 import dev.fencecache.core.link.StreamSubscriber;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.InjectedFaults;
+import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.core.signing.Signer;
 import dev.fencecache.server.origin.Origin;
 import dev.fencecache.server.origin.OriginSettings;
@@ -23,6 +24,7 @@ import dev.fencecache.server.relay.Relay;
 import dev.fencecache.server.relay.RelaySettings;
 import dev.fencecache.store.StoreNode;
 import dev.fencecache.store.instance.StoreSettings;
+import dev.fencecache.transport.AccessPolicy;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.transport.TransportSettings;
 import java.net.InetAddress;
@@ -31,6 +33,7 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +52,7 @@ public final class RelayBenchmark implements AutoCloseable {
   private static final int BACKLOG_RECORD_COUNT = 2_000_000;
   private static final long TIMEOUT_SECONDS = 120;
 
+  private final String credential = UUID.randomUUID().toString();
   private final List<NettyRuntime> runtimes = new ArrayList<>();
   private final NettyRuntime primary = startRuntime("primary-1");
   private final Database database =
@@ -137,7 +141,13 @@ public final class RelayBenchmark implements AutoCloseable {
   }
 
   private NettyRuntime startRuntime(String nodeId) {
-    runtimes.add(new NettyRuntime(nodeId, TransportSettings.createDefault()));
+    runtimes.add(
+        new NettyRuntime(
+            nodeId,
+            TransportSettings.createDefault()
+                .withCredential(credential)
+                .withAccessPolicy(
+                    AccessPolicy.NONE.withGrant(credential, Permission.READ, Permission.NODE))));
     return runtimes.getLast();
   }
 

@@ -6,6 +6,7 @@ import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.simulatedruntime.database.CommittedWrite;
 import dev.fencecache.simulatedruntime.database.SimulatedHistory;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.function.Predicate;
 public final class AnswerChecker {
   private final Map<Long, SimulatedHistory> histories = new HashMap<>();
   private final Map<Long, Long> endTimesNanos = new HashMap<>();
+  private final List<Write> refusedWrites = new ArrayList<>();
 
   /** Makes {@code history} the current one, which ends all others at {@code nowNanos}. */
   public void addHistory(SimulatedHistory history, long nowNanos) {
@@ -87,6 +89,24 @@ public final class AnswerChecker {
         Invariant.ACKNOWLEDGED_WRITE_IS_COMMITTED,
         "key=%s has no write with version=%d through position=%d"
             .formatted(write.key(), receipt.versions()[index], receipt.position()));
+  }
+
+  /** Records writes that were definitely refused. No other write may have the same values. */
+  public void recordRefusedWrites(List<Write> writes) {
+    writes.stream().filter(write -> write.value() != null).forEach(refusedWrites::add);
+  }
+
+  /** Checks that no refused write was committed, before or after its refusal. */
+  public void checkRefusedWrites() {
+    for (Write write : refusedWrites) {
+      if (histories.values().stream()
+          .flatMap(history -> history.getWrites(write.key()).stream())
+          .anyMatch(committed -> Arrays.equals(committed.value(), write.value()))) {
+        throw new InvariantViolationException(
+            Invariant.REFUSED_WRITE_IS_NOT_COMMITTED,
+            "key=" + write.key() + " has a refused value");
+      }
+    }
   }
 
   InvariantViolationException createViolation(

@@ -4,6 +4,8 @@ package dev.fencecache.simulator.check;
 public enum Invariant {
   /** P1: every acknowledged write is in the database, at or before its receipt's position. */
   ACKNOWLEDGED_WRITE_IS_COMMITTED,
+  /** A commit that fails with any error but an unknown outcome never takes effect. */
+  REFUSED_WRITE_IS_NOT_COMMITTED,
   /** P1: every answer is a state that the database committed, with that state's version. */
   ANSWER_IS_COMMITTED,
   /** P2: no read misses a write older than 5 s, its {@code maxStaleness} or its reported age. */

@@ -90,6 +90,11 @@ public final class SessionChecker {
     }
   }
 
+  /** Records a commit that failed with an error other than an unknown outcome. */
+  public void recordRefusedCommit(List<Write> writes) {
+    answers.recordRefusedWrites(writes);
+  }
+
   /**
    * Checks the calls since the session was last idle, which can have completed in any order.
    *

@@ -7,6 +7,7 @@ import dev.fencecache.client.engine.ReadOutcome;
 import dev.fencecache.client.engine.ReadRequirement;
 import dev.fencecache.client.engine.ResultCallback;
 import dev.fencecache.client.engine.SessionState;
+import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.core.data.Answer;
@@ -110,6 +111,9 @@ public final class CheckedSession {
           @Override
           public void onFailure(FenceCacheException error) {
             recordError(error);
+            if (!(error instanceof CommitOutcomeUnknownException)) {
+              checker.recordRefusedCommit(writes);
+            }
             call.complete();
             callback.accept(Optional.of(error));
           }

@@ -169,6 +169,10 @@ public final class SimulatedCluster {
     return counts;
   }
 
+  public void checkRefusedWrites() {
+    answers.checkRefusedWrites();
+  }
+
   public void checkReadCapacity() {
     collectCounts()
         .forEach(

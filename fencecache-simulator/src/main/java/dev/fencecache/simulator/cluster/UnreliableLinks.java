@@ -1,6 +1,7 @@
 package dev.fencecache.simulator.cluster;
 
 import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.simulatedruntime.LinkBehavior;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -65,6 +66,9 @@ public final class UnreliableLinks implements LinkBehavior {
     if (!delivered || random.nextDouble() < lossShare) {
       return 0;
     }
-    return random.nextDouble() < duplicateShare ? 2 : 1;
+    // A refusal is final only because TCP delivers each commit attempt at most once.
+    boolean duplicated =
+        random.nextDouble() < duplicateShare && !(message instanceof OriginMessage.CommitRequest);
+    return duplicated ? 2 : 1;
   }
 }

@@ -55,6 +55,13 @@ class SessionCheckerTest {
   }
 
   @Test
+  void rejectsRefusedWriteThatWasCommitted() {
+    session.recordRefusedCommit(List.of(new Write(KEY, new byte[] {2}, Write.ANY_VERSION)));
+
+    assertViolation(Invariant.REFUSED_WRITE_IS_NOT_COMMITTED, answers::checkRefusedWrites);
+  }
+
+  @Test
   void rejectsLostWrite() {
     assertViolation(Invariant.ACKNOWLEDGED_WRITE_IS_COMMITTED, () -> checkCommit(40));
   }

@@ -1,0 +1,24 @@
+# Deterministic simulation
+
+## Problem
+
+Real fault runs take minutes and cannot be replayed, and the models do not run the Java code. A stale read also needs several rare events in a row, so checking only what clients return finds little per run.
+
+## Decisions
+
+- **Check answers on the links, not only at the client.** An answer whose `validThrough` is false is already a bug, even if no read is 5 s stale yet. In the first full run of the mutants, 17 of the 35 that were caught failed this check (`ANSWER_IS_PROVEN`) first.
+- **Tiny limits and a random subset of faults per seed.** 200 seeds forgot 39,591 fences and rejected 1,132 fills.
+- **Consensus is replaced by its specification.** Ratis has its own threads and clocks. The group member and the replica above it are production code.
+- **Mutants are token-level replacements compiled alone** and put first on the class path. Patches with context lines would break on unrelated edits, and a Maven build per mutant costs far more than the seeds that catch it. One of 36 still broke within ten minutes, because the rule that it mutates was rewritten; the runner reported it.
+
+## Bugs found
+
+| Found by | Bug | Fix |
+|---|---|---|
+| Seed 122 at d47477d, the only failure in 3,000 seeds | A commit sent in one history and acknowledged in the next moved the session and deferred the error to its next call. A token exported in between belonged to the new history, so the error was never raised. | The commit itself reports the change. |
+| The stampede scenario | A released lease passed to the next waiter at once. One key with failing database reads caused 39,422 of them in 10 s. | Grants pause for 10 ms after a release: 456 leases. |
+| The same scenario, after hedging was added | Reads that gave up on the cache node retried the database with no delay: 7,524 reads, 7,047 of them bypasses. | A failed bypass read delays the next one. |
+
+## What the simulator was bad at
+
+The mutant `peer_fence_floor_ignored` needed 2,865 seeds, where the other mutants of the cache node needed at most 49. It takes a restart while the pipeline is stopped and a peer has forgotten a fence, which independent faults rarely produce. That combination became a fault of its own, `RESTART_DURING_BACKLOG`.
