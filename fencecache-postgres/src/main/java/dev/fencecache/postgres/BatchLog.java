@@ -7,7 +7,6 @@ import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.outbox.Outbox;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,10 +29,9 @@ final class BatchLog {
   /**
    * Where one write is in the log.
    *
-   * @param isFirst whether no earlier write to its key has this position
    * @param isLast whether no later write to its key has this position
    */
-  record SequencedWrite(long position, long slotSequence, boolean isFirst, boolean isLast) {}
+  record SequencedWrite(long position, long slotSequence, boolean isLast) {}
 
   private final LinkedHashMap<Long, SequencedWrite> writesByNumber = new LinkedHashMap<>();
   private Outbox outbox;
@@ -85,14 +83,13 @@ final class BatchLog {
     for (int index = 0; index < keys.size(); index++) {
       lastIndexes.put(keys.get(index), index);
     }
-    var seenKeys = new HashSet<Key>();
+
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index);
       long slotSequence = outbox.addRecord(position, key, false);
       writesByNumber.put(
           batch.writeNumbers()[index],
-          new SequencedWrite(
-              position, slotSequence, seenKeys.add(key), lastIndexes.remove(key, index)));
+          new SequencedWrite(position, slotSequence, lastIndexes.remove(key, index)));
     }
     while (writesByNumber.size() > MAX_INDEXED_WRITE_COUNT) {
       writesByNumber.pollFirstEntry();

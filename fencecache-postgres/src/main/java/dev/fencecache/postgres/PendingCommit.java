@@ -102,7 +102,7 @@ final class PendingCommit {
     Arrays.fill(slotSequences, OutboxRecord.UNNUMBERED);
     for (int index = 0; index < keys.size(); index++) {
       SequencedWrite write = log.findWrite(result.writeNumbers()[index]);
-      isExact &= write != null && write.isFirst() && write.isLast();
+      isExact &= write != null && write.isLast();
       if (write != null) {
         position = write.position();
         slotSequences[index] = write.slotSequence();

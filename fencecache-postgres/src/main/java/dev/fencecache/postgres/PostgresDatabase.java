@@ -89,6 +89,11 @@ public final class PostgresDatabase extends AbstractDatabase implements AutoClos
   }
 
   @Override
+  public void refreshState() {
+    pollInstance();
+  }
+
+  @Override
   public void commit(Transaction transaction, Callback<Receipt> callback) {
     if (checkPrimary(callback)) {
       commitQueue.addCommit(new PendingCommit(transaction, callback, sequencer));

@@ -140,7 +140,7 @@ class CommitIT extends PostgresFixture {
   }
 
   @Test
-  void marksNoReceiptExactWhoseKeyIsWrittenTwiceAtItsPosition() {
+  void marksOnlyLastWriteOfKeyAtPositionExact() {
     var commits =
         IntStream.range(0, 200)
             .mapToObj(
@@ -159,7 +159,8 @@ class CommitIT extends PostgresFixture {
         .allSatisfy(
             receipts ->
                 assertThat(receipts)
-                    .allMatch(receipt -> receipt.exact() == (receipts.size() == 1)));
+                    .filteredOn(Receipt::exact)
+                    .containsExactly(receipts.getLast()));
   }
 
   @Test

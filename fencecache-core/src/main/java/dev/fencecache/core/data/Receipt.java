@@ -4,7 +4,7 @@ package dev.fencecache.core.data;
  * The result of a durable commit. The arrays are parallel to the transaction's writes.
  *
  * @param position at or after the commit's own position
- * @param exact whether {@code position} is the commit's own and no other transaction writes these
+ * @param exact whether {@code position} is the commit's own and no later transaction writes these
  *     keys at it; only then may the written values be offered as fills
  * @param versions the version of each write, deletes included
  * @param slotSequences the {@link OutboxRecord#slotSequence} of each write

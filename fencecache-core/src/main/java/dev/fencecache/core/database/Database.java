@@ -25,6 +25,9 @@ public interface Database {
   /** Registers the listener that runs after {@link #getState} changes. Calls can be coalesced. */
   void setStateListener(Runnable listener);
 
+  /** Hints that a read waits for a later position, so that a polled state is polled now. */
+  default void refreshState() {}
+
   /**
    * Commits rows, versions and outbox records in one durable transaction.
    *

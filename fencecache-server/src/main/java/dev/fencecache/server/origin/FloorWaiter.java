@@ -105,6 +105,7 @@ final class FloorWaiter {
       Timer timeout =
           context.schedule(maxWaitNanos, () -> failWaiter(id, createBehindError(floor)));
       waiters.put(id, new Waiter(onReached, onFailure, timeout));
+      database.refreshState();
     }
   }
 
