@@ -21,3 +21,11 @@ Counting is exact for rows whose writes are further apart than the clock error. 
 
 - Reordering the keys of `streams` changed the requests, because seeds followed the file's order. Streams are now sorted by name.
 - A machine's summary was 382 KB, mostly separately compressed histograms and the audit timeline. Histograms are now compressed together, and only one machine reports the timeline.
+
+## Speed
+
+Measured on synthetic logs of a correct system under the flash sale at scale 1: 106.7 million answers, 5.2 million writes, 2.8 GB of logs.
+
+The first version found a value's write by binary search, which was 67% of the profile: the hottest row has about 150,000 writes, and each step missed the CPU cache. With a hash table per hot row and commit times in a primitive array, the check takes 48 s and 523 CPU seconds on 16 cores, in a 4 GB heap. No run of the first version finished on the busy machine, so the gain is not known.
+
+That misses the aim of a few seconds. What remains is spread over dependent cache misses (row, hash slot, write, successor) and the sorting of write objects, which is a quarter of the samples. The next design would keep writes in primitive columns and partition the reads by row before judging them.
