@@ -1,5 +1,6 @@
 package dev.fencecache.server.cache;
 
+import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
@@ -33,7 +34,8 @@ public final class CacheNode implements ConnectionHandler {
   private final CacheSettings settings;
   private final MemorySegment memory;
   private final FailoverProber prober;
-  private final ControlService control;
+  private final FailoverProber relayProber;
+private final ControlService control;
   private final HistoryTracker historyTracker;
   private final FreshnessMonitor freshness;
   private @Nullable CacheService service;
@@ -46,9 +48,8 @@ public final class CacheNode implements ConnectionHandler {
     memory = settings.allocator().allocateMemory(settings.memoryBytes());
     prober =
         new FailoverProber(context, view, List.of(Role.RELAY, Role.PRIMARY_GROUP, Role.REPLICA));
-    freshness =
-        new FreshnessMonitor(
-            context, prober, position -> service != null && service.hasReached(position));
+    relayProber = new FailoverProber(context, view, List.of(Role.RELAY));
+freshness = new FreshnessMonitor(context, this::probeForMonitoring, position -> service != null && service.hasReached(position));
     control = new ControlService(context, view, prober);
     historyTracker = new HistoryTracker(context, prober, this::adoptHistory);
     context.getMetrics().registerGauge("memory_limit_bytes", () -> (double) memory.byteSize());
@@ -121,7 +122,13 @@ public final class CacheNode implements ConnectionHandler {
     }
   }
 
-  private void adoptHistory(LogPosition probe) {
+  /** Asks only relays at first, so that a failover does not connect every node to every origin. */
+private void probeForMonitoring(Callback<LogPosition> callback) {
+boolean healthy = freshness.getAgeSeconds() <= HeartbeatPoller.MAX_HEALTHY_AGE_SECONDS;
+(healthy ? relayProber : prober).probe(callback);
+}
+
+private void adoptHistory(LogPosition probe) {
     if (service != null) {
       service.close(createMismatchError(probe.historyId()));
     }
@@ -144,7 +151,7 @@ public final class CacheNode implements ConnectionHandler {
 
   private void updateView(ClusterView view) {
     if (control.updateView(view)) {
-      prober.updateView(view);
+      prober.updateView(view); relayProber.updateView(view);
       if (service != null) {
         service.applyView(view);
       }
