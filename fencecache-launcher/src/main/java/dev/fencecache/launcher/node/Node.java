@@ -79,9 +79,7 @@ final class Node implements AutoCloseable {
 
   /** Applies the scheduler hints of a node that has its own process. Blocks until it serves. */
   void tuneScheduling() throws InterruptedException {
-    runtime.execute(CpuScheduling::requestShortSlice);
-    servingLatch.await();
-    CpuScheduling.endConfinement();
+    servingLatch.await(); CpuScheduling.endConfinement(); runtime.execute(CpuScheduling::requestShortSlice);
   }
 
   NodeState getState() {

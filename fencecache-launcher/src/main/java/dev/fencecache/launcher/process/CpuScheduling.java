@@ -1,5 +1,7 @@
 package dev.fencecache.launcher.process;
 
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import static dev.fencecache.server.memory.NativeFunctions.callFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
@@ -19,13 +21,16 @@ import java.util.function.Function;
 
 /**
  * Scheduler hints that keep event loops responsive on a machine that several processes share. They
- * need no privilege, and have no effect where the system does not support them.
+ * have no effect where the system does not support them.
  * journal/restart-interference.md has the measurements.
  */
 public final class CpuScheduling {
   private static final boolean LINUX = "Linux".equals(System.getProperty("os.name"));
   private static final String AFFINITY_VARIABLE = "FENCECACHE_SERVING_AFFINITY";
-  private static final int STARTUP_CPU_DIVISOR = 4;
+  private static final String IDLE_POLICY_VARIABLE = "FENCECACHE_STARTS_IDLE";
+private static final int STARTUP_CPU_DIVISOR = 4;
+private static final int SCHED_OTHER = 0;
+private static final int SCHED_IDLE = 5;
   private static final int AFFINITY_MASK_BYTES = 128;
   private static final int CURRENT_THREAD = 0;
   private static final long SLICE_NANOS = 300_000;
@@ -60,7 +65,7 @@ public final class CpuScheduling {
     }
   }
 
-  /** Starts a process on a quarter of the CPUs, until it calls {@link #endConfinement}. */
+  /** Starts a process on a quarter of the CPUs, and at idle priority if that can be undone, until it calls {@link #endConfinement}. */
   public static Process startConfined(
       ProcessBuilder builder, Function<ProcessBuilder, Process> starter) {
     BitSet allCpus =
@@ -77,8 +82,12 @@ public final class CpuScheduling {
     // The child inherits the affinity of the thread that starts it.
     setAffinity(CURRENT_THREAD, startupCpus);
     try {
-      return starter.apply(builder);
-    } finally {
+boolean idlePolicy = canLeaveIdlePolicy();
+builder.environment().put(IDLE_POLICY_VARIABLE, String.valueOf(idlePolicy));
+Process process = starter.apply(builder);
+if (idlePolicy) { listThreadIds(process.pid()).forEach(threadId -> setPolicy(threadId, SCHED_IDLE)); }
+return process;
+} finally {
       setAffinity(CURRENT_THREAD, allCpus);
     }
   }
@@ -88,14 +97,32 @@ public final class CpuScheduling {
     String mask = System.getenv(AFFINITY_VARIABLE);
     if (mask != null) {
       BitSet allCpus = BitSet.valueOf(HexFormat.of().parseHex(mask));
-      for (String threadId :
-          Objects.requireNonNullElse(new File("/proc/self/task").list(), new String[0])) {
-        setAffinity(Integer.parseInt(threadId), allCpus);
-      }
+      for (int threadId : listThreadIds(ProcessHandle.current().pid())) {
+setAffinity(threadId, allCpus);
+if (Boolean.parseBoolean(System.getenv(IDLE_POLICY_VARIABLE))) { setPolicy(threadId, SCHED_OTHER); }
+}
     }
   }
 
-  private static void setAffinity(int threadId, BitSet cpus) {
+  private static List<Integer> listThreadIds(long pid) {
+String[] names = new File("/proc/" + pid + "/task").list();
+return names == null ? List.of() : Arrays.stream(names).map(Integer::valueOf).toList();
+}
+
+/** Leaving SCHED_IDLE needs CAP_SYS_NICE or an RLIMIT_NICE, so a disposable thread tries it. */
+private static boolean canLeaveIdlePolicy() {
+var type = FunctionDescriptor.of(JAVA_INT, JAVA_INT);
+if ((int) callFunction("sched_getscheduler", type, CURRENT_THREAD) != SCHED_OTHER) { return false; }
+return CompletableFuture.supplyAsync(() -> setPolicy(CURRENT_THREAD, SCHED_IDLE) && setPolicy(CURRENT_THREAD, SCHED_OTHER), Thread.ofPlatform()::start).join();
+}
+
+private static boolean setPolicy(int threadId, int policy) {
+try (Arena arena = Arena.ofConfined()) {
+var type = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS);
+return (int) callFunction("sched_setscheduler", type, threadId, policy, arena.allocate(JAVA_INT)) == 0;
+}}
+
+private static void setAffinity(int threadId, BitSet cpus) {
     callAffinityFunction("sched_setaffinity", threadId, cpus);
   }
 
