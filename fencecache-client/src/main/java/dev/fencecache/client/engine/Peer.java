@@ -107,8 +107,10 @@ final class Peer implements ConnectionHandler {
   private void abandonCalls(String cause) {
     List<Call> abandoned = List.copyOf(calls.values());
     calls.clear();
-    abandoned.forEach(deadlines::cancel);
-    abandoned.forEach(call -> call.onLoss("node=" + member.id() + " " + cause));
+    for (Call call : abandoned) {
+      deadlines.cancel(call);
+      call.onLoss("node=" + member.id() + " " + cause);
+    }
   }
 
   void close() {

@@ -20,6 +20,7 @@ public final class PeerLink {
   private final Member member;
   private final ConnectionHandler handler;
   private final ConnectionHandler listener = new Listener();
+  private final Runnable reconnectTask = this::openConnection;
   private Connection connection;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private boolean open;
@@ -98,9 +99,7 @@ public final class PeerLink {
       if (closed) {
         return;
       }
-      context.schedule(
-          context.getRandom().nextLong(backoffNanos / 2, backoffNanos),
-          PeerLink.this::openConnection);
+      context.schedule(context.getRandom().nextLong(backoffNanos / 2, backoffNanos), reconnectTask);
       backoffNanos = Math.min(MAX_BACKOFF_NANOS, backoffNanos * 2);
       handler.onClose(source);
     }

@@ -79,7 +79,9 @@ final class Node implements AutoCloseable {
 
   /** Applies the scheduler hints of a node that has its own process. Blocks until it serves. */
   void tuneScheduling() throws InterruptedException {
-    servingLatch.await(); CpuScheduling.endConfinement(); runtime.execute(CpuScheduling::requestShortSlice);
+    servingLatch.await();
+    CpuScheduling.endConfinement();
+    runtime.execute(CpuScheduling::requestShortSlice);
   }
 
   NodeState getState() {

@@ -1,7 +1,5 @@
 package dev.fencecache.launcher.process;
 
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import static dev.fencecache.server.memory.NativeFunctions.callFunction;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
@@ -15,22 +13,23 @@ import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
  * Scheduler hints that keep event loops responsive on a machine that several processes share. They
- * have no effect where the system does not support them.
- * journal/restart-interference.md has the measurements.
+ * have no effect where the system does not support them. journal/restart-interference.md has the
+ * measurements.
  */
 public final class CpuScheduling {
   private static final boolean LINUX = "Linux".equals(System.getProperty("os.name"));
   private static final String AFFINITY_VARIABLE = "FENCECACHE_SERVING_AFFINITY";
   private static final String IDLE_POLICY_VARIABLE = "FENCECACHE_STARTS_IDLE";
-private static final int STARTUP_CPU_DIVISOR = 4;
-private static final int SCHED_OTHER = 0;
-private static final int SCHED_IDLE = 5;
+  private static final int STARTUP_CPU_DIVISOR = 4;
+  private static final int SCHED_OTHER = 0;
+  private static final int SCHED_IDLE = 5;
   private static final int AFFINITY_MASK_BYTES = 128;
   private static final int CURRENT_THREAD = 0;
   private static final long SLICE_NANOS = 300_000;
@@ -65,7 +64,10 @@ private static final int SCHED_IDLE = 5;
     }
   }
 
-  /** Starts a process on a quarter of the CPUs, and at idle priority if that can be undone, until it calls {@link #endConfinement}. */
+  /**
+   * Starts a process on a quarter of the CPUs, and at idle priority if that can be undone, until it
+   * calls {@link #endConfinement}.
+   */
   public static Process startConfined(
       ProcessBuilder builder, Function<ProcessBuilder, Process> starter) {
     BitSet allCpus =
@@ -82,12 +84,14 @@ private static final int SCHED_IDLE = 5;
     // The child inherits the affinity of the thread that starts it.
     setAffinity(CURRENT_THREAD, startupCpus);
     try {
-boolean idlePolicy = canLeaveIdlePolicy();
-builder.environment().put(IDLE_POLICY_VARIABLE, String.valueOf(idlePolicy));
-Process process = starter.apply(builder);
-if (idlePolicy) { listThreadIds(process.pid()).forEach(threadId -> setPolicy(threadId, SCHED_IDLE)); }
-return process;
-} finally {
+      boolean idlePolicy = canLeaveIdlePolicy();
+      builder.environment().put(IDLE_POLICY_VARIABLE, String.valueOf(idlePolicy));
+      Process process = starter.apply(builder);
+      if (idlePolicy) {
+        listThreadIds(process.pid()).forEach(threadId -> setPolicy(threadId, SCHED_IDLE));
+      }
+      return process;
+    } finally {
       setAffinity(CURRENT_THREAD, allCpus);
     }
   }
@@ -98,31 +102,41 @@ return process;
     if (mask != null) {
       BitSet allCpus = BitSet.valueOf(HexFormat.of().parseHex(mask));
       for (int threadId : listThreadIds(ProcessHandle.current().pid())) {
-setAffinity(threadId, allCpus);
-if (Boolean.parseBoolean(System.getenv(IDLE_POLICY_VARIABLE))) { setPolicy(threadId, SCHED_OTHER); }
-}
+        setAffinity(threadId, allCpus);
+        if (Boolean.parseBoolean(System.getenv(IDLE_POLICY_VARIABLE))) {
+          setPolicy(threadId, SCHED_OTHER);
+        }
+      }
     }
   }
 
   private static List<Integer> listThreadIds(long pid) {
-String[] names = new File("/proc/" + pid + "/task").list();
-return names == null ? List.of() : Arrays.stream(names).map(Integer::valueOf).toList();
-}
+    String[] names = new File("/proc/" + pid + "/task").list();
+    return names == null ? List.of() : Arrays.stream(names).map(Integer::valueOf).toList();
+  }
 
-/** Leaving SCHED_IDLE needs CAP_SYS_NICE or an RLIMIT_NICE, so a disposable thread tries it. */
-private static boolean canLeaveIdlePolicy() {
-var type = FunctionDescriptor.of(JAVA_INT, JAVA_INT);
-if ((int) callFunction("sched_getscheduler", type, CURRENT_THREAD) != SCHED_OTHER) { return false; }
-return CompletableFuture.supplyAsync(() -> setPolicy(CURRENT_THREAD, SCHED_IDLE) && setPolicy(CURRENT_THREAD, SCHED_OTHER), Thread.ofPlatform()::start).join();
-}
+  /** Leaving SCHED_IDLE needs CAP_SYS_NICE or an RLIMIT_NICE, so a disposable thread tries it. */
+  private static boolean canLeaveIdlePolicy() {
+    var type = FunctionDescriptor.of(JAVA_INT, JAVA_INT);
+    if ((int) callFunction("sched_getscheduler", type, CURRENT_THREAD) != SCHED_OTHER) {
+      return false;
+    }
+    return CompletableFuture.supplyAsync(
+            () -> setPolicy(CURRENT_THREAD, SCHED_IDLE) && setPolicy(CURRENT_THREAD, SCHED_OTHER),
+            Thread.ofPlatform()::start)
+        .join();
+  }
 
-private static boolean setPolicy(int threadId, int policy) {
-try (Arena arena = Arena.ofConfined()) {
-var type = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS);
-return (int) callFunction("sched_setscheduler", type, threadId, policy, arena.allocate(JAVA_INT)) == 0;
-}}
+  private static boolean setPolicy(int threadId, int policy) {
+    try (Arena arena = Arena.ofConfined()) {
+      var type = FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS);
+      return (int)
+              callFunction("sched_setscheduler", type, threadId, policy, arena.allocate(JAVA_INT))
+          == 0;
+    }
+  }
 
-private static void setAffinity(int threadId, BitSet cpus) {
+  private static void setAffinity(int threadId, BitSet cpus) {
     callAffinityFunction("sched_setaffinity", threadId, cpus);
   }
 

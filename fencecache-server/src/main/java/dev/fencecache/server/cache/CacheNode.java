@@ -1,11 +1,11 @@
 package dev.fencecache.server.cache;
 
-import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.link.FailoverProber;
 import dev.fencecache.core.link.HistoryTracker;
 import dev.fencecache.core.message.CacheMessage;
@@ -35,7 +35,7 @@ public final class CacheNode implements ConnectionHandler {
   private final MemorySegment memory;
   private final FailoverProber prober;
   private final FailoverProber relayProber;
-private final ControlService control;
+  private final ControlService control;
   private final HistoryTracker historyTracker;
   private final FreshnessMonitor freshness;
   private @Nullable CacheService service;
@@ -49,7 +49,11 @@ private final ControlService control;
     prober =
         new FailoverProber(context, view, List.of(Role.RELAY, Role.PRIMARY_GROUP, Role.REPLICA));
     relayProber = new FailoverProber(context, view, List.of(Role.RELAY));
-freshness = new FreshnessMonitor(context, this::probeForMonitoring, position -> service != null && service.hasReached(position));
+    freshness =
+        new FreshnessMonitor(
+            context,
+            this::probeForMonitoring,
+            position -> service != null && service.hasReached(position));
     control = new ControlService(context, view, prober);
     historyTracker = new HistoryTracker(context, prober, this::adoptHistory);
     context.getMetrics().registerGauge("memory_limit_bytes", () -> (double) memory.byteSize());
@@ -123,12 +127,12 @@ freshness = new FreshnessMonitor(context, this::probeForMonitoring, position -> 
   }
 
   /** Asks only relays at first, so that a failover does not connect every node to every origin. */
-private void probeForMonitoring(Callback<LogPosition> callback) {
-boolean healthy = freshness.getAgeSeconds() <= HeartbeatPoller.MAX_HEALTHY_AGE_SECONDS;
-(healthy ? relayProber : prober).probe(callback);
-}
+  private void probeForMonitoring(Callback<LogPosition> callback) {
+    boolean healthy = freshness.getAgeSeconds() <= HeartbeatPoller.MAX_HEALTHY_AGE_SECONDS;
+    (healthy ? relayProber : prober).probe(callback);
+  }
 
-private void adoptHistory(LogPosition probe) {
+  private void adoptHistory(LogPosition probe) {
     if (service != null) {
       service.close(createMismatchError(probe.historyId()));
     }
@@ -151,7 +155,8 @@ private void adoptHistory(LogPosition probe) {
 
   private void updateView(ClusterView view) {
     if (control.updateView(view)) {
-      prober.updateView(view); relayProber.updateView(view);
+      prober.updateView(view);
+      relayProber.updateView(view);
       if (service != null) {
         service.applyView(view);
       }

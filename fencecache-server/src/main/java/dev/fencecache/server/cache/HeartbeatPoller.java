@@ -20,9 +20,9 @@ import java.util.function.DoubleSupplier;
  */
 final class HeartbeatPoller {
   private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
-  
-// Longer than a failover of the primary, which polling does not shorten.
-static final double MAX_HEALTHY_AGE_SECONDS = 2.5;
+
+  // Longer than a failover of the primary, which polling does not shorten.
+  static final double MAX_HEALTHY_AGE_SECONDS = 2.5;
   // A node can also lag for reasons that heartbeats do not cure; it then polls only this often.
   private static final int CHECKS_PER_TRIAL = 8;
 
