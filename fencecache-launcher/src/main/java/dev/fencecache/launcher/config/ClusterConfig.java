@@ -193,7 +193,7 @@ public record ClusterConfig(
     private ByteSize storeHeap = ByteSize.ofMebibytes(4096);
 
     @JsonSetter(nulls = Nulls.FAIL)
-    private ByteSize storeMinLog = ByteSize.ofMebibytes(512);
+    private ByteSize storeMinLog = ByteSize.ofMebibytes(2048);
 
     @JsonSetter(nulls = Nulls.FAIL)
     private GatewayConfig gateway = GatewayConfig.DEFAULTS;

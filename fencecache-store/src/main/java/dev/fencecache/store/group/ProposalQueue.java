@@ -25,7 +25,9 @@ final class ProposalQueue {
   private static final int MAX_PROBES_PER_PROPOSAL = 100_000;
 
   /** The number of transactions in an entry at which the whole group commit window applies. */
-  private static final int FULL_WINDOW_TRANSACTION_COUNT = 10;
+  private static final int FULL_WINDOW_TRANSACTION_COUNT = 20;
+
+  private static final int CHECKS_PER_WINDOW = 5;
 
   private final NodeContext context;
   private final StoreSettings settings;
@@ -128,7 +130,20 @@ final class ProposalQueue {
     if (delayNanos <= 0 || isFirstProposalFull()) {
       context.execute(this::submitFirstProposal);
     } else {
-      context.schedule(delayNanos, this::submitFirstProposal);
+      long previousBytes = queuedBytes;
+      context.schedule(
+          Math.min(delayNanos, settings.groupCommitWindow().toNanos() / CHECKS_PER_WINDOW),
+          () -> checkArrivals(previousBytes));
+    }
+  }
+
+  /** Ends the window once no commit arrives: the writers may all be waiting for this proposal. */
+  private void checkArrivals(long previousBytes) {
+    if (queuedBytes == previousBytes) {
+      submitFirstProposal();
+    } else {
+      submitScheduled = false;
+      scheduleSubmit();
     }
   }
 

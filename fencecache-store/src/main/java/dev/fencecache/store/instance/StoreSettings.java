@@ -39,7 +39,7 @@ public record StoreSettings(
         readsPerSecond,
         Duration.ofSeconds(75),
         192L * MIB,
-        Duration.ofMillis(5),
+        Duration.ofMillis(10),
         MIB,
         64L * MIB,
         192L * MIB,

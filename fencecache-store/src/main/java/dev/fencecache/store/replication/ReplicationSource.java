@@ -168,6 +168,11 @@ public final class ReplicationSource implements ConnectionHandler {
   private Failure createFailure(Message request, ErrorCode code) {
     return new Failure(
         request.callId(),
-        RequestError.of(code, "cannot serve " + request + " in " + instance.getState()));
+        RequestError.of(
+            code,
+            "the source has mode="
+                + instance.getState().mode()
+                + " and position="
+                + instance.getState().position()));
   }
 }

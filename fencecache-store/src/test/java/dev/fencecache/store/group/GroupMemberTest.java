@@ -67,6 +67,23 @@ class GroupMemberTest {
   }
 
   @Test
+  void windowLastsOnlyWhileCommitsKeepArriving() {
+    for (int i = 0; i < 12; i++) {
+      startCommit();
+    }
+    Duration step = WINDOW.dividedBy(10);
+    network.runFor(step);
+    member.applyEntry(uncommittedEntries.remove());
+
+    startCommit();
+    network.runFor(step);
+    assertThat(uncommittedEntries).isEmpty();
+
+    network.runFor(step);
+    assertThat(uncommittedEntries).hasSize(1);
+  }
+
+  @Test
   void probeDoesNotJoinEntrySubmittedBeforeIt() {
     startCommit();
     network.runFor(WINDOW);

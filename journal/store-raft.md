@@ -1,0 +1,52 @@
+# Running Ratis over the cluster transport
+
+## Problem
+
+Apache Ratis 3.3.1 as shipped can lose an acknowledged write (a follower votes between its term check
+and its append), lets a member with an old disk vote, answers ReadIndex on a deposed leader, and does
+not refill a follower whose log has shrunk. A prototype over gRPC showed each of these. It failed over
+in 0.4 to 1.6 s, and gRPC would have needed its own port, TLS, authentication and fault injection.
+
+## Options
+
+| Option | Result |
+|---|---|
+| gRPC with interceptors (the prototype) | 133 to 175 µs of CPU per write for the three members, with no rows and no client. Vote and append run on different threads. |
+| Our transport behind the public RPC interface of Ratis (chosen) | 101 to 124 µs for the members, with rows, signing and a real client. The conditions differ, so this only shows that it is no worse. One port. Raft knows ids only, so a member can move. |
+
+With the calls in our hands, two of the planned additions became simpler:
+
+- **Lost write.** A member serves one call at a time, so no vote can overtake an append. The term
+  recheck on the reply stays as a second defense. The model showed that the recheck alone is not enough.
+- **Shorter log.** The plan was to transfer leadership. Our appender just resumes where the follower
+  says its log ends, with no election.
+
+Failure detection is ours too: heartbeats between event loops, and an immediate election by the follower
+with the longer log once both have lost the leader. The election timeouts of Ratis could then be long
+(0.9 to 1.5 s), so that a slow sync does not depose a leader.
+
+**Wrong guess:** that a killed leader would be replaced in 20 ms. The slowest commit took 418 to 615 ms
+in four kills. In the two that were traced, the election began about 150 ms after the signal and took 15
+to 60 ms, and the first pass through the leader's code took 30 to 90 ms. The rest, 200 ms or more,
+was not traced. On a saturated machine the 300 ms timeout causes an occasional needless election.
+
+## Found by reading the source of Ratis
+
+| Behavior | Response |
+|---|---|
+| An append of entries that the follower already has is acknowledged before their sync. | Wait for the flush index. |
+| Entries found at start count as synced, although a killed process may not have synced them. | Sync the open segment first. |
+| Neither a received snapshot nor the directory of the vote file is synced. | Sync them before replying. |
+| After a snapshot install the log is empty, and until the reload a vote sees the old snapshot as the last entry. | Publish the new snapshot before the next call. |
+| A half-written entry in preallocated space fails the start, possibly on all members at once. | Verify the log first and truncate the torn entry. |
+| A snapshot chunk carries the server's current term, even after it has been deposed. | Check leadership after building each request. |
+| A failure to save the term or vote is only returned to the caller. | The process exits. |
+| Nothing commits without the leader's own sync, while its heartbeats continue. | The leader resigns. With its syncs delayed by `strace`, it began to after about 1 s in six of six trials. In five a commit succeeded during the stall. In the first it returned only as the stall ended, for a reason that was not found. |
+| A signal that precedes the wait is lost. | Our appender uses a semaphore. The thread that applies entries can still lose one, which costs up to 100 ms. |
+
+Comparing the code with `model/primary_group.pml` found one gap: the immediate election could start
+while the member's own append was in progress. It now takes the same lock as the calls.
+
+The fault tests with real processes found no lost write and no stale probe. The test of the lost-write
+race stalls a follower inside an append and checks that a vote request waits. Ratis has no injection
+point at the exact place of the race, so the loss itself is not reproduced.
