@@ -20,6 +20,14 @@
       <artifactId>fencecache-launcher</artifactId>
     </dependency>
     <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-workload</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>

@@ -1,5 +1,7 @@
 package dev.fencecache.cli;
 
+import dev.fencecache.cli.bench.BenchOperationsCommand;
+import dev.fencecache.cli.bench.BenchPeersCommand;
 import dev.fencecache.cli.postgres.BenchPostgresCommand;
 import dev.fencecache.cli.store.BenchStoreCommand;
 import picocli.CommandLine.Command;
@@ -9,6 +11,8 @@ import picocli.CommandLine.Command;
     name = "bench",
     description = "Run a benchmark.",
     subcommands = {
+      BenchPeersCommand.class,
+      BenchOperationsCommand.class,
       BenchStoreCommand.class,
       BenchPostgresCommand.class,
       BenchRelayCommand.class,

@@ -24,7 +24,8 @@ class ArchitectureTest {
   private static final List<List<String>> LAYERS =
       List.of(
           List.of("cli"),
-          List.of("workload", "simulator", "benchmarks"),
+          List.of("benchmarks"),
+          List.of("workload", "simulator"),
           List.of("launcher"),
           List.of("gateway"),
           List.of("store", "postgres"),

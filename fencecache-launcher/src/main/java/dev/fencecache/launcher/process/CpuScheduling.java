@@ -70,10 +70,7 @@ public final class CpuScheduling {
    */
   public static Process startConfined(
       ProcessBuilder builder, Function<ProcessBuilder, Process> starter) {
-    BitSet allCpus =
-        LINUX
-            ? callAffinityFunction("sched_getaffinity", CURRENT_THREAD, new BitSet())
-            : new BitSet();
+    BitSet allCpus = getAllowedCpus();
     int cpuCount = allCpus.cardinality();
     if (cpuCount < 2 * STARTUP_CPU_DIVISOR) {
       return starter.apply(builder);
@@ -108,6 +105,23 @@ public final class CpuScheduling {
         }
       }
     }
+  }
+
+  /** Returns the CPUs that the current thread may use, or none if the system does not tell. */
+  public static BitSet getAllowedCpus() {
+    return LINUX
+        ? callAffinityFunction("sched_getaffinity", CURRENT_THREAD, new BitSet())
+        : new BitSet();
+  }
+
+  public static void pinCurrentThread(BitSet cpus) {
+    if (LINUX) {
+      setAffinity(CURRENT_THREAD, cpus);
+    }
+  }
+
+  public static void pinProcess(ProcessHandle process, BitSet cpus) {
+    listThreadIds(process.pid()).forEach(threadId -> setAffinity(threadId, cpus));
   }
 
   private static List<Integer> listThreadIds(long pid) {

@@ -1,0 +1,114 @@
+package dev.fencecache.benchmarks.peers;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.fencecache.benchmarks.harness.Dataset;
+import dev.fencecache.benchmarks.harness.InFlightWindow;
+import dev.fencecache.benchmarks.harness.LoadThreads;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.server.admin.Json;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.SplittableRandom;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+
+/**
+ * An application process that reads and writes Zipf-distributed rows as fast as it can. For each
+ * duration in milliseconds on standard input, it runs that long and prints a {@link Counts}.
+ */
+public final class ApplicationMain {
+  private static final double ZIPF_EXPONENT = 0.99;
+  private static final double WRITES_PER_READ = 0.015;
+  private static final int MAX_READS_IN_FLIGHT = 128;
+  private static final int MAX_WRITES_IN_FLIGHT = 2048;
+  private static final int TRACE_IDS_PER_ROW = 16;
+  private static final int READS_PER_CLOCK_CHECK = 64;
+
+  record Counts(long readCount, long localHitCount) {}
+
+  private final Dataset rows;
+  private final RowClient client;
+  private final int[] trace;
+
+  private ApplicationMain(Dataset rows, RowClient client) {
+    this.rows = rows;
+    this.client = client;
+    int rowCount = rows.getRowCount();
+    // Multiplying by a prime scatters the popular rows over the order of insertion.
+    trace =
+        RejectionInversionZipfSampler.of(new SplittableRandom(1)::nextLong, rowCount, ZIPF_EXPONENT)
+            .samples((long) TRACE_IDS_PER_ROW * rowCount)
+            .map(rank -> (int) ((long) rank * Integer.MAX_VALUE % rowCount))
+            .toArray();
+  }
+
+  /** Takes the library, its port or configuration file, the row count and the local entry count. */
+  public static void main(String[] arguments) {
+    try {
+      serveRuns(
+          ClientLibrary.valueOf(arguments[0]),
+          arguments[1],
+          PeerBenchmark.createRows(Integer.parseInt(arguments[2])),
+          Integer.parseInt(arguments[3]));
+      System.exit(0);
+    } catch (IOException | RuntimeException e) {
+      System.err.println("library=" + arguments[0] + " failed: " + e);
+      System.exit(1);
+    }
+  }
+
+  private static void serveRuns(
+      ClientLibrary library, String address, Dataset rows, int localEntryCount) throws IOException {
+    var application =
+        new ApplicationMain(
+            rows,
+            switch (library) {
+              case FENCECACHE ->
+                  new FenceCacheRowClient(Deployment.load(Path.of(address)), rows, localEntryCount);
+              case LETTUCE, LETTUCE_BATCHING ->
+                  new LettuceRowClient(
+                      Integer.parseInt(address),
+                      rows,
+                      localEntryCount,
+                      library == ClientLibrary.LETTUCE_BATCHING);
+              case JEDIS -> new JedisRowClient(Integer.parseInt(address), rows);
+            });
+    int threadCount = library == ClientLibrary.JEDIS ? JedisRowClient.THREAD_COUNT : 1;
+    var input = new BufferedReader(new InputStreamReader(System.in, US_ASCII));
+    for (String line; (line = input.readLine()) != null; ) {
+      Duration duration = Duration.ofMillis(Long.parseLong(line));
+      long previousHitCount = application.client.getLocalHitCount();
+      long readCount = LoadThreads.sumResults(threadCount, () -> application.runLoad(duration));
+      var counts = new Counts(readCount, application.client.getLocalHitCount() - previousHitCount);
+      System.out.println(new String(Json.formatCompact(counts), US_ASCII));
+    }
+  }
+
+  private long runLoad(Duration duration) {
+    var reads = new InFlightWindow(MAX_READS_IN_FLIGHT);
+    var writes = new InFlightWindow(MAX_WRITES_IN_FLIGHT);
+    long firstIndex = ThreadLocalRandom.current().nextInt(trace.length);
+    long readCount = 0;
+    long startNanos = System.nanoTime();
+    do {
+      startCalls(trace[(int) ((firstIndex + readCount) % trace.length)], reads, writes);
+    } while (++readCount % READS_PER_CLOCK_CHECK != 0
+        || System.nanoTime() - startNanos < duration.toNanos());
+    reads.waitUntilEmpty();
+    writes.waitUntilEmpty();
+    return readCount;
+  }
+
+  private void startCalls(int readId, InFlightWindow reads, InFlightWindow writes) {
+    reads.startCall(() -> client.readRow(readId));
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    if (random.nextDouble() < WRITES_PER_READ) {
+      int id = trace[random.nextInt(trace.length)];
+      writes.startCall(() -> client.writeRow(id, rows.createValue(id, random.nextLong())));
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package dev.fencecache.benchmarks.peers;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.fencecache.benchmarks.harness.Dataset;
+import dev.fencecache.launcher.config.MemberConfig;
+import io.lettuce.core.RedisClient;
+import io.lettuce.core.RedisURI;
+import io.lettuce.core.TrackingArgs;
+import io.lettuce.core.api.StatefulRedisConnection;
+import io.lettuce.core.codec.ByteArrayCodec;
+import io.lettuce.core.codec.RedisCodec;
+import io.lettuce.core.codec.StringCodec;
+import io.lettuce.core.resource.ClientResources;
+import io.lettuce.core.resource.NettyCustomizer;
+import io.netty.channel.Channel;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** Asynchronous Lettuce, optionally with a Caffeine cache that server-side tracking invalidates. */
+final class LettuceRowClient implements RowClient {
+  private final Dataset rows;
+  private final StatefulRedisConnection<String, byte[]> reader;
+  private final StatefulRedisConnection<String, byte[]> writer;
+  private final @Nullable AsyncCache<String, byte[]> localCache;
+  private final LongAdder localHitCount = new LongAdder();
+
+  /**
+   * With {@code batching}, commands issued together share a system call; by default each has its
+   * own.
+   */
+  LettuceRowClient(int port, Dataset rows, long localEntryCount, boolean batching) {
+    this.rows = rows;
+    ClientResources.Builder resources = ClientResources.builder();
+    if (batching) {
+      resources.nettyCustomizer(
+          new NettyCustomizer() {
+            @Override
+            public void afterChannelInitialized(Channel channel) {
+              channel
+                  .pipeline()
+                  .addFirst(
+                      new FlushConsolidationHandler(
+                          FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true));
+            }
+          });
+    }
+    RedisClient client =
+        RedisClient.create(resources.build(), RedisURI.create(MemberConfig.LOOPBACK_HOST, port));
+    RedisCodec<String, byte[]> codec = RedisCodec.of(StringCodec.ASCII, ByteArrayCodec.INSTANCE);
+    reader = client.connect(codec);
+    writer = client.connect(codec);
+    localCache = localEntryCount == 0 ? null : createTrackedCache(reader, localEntryCount);
+  }
+
+  @Override
+  public CompletableFuture<?> readRow(int id) {
+    String key = rows.formatKey(id);
+    CompletableFuture<byte[]> future = localCache == null ? null : localCache.getIfPresent(key);
+    if (future != null) {
+      localHitCount.increment();
+    } else if (localCache != null) {
+      future = localCache.get(key, (_, _) -> reader.async().get(key).toCompletableFuture());
+    } else {
+      future = reader.async().get(key).toCompletableFuture();
+    }
+    return future.thenAccept(
+        value -> rows.checkValue(id, value == null ? null : ByteBuffer.wrap(value)));
+  }
+
+  @Override
+  public CompletableFuture<?> writeRow(int id, byte[] value) {
+    return writer.async().set(rows.formatKey(id), value).toCompletableFuture();
+  }
+
+  @Override
+  public long getLocalHitCount() {
+    return localHitCount.sum();
+  }
+
+  private static AsyncCache<String, byte[]> createTrackedCache(
+      StatefulRedisConnection<String, byte[]> connection, long entryCount) {
+    AsyncCache<String, byte[]> cache =
+        Caffeine.newBuilder().maximumSize(entryCount).executor(Runnable::run).buildAsync();
+    connection.addListener(
+        message -> {
+          if (message.getType().equals("invalidate")
+              && message.getContent(StringCodec.ASCII::decodeKey).get(1) instanceof List<?> keys) {
+            keys.forEach(cache.asMap()::remove);
+          }
+        });
+    connection.sync().clientTracking(TrackingArgs.Builder.enabled());
+    return cache;
+  }
+}

@@ -1,0 +1,58 @@
+package dev.fencecache.benchmarks.peers;
+
+import dev.fencecache.core.codec.MessageCodec;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.HandshakeMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.transport.AccessPolicy;
+import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/** The protocol of a fencecache cache node. */
+final class NodeProtocol implements WireProtocol {
+  private static final int PROTOCOL_VERSION = 1;
+
+  private final MessageCodec codec = new MessageCodec();
+  private final long historyId;
+
+  NodeProtocol(long historyId) {
+    this.historyId = historyId;
+  }
+
+  @Override
+  public void writeHandshake(ByteBuf output) {
+    writeFrame(
+        output,
+        new HandshakeMessage.Hello(PROTOCOL_VERSION, "client-benchmark", AccessPolicy.ANONYMOUS));
+  }
+
+  @Override
+  public void writeGet(ByteBuf output, byte[] key) {
+    writeFrame(output, new CacheMessage.Get(1, Key.wrap(key), historyId, 1));
+  }
+
+  @Override
+  public Reply readReply(ByteBuf input, Consumer<ByteBuffer> valueConsumer) {
+    if (input.readableBytes() < Integer.BYTES
+        || input.readableBytes() < Integer.BYTES + input.getInt(input.readerIndex())) {
+      return Reply.INCOMPLETE;
+    }
+    Message message = codec.decodeMessage(input.readSlice(input.readInt()));
+    if (message instanceof HandshakeMessage.HelloReply) {
+      return readReply(input, valueConsumer);
+    }
+    if (message instanceof CacheMessage.Hit hit && hit.answer().value() instanceof byte[] value) {
+      valueConsumer.accept(ByteBuffer.wrap(value));
+      return Reply.HIT;
+    }
+    return Reply.NO_VALUE;
+  }
+
+  private void writeFrame(ByteBuf output, Message message) {
+    int startIndex = output.writerIndex();
+    codec.encodeMessage(message, output.writeInt(0));
+    output.setInt(startIndex, output.writerIndex() - startIndex - Integer.BYTES);
+  }
+}

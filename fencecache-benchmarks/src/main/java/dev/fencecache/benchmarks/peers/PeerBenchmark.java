@@ -1,0 +1,185 @@
+package dev.fencecache.benchmarks.peers;
+
+import dev.fencecache.benchmarks.harness.BenchmarkCluster;
+import dev.fencecache.benchmarks.harness.CpuMeter;
+import dev.fencecache.benchmarks.harness.Dataset;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.workload.peer.PeerProgram;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+
+/** Compares fencecache with Valkey and memcached on equal CPUs, memory, page size and data. */
+public final class PeerBenchmark {
+  private static final int VALUE_BYTES = 1024;
+  private static final int ROWS_PER_LOCAL_ENTRY = 10;
+  private static final int MAX_GATEWAY_ROW_COUNT = 100_000;
+  private static final long MIN_MEMORY_BYTES = 128L << 20;
+  private static final int MAX_FILL_PASS_COUNT = 10;
+
+  private final PeerSettings settings;
+  private final Dataset rows;
+  private final BenchmarkCluster cluster;
+  private final Endpoint node;
+
+  private PeerBenchmark(PeerSettings settings, BenchmarkCluster cluster) {
+    this.settings = settings;
+    this.cluster = cluster;
+    rows = createRows(settings.rowCount());
+    node = createNodeEndpoint(cluster, cluster.commitRows(rows));
+  }
+
+  /** Runs the selected comparisons. A wrong or missing answer ends them with an exception. */
+  public static void runComparisons(PeerSettings settings, Consumer<Comparison> resultConsumer) {
+    List<ComparisonKind> timedKinds =
+        settings.kinds().stream()
+            .filter(kind -> kind != ComparisonKind.ENTRY_OVERHEAD)
+            .sorted()
+            .toList();
+    if (!timedKinds.isEmpty()) {
+      try (var cluster =
+          new BenchmarkCluster(settings.layout(), computeMemoryBytes(settings), false)) {
+        var benchmark = new PeerBenchmark(settings, cluster);
+        timedKinds.forEach(kind -> resultConsumer.accept(benchmark.compareSpeed(kind)));
+      }
+    }
+    if (settings.kinds().contains(ComparisonKind.ENTRY_OVERHEAD)) {
+      resultConsumer.accept(EntryOverhead.compareServers(settings));
+    }
+  }
+
+  static Dataset createRows(int rowCount) {
+    return new Dataset("row:", rowCount, _ -> VALUE_BYTES);
+  }
+
+  static Endpoint createNodeEndpoint(BenchmarkCluster cluster, long historyId) {
+    return new Endpoint(
+        "fencecache",
+        cluster.listProcesses(Role.CACHE).getFirst(),
+        cluster.getMember(Role.CACHE).port(),
+        new NodeProtocol(historyId));
+  }
+
+  private static long computeMemoryBytes(PeerSettings settings) {
+    return Math.max(MIN_MEMORY_BYTES, 2L * VALUE_BYTES * settings.rowCount());
+  }
+
+  private Comparison compareSpeed(ComparisonKind kind) {
+    cluster.unpinNodes();
+    fillNode();
+    // A cache node's entries are on huge pages, and a gateway's heap is not.
+    boolean hugePages = kind != ComparisonKind.GATEWAY_RESP;
+    try (var valkey =
+        new RunningPeer(PeerProgram.VALKEY, computeMemoryBytes(settings), hugePages, settings)) {
+      return switch (kind) {
+        case CLIENT_NEAR_CACHE ->
+            compareClients(kind, valkey, rows.getRowCount() / ROWS_PER_LOCAL_ENTRY);
+        case CLIENT_REMOTE -> compareClients(kind, valkey, 0);
+        case NODE_DEPTH_16 -> compareNodes(kind, valkey, 16);
+        case NODE_DEPTH_1 -> compareNodes(kind, valkey, 1);
+        case GATEWAY_RESP -> compareGateway(valkey);
+        case ENTRY_OVERHEAD -> throw new IllegalArgumentException("kind=" + kind + " is not timed");
+      };
+    }
+  }
+
+  /** Repeats the reads because a client that finds the node slow bypasses it without a fill. */
+  private void fillNode() {
+    for (int passCount = 0;
+        node.findCachedIds(rows).cardinality() < rows.getRowCount();
+        passCount++) {
+      if (passCount == MAX_FILL_PASS_COUNT) {
+        throw new IllegalStateException("the cache node lacks rows after pass_count=" + passCount);
+      }
+      cluster.readRows(rows);
+    }
+  }
+
+  private Comparison compareClients(ComparisonKind kind, RunningPeer valkey, int localEntryCount) {
+    valkey.storeRows(rows);
+    var applications = new ArrayList<ApplicationProcess>();
+    try {
+      var contenders = new ArrayList<Contender>();
+      for (ClientLibrary library : ClientLibrary.values()) {
+        // Jedis's own client-side cache refuses to work with Valkey.
+        if (library == ClientLibrary.JEDIS && localEntryCount > 0) {
+          continue;
+        }
+        boolean ours = library == ClientLibrary.FENCECACHE;
+        String address =
+            ours
+                ? cluster.getDeployment().configFile().toString()
+                : String.valueOf(valkey.getEndpoint().port());
+        var application = new ApplicationProcess(library, address, localEntryCount, settings);
+        applications.add(application);
+        contenders.add(
+            ours
+                ? application.createContender(
+                    cluster.listProcesses(Role.CACHE, Role.RELAY),
+                    cluster.listProcesses(Role.PRIMARY_GROUP))
+                : application.createContender(List.of(valkey.getEndpoint().process()), List.of()));
+      }
+      contenders.forEach(contender -> contender.warmUp(settings.warmupDuration()));
+      cluster.pinNodes(1);
+      return Comparison.measureContenders(kind, contenders, settings);
+    } finally {
+      applications.forEach(ApplicationProcess::close);
+    }
+  }
+
+  private Comparison compareNodes(ComparisonKind kind, RunningPeer valkey, int depth) {
+    try (var memcached =
+        new RunningPeer(PeerProgram.MEMCACHED, computeMemoryBytes(settings), true, settings)) {
+      valkey.storeRows(rows);
+      memcached.storeRows(rows);
+      return compareHitRates(
+          kind, List.of(node, valkey.getEndpoint(), memcached.getEndpoint()), rows, depth);
+    }
+  }
+
+  private Comparison compareGateway(RunningPeer valkey) {
+    Dataset localRows = rows.selectFirstRows(Math.min(rows.getRowCount(), MAX_GATEWAY_ROW_COUNT));
+    var gateway =
+        new Endpoint(
+            "fencecache",
+            cluster.listProcesses(Role.GATEWAY).getFirst(),
+            Objects.requireNonNull(cluster.getMember(Role.GATEWAY).respPort()),
+            TextProtocol.RESP);
+    valkey.storeRows(localRows);
+    return compareHitRates(
+        ComparisonKind.GATEWAY_RESP, List.of(gateway, valkey.getEndpoint()), localRows, 16);
+  }
+
+  private Comparison compareHitRates(
+      ComparisonKind kind, List<Endpoint> endpoints, Dataset readRows, int depth) {
+    List<Contender> contenders =
+        endpoints.stream()
+            .map(
+                endpoint ->
+                    new Contender(
+                        endpoint.name(),
+                        duration -> measureHitRate(endpoint, readRows, depth, duration)))
+            .toList();
+
+    contenders.getFirst().warmUp(settings.warmupDuration());
+    cluster.pinNodes(1);
+    return Comparison.measureContenders(kind, contenders, settings);
+  }
+
+  private Contender.Run measureHitRate(
+      Endpoint endpoint, Dataset readRows, int depth, Duration duration) {
+    var meter = new CpuMeter(List.of(endpoint.process()));
+    long hitCount = endpoint.runReadLoad(readRows, depth, duration, settings.layout());
+    double cpuMicros = meter.readNonzeroMicros();
+    return new Contender.Run(
+        (double) hitCount * 1e6 / cpuMicros,
+        Map.of(
+            "busy_share",
+            cpuMicros * 1e3 / (double) duration.toNanos(),
+            "huge_page_share",
+            endpoint.readHugePageShare()));
+  }
+}

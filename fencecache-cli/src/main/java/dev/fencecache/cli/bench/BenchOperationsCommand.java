@@ -1,0 +1,60 @@
+package dev.fencecache.cli.bench;
+
+import dev.fencecache.benchmarks.operations.OperationsBenchmark;
+import dev.fencecache.cli.Console;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.launcher.config.ByteSize;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs an {@link OperationsBenchmark}. */
+@Command(
+    name = "operations",
+    description = "Measure the latency and CPU cost of each kind of call at several value sizes.")
+public final class BenchOperationsCommand implements Callable<Integer> {
+  @Mixin Console console = new Console();
+
+  @Option(names = "--value-bytes", split = ",", paramLabel = "SIZE", description = "Value sizes.")
+  List<Integer> valueSizes =
+      new ArrayList<>(List.of(100, 1024, 100 * 1024, Limits.MAX_VALUE_BYTES));
+
+  @Option(
+      names = "--cores",
+      split = ",",
+      paramLabel = "COUNT",
+      description = "CPU counts of the cache node.")
+  List<Integer> coreCounts = new ArrayList<>(List.of(1, 2, 4, 8));
+
+  @Option(names = "--table-size", description = "Total size of the rows of each value size.")
+  ByteSize tableSize = ByteSize.ofMebibytes(64);
+
+  @Option(names = "--tls", description = "Use TLS on every link.")
+  boolean tls;
+
+  @Option(names = "--run-ms", description = "Length of each measurement and of its warm-up.")
+  int runMillis = 1000;
+
+  @Override
+  public Integer call() {
+    valueSizes.forEach(size -> Limits.checkRange("--value-bytes", size, 1, Limits.MAX_VALUE_BYTES));
+    coreCounts.forEach(count -> Limits.checkRange("--cores", count, 1, 1024));
+    Limits.checkRange("--table-size", tableSize.byteCount(), 1, 1L << 30);
+    Limits.checkRange("--run-ms", runMillis, 10, 600_000);
+    int availableCount = Runtime.getRuntime().availableProcessors();
+    OperationsBenchmark.runBenchmark(
+        new OperationsBenchmark.Settings(
+            valueSizes,
+            coreCounts.stream().map(count -> Math.min(count, availableCount)).distinct().toList(),
+            tableSize.byteCount(),
+            tls,
+            Duration.ofMillis(runMillis)),
+        console.getOut()::println);
+    return ExitCode.OK;
+  }
+}
