@@ -114,7 +114,7 @@ class RoutingTest {
   }
 
   @Test
-  void sendsWritesButNoReadsToRestartedNodeUntilItAnswersPings() {
+  void sendsWritesButNoReadsToRestartedNodeUntilItsSlowStartEnds() {
     String ownerId = cluster.getOwner("a", 0).process.getNodeId();
     cluster.getNode(ownerId).process.kill();
     var restarted = new FakeNode(cluster, ownerId);
@@ -131,6 +131,10 @@ class RoutingTest {
 
     restarted.refusalPolicy = message -> null;
     cluster.advanceMillis(300);
+    cluster.readText(client, "a");
+    assertThat(restarted.listReceived(CacheMessage.Get.class)).isEmpty();
+
+    cluster.advanceMillis(90_000);
     cluster.readText(client, "a");
     assertThat(restarted.listReceived(CacheMessage.Get.class)).hasSize(1);
   }

@@ -57,6 +57,11 @@ final class Peer implements ConnectionHandler {
     return isConnected() && !health.isSuspected();
   }
 
+  /** Returns whether the peer is responsive and has not started recently. */
+  boolean isWarm() {
+    return isResponsive() && !health.isInSlowStart();
+  }
+
   /** Returns whether the peer is responsive, or has stalled too briefly to give up on it. */
   boolean isWorthAwaiting() {
     return isConnected() && !health.hasLastingSuspicion();

@@ -4,7 +4,9 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Detects a paused, cut-off or slow peer. A slow call alone proves little, since it may be waiting
@@ -19,6 +21,12 @@ final class PeerHealth extends DeadlineQueue.Entry {
   /** Collection pauses and scheduling delays are shorter than this. */
   private static final long LASTING_SUSPICION_NANOS = Duration.ofMillis(40).toNanos();
 
+  /**
+   * Each client returns to a restarted node at a random time within this period. The node's load
+   * then rises gradually while its JVM compiles.
+   */
+  private static final long SLOW_START_NANOS = Duration.ofSeconds(90).toNanos();
+
   private enum State {
     HEALTHY,
     /** A call was slow, and a ping is in flight. */
@@ -32,8 +40,10 @@ final class PeerHealth extends DeadlineQueue.Entry {
   private final NodeContext context;
   private final DeadlineQueue deadlines;
   private final Peer peer;
+  private final Runnable slowStartEndTask = () -> this.slowStartTimer = null;
   private State state = State.HEALTHY;
   private boolean starting;
+  private @Nullable Timer slowStartTimer;
   private long suspectedAtNanos;
   private long pongAtNanos;
   private long pingLatencyNanos;
@@ -56,6 +66,10 @@ final class PeerHealth extends DeadlineQueue.Entry {
 
   boolean hasLastingSuspicion() {
     return starting || (isSuspected() && readNanos() - suspectedAtNanos > LASTING_SUSPICION_NANOS);
+  }
+
+  boolean isInSlowStart() {
+    return slowStartTimer != null;
   }
 
   void checkPeer() {
@@ -82,7 +96,14 @@ final class PeerHealth extends DeadlineQueue.Entry {
   }
 
   private void clearSuspicion() {
-    starting = false;
+    if (starting) {
+      starting = false;
+      if (slowStartTimer != null) {
+        slowStartTimer.cancel();
+      }
+      slowStartTimer =
+          context.schedule(context.getRandom().nextLong(SLOW_START_NANOS), slowStartEndTask);
+    }
     state = State.HEALTHY;
     deadlines.cancel(this);
   }

@@ -27,6 +27,7 @@ final class Router {
   private static final Duration SLOW_PRIMARY_LATENCY = Duration.ofMillis(100);
 
   // Linked in advance: doing so at the first node failure deoptimizes the read path.
+  private static final Predicate<Peer> IS_RESPONSIVE = Peer::isResponsive;
   private static final Predicate<Peer> IS_WORTH_AWAITING = Peer::isWorthAwaiting;
   private static final Predicate<Peer> IS_REACHABLE = Peer::isReachable;
 
@@ -126,7 +127,8 @@ final class Router {
 
   /** Like {@link #selectRank}, among the responsive nodes that keep the slot's values. */
   int findResponsiveCopy(Peer[] nodes, int excludedRanks) {
-    return findRank(nodes, view.copyCount(), excludedRanks, Peer::isResponsive);
+    int rank = findRank(nodes, view.copyCount(), excludedRanks, Peer::isWarm);
+    return rank == NO_RANK ? findRank(nodes, view.copyCount(), excludedRanks, IS_RESPONSIVE) : rank;
   }
 
   List<ReplicaState> getReplicas() {
