@@ -54,9 +54,9 @@ public final class JvmOptions {
                   "-XX:ActiveProcessorCount=1");
         });
     if (role == Role.CACHE) {
-      // Each JVM compiles the same code. With more nodes than processors, the optimizing compiler
+      // Each JVM compiles the same code. With many nodes per processor, the optimizing compiler
       // occupies the machine for minutes, and no node receives enough requests to repay it.
-      if (SharedHost.isOversubscribed(config)) {
+      if (SharedHost.isTooCrowdedToOptimize(config)) {
         options.add("-XX:TieredStopAtLevel=1");
       }
       options.addAll(AotCache.getOptions(List.copyOf(options), config.tls()));

@@ -3,6 +3,7 @@ package dev.fencecache.launcher;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.transport.NettyRuntime;
 import java.time.Duration;
 
 /**
@@ -10,22 +11,34 @@ import java.time.Duration;
  * journal/one-machine.md has the measurements.
  */
 public final class SharedHost {
+  private static final int MAX_OPTIMIZED_NODES_PER_PROCESSOR = 3;
+
   private SharedHost() {}
 
-  public static boolean isOversubscribed(ClusterConfig config) {
-    return config.getMembers(Role.CACHE).stream().filter(MemberConfig::isLoopbackOnly).count()
-        > Runtime.getRuntime().availableProcessors();
+  /**
+   * Returns whether the optimizing compilers of all cache nodes would occupy the machine for
+   * minutes.
+   */
+  static boolean isTooCrowdedToOptimize(ClusterConfig config) {
+    return countCacheNodesPerProcessor(config) > MAX_OPTIMIZED_NODES_PER_PROCESSOR;
   }
 
-  /** Returns how often a busy node polls its sockets, or zero if it polls on every event. */
-  public static Duration selectNodePollInterval(ClusterConfig config, Role role) {
-    return isOversubscribed(config)
-        ? Duration.ofNanos(role == Role.CACHE ? 1_500_000 : 500_000)
-        : Duration.ZERO;
+  public static void configureNodePacing(NettyRuntime runtime, ClusterConfig config, Role role) {
+    if (countCacheNodesPerProcessor(config) > 1) {
+      runtime.enablePacing(Duration.ofNanos(role == Role.CACHE ? 1_500_000 : 500_000), 1.8);
+    }
   }
 
-  /** Like {@link #selectNodePollInterval}, for a client on the same machine. */
-  public static Duration selectClientPollInterval(ClusterConfig config) {
-    return isOversubscribed(config) ? Duration.ofMillis(1) : Duration.ZERO;
+  /** A read waits for its client's poll at least twice, so a client needs a larger gain. */
+  public static void configureClientPacing(NettyRuntime runtime, ClusterConfig config) {
+    if (countCacheNodesPerProcessor(config) > 1) {
+      runtime.enablePacing(Duration.ofMillis(1), 5);
+    }
+  }
+
+  private static double countCacheNodesPerProcessor(ClusterConfig config) {
+    return (double)
+            config.getMembers(Role.CACHE).stream().filter(MemberConfig::isLoopbackOnly).count()
+        / Runtime.getRuntime().availableProcessors();
   }
 }

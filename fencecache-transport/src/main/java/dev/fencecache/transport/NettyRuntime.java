@@ -187,13 +187,13 @@ public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
   }
 
   /**
-   * Makes a busy event loop poll its sockets once per {@code interval}. That saves a fifth of its
-   * CPU and most scheduling delays, but adds up to {@code interval} to each message, so it is off
-   * by default. Turn it on where processes far outnumber processors; see journal/one-machine.md.
-   * Thread-safe.
+   * Makes the event loop poll its sockets once per {@code interval} while that collects {@code
+   * minEventsPerPoll} on average. That saves up to a fifth of its CPU and most scheduling delays,
+   * but adds up to {@code interval} to each message, so it is off by default. Turn it on where
+   * processes far outnumber processors; see journal/one-machine.md. Thread-safe.
    */
-  public void setPollInterval(Duration interval) {
-    execute(() -> eventLoop.setPollInterval(interval));
+  public void enablePacing(Duration interval, double minEventsPerPoll) {
+    execute(() -> eventLoop.enablePacing(interval, minEventsPerPoll));
   }
 
   /** Replaces the injected faults. Thread-safe. */

@@ -28,8 +28,8 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
         TASK_QUANTUM_MILLIS);
   }
 
-  void setPollInterval(Duration interval) {
-    pacer = interval.isZero() ? null : new PollPacer(interval.toNanos(), System.nanoTime());
+  void enablePacing(Duration interval, double minEventsPerPoll) {
+    pacer = new PollPacer(interval.toNanos(), minEventsPerPoll, System.nanoTime());
   }
 
   @Override

@@ -6,21 +6,22 @@ package dev.fencecache.transport;
  */
 final class PollPacer {
   private static final int INTERVALS_PER_WINDOW = 50;
-  private static final double START_EVENTS_PER_INTERVAL = 1.8;
-  private static final double STOP_EVENTS_PER_INTERVAL = 1.3;
+  private static final double STOP_RATIO = 0.7;
 
   /** If the events stop when polls are delayed, their sender is waiting for each reply. */
   private static final int SUSPENDED_WINDOW_COUNT = 10;
 
   private final long intervalNanos;
+  private final double minEventsPerPoll;
   private long polledAtNanos;
   private long windowStartNanos;
   private long windowEventCount;
   private int remainingSuspendedCount;
   private boolean pacing;
 
-  PollPacer(long intervalNanos, long nowNanos) {
+  PollPacer(long intervalNanos, double minEventsPerPoll, long nowNanos) {
     this.intervalNanos = intervalNanos;
+    this.minEventsPerPoll = minEventsPerPoll;
     this.windowStartNanos = nowNanos;
   }
 
@@ -38,12 +39,12 @@ final class PollPacer {
     double eventsPerInterval = (double) (windowEventCount * intervalNanos) / (double) windowNanos;
     windowStartNanos = startNanos;
     windowEventCount = 0;
-    if (pacing && eventsPerInterval < STOP_EVENTS_PER_INTERVAL) {
+    if (pacing && eventsPerInterval < STOP_RATIO * minEventsPerPoll) {
       pacing = false;
       remainingSuspendedCount = SUSPENDED_WINDOW_COUNT;
     } else if (remainingSuspendedCount > 0) {
       remainingSuspendedCount--;
-    } else if (eventsPerInterval > START_EVENTS_PER_INTERVAL) {
+    } else if (eventsPerInterval > minEventsPerPoll) {
       pacing = true;
     }
   }

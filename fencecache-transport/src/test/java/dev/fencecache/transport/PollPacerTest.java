@@ -9,7 +9,7 @@ class PollPacerTest {
   private static final long DURATION_NANOS = 10_000 * INTERVAL_NANOS;
   private static final long EVENT_GAP_NANOS = INTERVAL_NANOS / 10;
 
-  private final PollPacer pacer = new PollPacer(INTERVAL_NANOS, 0);
+  private final PollPacer pacer = new PollPacer(INTERVAL_NANOS, 2, 0);
 
   @Test
   void pollsOncePerIntervalUnderOpenLoopLoad() {

@@ -61,8 +61,7 @@ final class Node implements AutoCloseable {
             deployment.createNodeTransportSettings(nodeId).withCodec(StoreCodec.createCodec()));
     try {
       runtime.setFaults(faults);
-      runtime.setPollInterval(
-          SharedHost.selectNodePollInterval(deployment.config(), member.role()));
+      SharedHost.configureNodePacing(runtime, deployment.config(), member.role());
       server = serverFactory.apply(new NodeEnvironment(deployment, member, runtime, dataDirectory));
       runtime.execute(this::checkReadiness);
 

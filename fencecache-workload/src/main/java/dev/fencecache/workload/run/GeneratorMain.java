@@ -77,7 +77,7 @@ public final class GeneratorMain {
   private void generateLoad(
       RunPlan plan, Deployment deployment, int clientIndex, SharedRing ring, boolean restarted) {
     Workload workload = plan.options().parseWorkload();
-    runtime.setPollInterval(SharedHost.selectClientPollInterval(deployment.config()));
+    SharedHost.configureClientPacing(runtime, deployment.config());
     faultsReceived.join();
     CpuScheduling.requestShortSlice();
     runtime.execute(CpuScheduling::requestShortSlice);

@@ -15,8 +15,8 @@ final class FenceCacheSystem implements SystemUnderTest {
   private static final int MAX_CACHE_NODES_PER_RELAY = 32;
   private static final Duration CONNECT_TIMEOUT = Duration.ofHours(1);
 
-  /** The clients' near caches together get a quarter of the cache memory. */
-  private static final int NEAR_CACHE_DIVISOR = 4;
+  /** The clients' near caches together get a fifth of the cache memory. */
+  private static final int NEAR_CACHE_DIVISOR = 5;
 
   @Override
   public Topology createTopology(Workload workload) {
