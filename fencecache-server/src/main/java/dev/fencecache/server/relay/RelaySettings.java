@@ -8,7 +8,7 @@ import java.time.Duration;
  *
  * @param retention how long records stay available for replay
  * @param maxRetainedBytes the memory limit of the retained records, which overrides {@code
- *     retention}. A record takes 22 bytes plus its key
+ *     retention}. A record takes 22 to 34 bytes plus its key
  * @param batchInterval the interval between batches to a subscriber that has caught up
  * @param maxBatchRecordCount a batch ends at the first upstream batch boundary past this count
  */

@@ -16,6 +16,7 @@ import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.server.origin.OriginCluster;
 import dev.fencecache.server.origin.RecordingPeer;
 import dev.fencecache.simulatedruntime.SimulatedProcess;
+import dev.fencecache.simulatedruntime.database.CommittedWrite;
 import dev.fencecache.simulatedruntime.database.PositionModel;
 import java.util.List;
 import java.util.Set;
@@ -44,6 +45,20 @@ class RelayTest {
         .containsExactly(400);
     assertThat(cluster.getCount("primary-1", "slot_count_reads_total") - countReadCount)
         .isBetween(9L, 10L);
+  }
+
+  @Test
+  void selectsSlotsOfLargeBacklogInPositionOrder() {
+    commitRows(10_000);
+    cluster.startRelays();
+    SlotSet slots = SlotSet.select(slot -> slot % 7 == 0);
+
+    assertThat(subscribe("relay-1", slots).getRecords())
+        .isEqualTo(
+            cluster.group.getHistory().findWrites(0, 10_000).stream()
+                .map(CommittedWrite::toRecord)
+                .filter(record -> slots.contains(record.key().getSlot()))
+                .toList());
   }
 
   @Test
