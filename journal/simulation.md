@@ -21,4 +21,6 @@ Real fault runs take minutes and cannot be replayed, and the models do not run t
 
 ## What the simulator was bad at
 
-The mutant `peer_fence_floor_ignored` needed 2,865 seeds, where the other mutants of the cache node needed at most 49. It takes a restart while the pipeline is stopped and a peer has forgotten a fence, which independent faults rarely produce. That combination became a fault of its own, `RESTART_DURING_BACKLOG`.
+The mutant `peer_fence_floor_ignored` needed 2,865 seeds, where the other mutants of the cache node needed at most 49. It takes a restart while the pipeline is stopped and a peer has forgotten a fence, which independent faults rarely produce. That combination became a fault of its own, `RESTART_DURING_BACKLOG`. It helped little: the mutant then needed 1,898 seeds, so that guess at the cause was at best incomplete.
+
+Seven of 30,000 seeds at d7240d1 failed `RECOVERY` (950139, 1010391, 1041677, 1061180, 1070111, 1070878, 1071207): a client or replica never reached a restarted node again. The node had been killed during a one-way partition, between accepting a connection and answering its handshake. The real transport closes such a connection after 10 s, but the simulated one waited forever. Both now take the timeout from `Connection.HANDSHAKE_TIMEOUT`, and the seven seeds pass with the check and the faults unchanged.

@@ -12,7 +12,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 MUTANT_DIRECTORY = Path(__file__).resolve().parent
-MAX_SEED_COUNT = 3000
+# The rarest mutant is caught by about one seed in 2,000.
+MAX_SEED_COUNT = 30_000
 THREADS_PER_MUTANT = 2
 FAILURE_PATTERN = re.compile(r"^FAILED seed=(\d+) (\w+):", re.MULTILINE)
 # A mutant that only crashes or stalls does not show that a wrong answer would be noticed.

@@ -90,6 +90,13 @@ final class SimulatedConnection implements Connection {
   }
 
   void startHandshake() {
+    process.schedule(
+        Connection.HANDSHAKE_TIMEOUT.toNanos(),
+        () -> {
+          if (!open) {
+            close();
+          }
+        });
     handshakeHeld = true;
     releaseHeldEvents();
   }

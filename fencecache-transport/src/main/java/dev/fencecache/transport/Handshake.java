@@ -3,6 +3,7 @@ package dev.fencecache.transport;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.HandshakeMessage;
+import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.Permission;
 import java.time.Duration;
 import java.util.Set;
@@ -16,7 +17,7 @@ final class Handshake {
   /** The frame limit for an unauthenticated peer. Text protocols such as HTTP exceed it at once. */
   static final int MAX_FRAME_BYTES = 2048;
 
-  static final Duration TIMEOUT = Duration.ofSeconds(10);
+  static final Duration TIMEOUT = Connection.HANDSHAKE_TIMEOUT;
   // Peer ids appear in logs.
   private static final Pattern PEER_ID = Pattern.compile("\\p{Graph}{1,128}");
 

@@ -1,6 +1,7 @@
 package dev.fencecache.core.runtime;
 
 import dev.fencecache.core.message.Message;
+import java.time.Duration;
 
 /**
  * A bidirectional message channel, confined to its event loop. Messages normally arrive once and in
@@ -8,6 +9,9 @@ import dev.fencecache.core.message.Message;
  * the simulator loses, delays and duplicates messages.
  */
 public interface Connection {
+  /** A connection that has not opened within this time is closed. */
+  Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
+
   /**
    * Queues {@code message}, which must not be modified afterwards. Messages sent in one event loop
    * iteration share a system call. Before the connection opens they are buffered, and after it

@@ -7,9 +7,12 @@ import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.link.FailoverProber;
+import dev.fencecache.core.link.PeerLink;
 import dev.fencecache.core.link.PrimaryLocator;
 import dev.fencecache.core.link.ProbeBatcher;
+import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.server.origin.OriginCluster;
+import dev.fencecache.server.relay.RelaySettings;
 import dev.fencecache.simulatedruntime.SimulatedProcess;
 import dev.fencecache.simulatedruntime.database.PositionModel;
 import java.util.ArrayList;
@@ -106,6 +109,22 @@ class ProbeTest {
     cluster.runMillis(250);
 
     assertThat(primaryIds).containsExactly("primary-1", successorId);
+  }
+
+  @Test
+  void linkReopensAfterItsPeerDiesDuringOneWayPartition() {
+    cluster.startRelays();
+    cluster.blockPeer("relay-1", "client-1");
+    var link =
+        new PeerLink(
+            cluster.client, cluster.view.findMember("relay-1").orElseThrow(), (_, _) -> {});
+    cluster.runMillis(10);
+
+    cluster.network.findProcess("relay-1").kill();
+    cluster.startRelay("relay-1", RelaySettings.DEFAULTS);
+    cluster.network.runFor(Connection.HANDSHAKE_TIMEOUT);
+
+    assertThat(link.isOpen()).isTrue();
   }
 
   private FailoverProber createProber() {
