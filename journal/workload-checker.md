@@ -20,6 +20,7 @@ Counting is exact for rows whose writes are further apart than the clock error. 
 ## Found along the way
 
 - Reordering the keys of `streams` changed the requests, because seeds followed the file's order. Streams are now sorted by name.
+- On real machines, one `kill` of the primary killed two members. Each machine looked for the leader 300 ms ahead, and one got its answer only after the 100 ms failover. The loopback rehearsal had not shown it. Machines now connect in advance, ask 1.5 s ahead, and act no sooner than 1.2 s after their answer.
 - A machine's summary was 382 KB, mostly separately compressed histograms and the audit timeline. Histograms are now compressed together, and only one machine reports the timeline.
 
 ## Speed

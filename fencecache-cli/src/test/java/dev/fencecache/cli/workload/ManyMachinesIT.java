@@ -87,6 +87,10 @@ class ManyMachinesIT {
     mergeSummaries().assertSuccess();
     JsonNode report = Json.parse(Files.readAllBytes(root.resolve("report.json")), JsonNode.class);
     assertThat(report.required("machine_count").asInt()).isEqualTo(machines.size());
+    assertThat(report.required("faults"))
+        .filteredOn(fault -> fault.required("label").asText().equals("kill primary"))
+        .extracting(fault -> fault.required("targets").size())
+        .containsExactly(1);
     assertThat(report.required("checked_read_count").asLong()).isPositive();
     assertThat(report.requiredAt("/phases/1/excluded_request_count").asLong()).isPositive();
     assertThat(report.requiredAt("/peak_resident_mib/cache").size()).isEqualTo(2);

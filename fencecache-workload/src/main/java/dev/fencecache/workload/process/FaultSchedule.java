@@ -21,8 +21,12 @@ import java.util.stream.Stream;
 
 /** Applies the workload's faults to the processes of this machine, and undoes them. */
 public final class FaultSchedule {
-  // Every machine must learn who the primary is before any machine applies the fault to it.
   private static final long RESOLUTION_LEAD_MICROS = 300_000;
+  // Every machine must learn who the primary is before any machine applies the fault to it, or a
+  // slower one selects the successor as well. So on many machines, this much time separates the
+  // two.
+  private static final long AGREEMENT_MICROS = 1_200_000;
+  private static final long CONNECTION_LEAD_MICROS = 8_000_000;
   private static final long RESOLUTION_RETRY_MICROS = 100_000;
 
   private final TargetResolver resolver;
@@ -60,12 +64,22 @@ public final class FaultSchedule {
 
   private void runFault(int faultIndex, Fault fault) {
     long endMicros = Math.min(fault.endMicros(), resolver.workload().getEndMicros());
-    clock.sleepUntil(fault.startMicros() - RESOLUTION_LEAD_MICROS);
+    boolean needsAgreement =
+        fault.involvesRole(TargetRole.PRIMARY)
+            && !resolver.listOrigins().stream()
+                .map(MemberConfig::id)
+                .allMatch(supervisors::containsKey);
+    if (needsAgreement) {
+      clock.sleepUntil(fault.startMicros() - CONNECTION_LEAD_MICROS);
+      resolver.openConnections();
+    }
+    long agreementMicros = needsAgreement ? AGREEMENT_MICROS : 0;
+    clock.sleepUntil(fault.startMicros() - agreementMicros - RESOLUTION_LEAD_MICROS);
     List<String> targetIds = resolveBefore(fault.target(), endMicros);
     List<String> peerIds =
         fault.peer() == null ? List.of() : resolveBefore(fault.peer(), endMicros);
     appliedFaults.add(new AppliedFault(faultIndex, targetIds, peerIds));
-    clock.sleepUntil(fault.startMicros());
+    clock.sleepUntil(Math.max(fault.startMicros(), clock.readMicros() + agreementMicros));
     if (fault.kind() == Fault.Kind.PROMOTE) {
       findLocal(targetIds)
           .forEach(supervisor -> survivingPositions.add(supervisor.getProcess().promoteReplica()));

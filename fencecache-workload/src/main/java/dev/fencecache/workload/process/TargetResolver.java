@@ -38,6 +38,13 @@ public record TargetResolver(Workload workload, ClusterConfig config, AdminClien
     return selector.selectProcesses(ids, workload.seed());
   }
 
+  /** Starts to connect to the origins: a first TLS handshake outlasts {@link #STATUS_TIMEOUT}. */
+  void openConnections() {
+    for (MemberConfig origin : listOrigins()) {
+      var _ = adminClient.fetchStatus(origin);
+    }
+  }
+
   List<MemberConfig> listOrigins() {
     return Stream.of(Role.PRIMARY_GROUP, Role.REPLICA)
         .flatMap(role -> config.getMembers(role).stream())

@@ -99,7 +99,7 @@ public record RunReport(
         verdict.isClean()
             && results.problems().isEmpty()
             && phases.stream().allMatch(PhaseReport::meetsWriteCondition),
-        results.problems(),
+        results.problems().stream().distinct().toList(),
         warnings,
         listFaults(workload, summaries, warnings),
         phases,
