@@ -308,7 +308,9 @@ final class ReadOperation extends Operation {
       boolean hasOtherCopy =
           engine.router.findResponsiveCopy(engine.router.getPreferenceList(key), triedRanks)
               != Router.NO_RANK;
-      return (hasOtherCopy || (sentAttemptCount == 1 && !peer.isReachable()))
+      return (hasOtherCopy
+              || sentAttemptCount == 2
+              || (sentAttemptCount == 1 && !peer.isReachable()))
           && engine.hedgeBudget.tryAcquire();
     }
 
