@@ -45,6 +45,12 @@ its event loop:
 Wrong guess: that deoptimization was most of it. With none left in the log, the second was still at
 89.7%. It reached 93.8% with the string concatenation change and without client socket pacing.
 
+The rest was the victims: freeing twenty JVMs' memory takes every spare CPU for about 100 ms, and
+their sockets close only afterwards. The launcher now moves a cache node to a quarter of the CPUs at
+idle priority just before it kills it. With 40 nodes on 16 CPUs, the second went from 96.8% to
+99.3%. This changes the fault: victims are silent for about 250 ms instead of 90 ms before their
+connections close, which hedging has to cover. On separate machines there is no such interference.
+
 ## Primary failover
 
 In the second of a primary crash, 3% of reads were late although none needed the primary. Every

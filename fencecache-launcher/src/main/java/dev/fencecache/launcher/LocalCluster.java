@@ -7,6 +7,7 @@ import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Topology;
+import dev.fencecache.launcher.process.CpuScheduling;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.launcher.process.PortReservation;
 import dev.fencecache.server.admin.NodeState;
@@ -220,7 +221,11 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Sends SIGKILL and waits for the exit. */
   public void killNode(String nodeId) {
-    getProcess(nodeId).kill();
+    NodeProcess process = getProcess(nodeId);
+    if (getNodeIds(Role.CACHE).contains(nodeId)) {
+      process.findHandle().ifPresent(handle -> CpuScheduling.confineBeforeKill(handle.pid()));
+    }
+    process.kill();
   }
 
   /** Deletes the files of a node that is not running. */
@@ -287,7 +292,7 @@ public final class LocalCluster implements AutoCloseable {
   @Override
   public void close() {
     if (lifetime == Lifetime.OWNED) {
-      runConcurrently(getNodeIds(), this::killNode);
+      runConcurrently(getNodeIds(), nodeId -> getProcess(nodeId).kill());
     }
     adminClient.close();
     if (portReservation != null) {

@@ -71,12 +71,11 @@ public final class CpuScheduling {
   public static Process startConfined(
       ProcessBuilder builder, Function<ProcessBuilder, Process> starter) {
     BitSet allCpus = getAllowedCpus();
-    int cpuCount = allCpus.cardinality();
-    if (cpuCount < 2 * STARTUP_CPU_DIVISOR) {
+    BitSet startupCpus = selectStartupCpus(allCpus);
+    if (startupCpus.isEmpty()) {
       return starter.apply(builder);
     }
-    var startupCpus = new BitSet();
-    allCpus.stream().skip(cpuCount - cpuCount / STARTUP_CPU_DIVISOR).forEach(startupCpus::set);
+
     builder.environment().put(AFFINITY_VARIABLE, HexFormat.of().formatHex(allCpus.toByteArray()));
     // The child inherits the affinity of the thread that starts it.
     setAffinity(CURRENT_THREAD, startupCpus);
@@ -90,6 +89,17 @@ public final class CpuScheduling {
       return process;
     } finally {
       setAffinity(CURRENT_THREAD, allCpus);
+    }
+  }
+
+  /** Confines a process that is about to be killed, because freeing its memory occupies a CPU. */
+  public static void confineBeforeKill(long pid) {
+    BitSet cpus = selectStartupCpus(getAllowedCpus());
+    if (!cpus.isEmpty()) {
+      for (int threadId : listThreadIds(pid)) {
+        setAffinity(threadId, cpus);
+        setPolicy(threadId, SCHED_IDLE);
+      }
     }
   }
 
@@ -107,13 +117,6 @@ public final class CpuScheduling {
     }
   }
 
-  /** Returns the CPUs that the current thread may use, or none if the system does not tell. */
-  public static BitSet getAllowedCpus() {
-    return LINUX
-        ? callAffinityFunction("sched_getaffinity", CURRENT_THREAD, new BitSet())
-        : new BitSet();
-  }
-
   public static void pinCurrentThread(BitSet cpus) {
     if (LINUX) {
       setAffinity(CURRENT_THREAD, cpus);
@@ -122,6 +125,23 @@ public final class CpuScheduling {
 
   public static void pinProcess(ProcessHandle process, BitSet cpus) {
     listThreadIds(process.pid()).forEach(threadId -> setAffinity(threadId, cpus));
+  }
+
+  /** Returns the CPUs that the current thread may use, or none if the system does not tell. */
+  public static BitSet getAllowedCpus() {
+    return LINUX
+        ? callAffinityFunction("sched_getaffinity", CURRENT_THREAD, new BitSet())
+        : new BitSet();
+  }
+
+  /** Returns the last quarter of {@code allCpus}, or none if that is less than two. */
+  private static BitSet selectStartupCpus(BitSet allCpus) {
+    int selectedCount = allCpus.cardinality() / STARTUP_CPU_DIVISOR;
+    var selected = new BitSet();
+    if (selectedCount >= 2) {
+      allCpus.stream().skip(allCpus.cardinality() - selectedCount).forEach(selected::set);
+    }
+    return selected;
   }
 
   private static List<Integer> listThreadIds(long pid) {
