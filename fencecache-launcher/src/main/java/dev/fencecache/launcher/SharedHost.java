@@ -12,6 +12,7 @@ import java.time.Duration;
  */
 public final class SharedHost {
   private static final int MAX_OPTIMIZED_NODES_PER_PROCESSOR = 3;
+  private static final long SMALL_NODE_BYTES = 64L << 20;
 
   private SharedHost() {}
 
@@ -20,7 +21,9 @@ public final class SharedHost {
    * minutes.
    */
   static boolean isTooCrowdedToOptimize(ClusterConfig config) {
-    return countCacheNodesPerProcessor(config) > MAX_OPTIMIZED_NODES_PER_PROCESSOR;
+    // Nodes with little data tend to get too few requests to repay the compilation.
+    boolean small = config.cacheMemory().byteCount() < SMALL_NODE_BYTES;
+    return countCacheNodesPerProcessor(config) > (small ? 1 : MAX_OPTIMIZED_NODES_PER_PROCESSOR);
   }
 
   public static void configureNodePacing(NettyRuntime runtime, ClusterConfig config, Role role) {
