@@ -12,6 +12,18 @@ A timeout catches a dead relay, but not one that is cut off from the primary and
 
 Numbered deletes need slot heartbeats, which at first travelled only through the relays. With every relay down, all entries expired after 4.5 s although the writers' deletes still arrived. A node whose proven age exceeds 1.25 s now polls the primary's origin four times a second, until a relay's heartbeat has caught up. The origin answers all nodes from one read of the counts, so only its message count grows with the nodes, and only during such an outage. In the scripted scenario, 12 s without any relay cost no database read.
 
+## Fan-out during a backlog
+
+At first each subscriber scanned a dense array with the slot of every record, on the guess that a scan is too cheap to matter. The drain rate fell almost in proportion beyond 256 subscribers. Segments of 2,048 records or more now have a list of records per slot. Million records a second, from `bench relay` on 16 reserved cores of a shared machine; the first of each three includes JIT warm-up:
+
+| Subscribers | Scan | Lists per slot |
+|---|---|---|
+| 80 | 0.96, 0.95, 1.10 | 1.11, 1.68, 1.72 |
+| 256 | 0.51, 0.57, 0.63 | 0.85, 1.13, 1.49 |
+| 1,000 | 0.19, 0.21 (measured earlier) | 0.62, 0.62, 0.82 |
+
+The scan ranged from 0.86 to 1.56 at 80 subscribers in other runs, so the gain in that row is close to the noise.
+
 ## Known limit of the injected throttle
 
 A new primary learns the throttle's position from the relays that resume. If all relays restart during the same failover, the replayed minute is charged again, which is stricter than the fault's definition.
