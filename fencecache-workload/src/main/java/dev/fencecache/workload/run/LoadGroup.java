@@ -102,16 +102,21 @@ final class LoadGroup implements AutoCloseable {
     boolean auditComplete = false;
     try (var finalStateLog = new LogFileWriter(logs.getFinalStateLog())) {
       LogPosition endPosition = database.probePrimary(FINISH_TIMEOUT).join();
-      auditComplete = Objects.requireNonNull(audit).finishAt(endPosition, FINISH_TIMEOUT);
-      if (!auditComplete) {
-        warnings.add(
-            "the audit of the outbox has a gap, so some commit times come from clients alone");
-      }
       int unreadCount =
           new FinalStateReader(workload, database, clock, finalStateLog)
               .readWrittenRows(clientIndexes, endPosition);
       if (unreadCount > 0) {
         warnings.add(unreadCount + " written rows could not be read back in time after the run");
+      }
+      // Writes that timed out can commit during the read-back, so the audit must cover it too.
+      LogPosition auditEndPosition = database.probePrimary(FINISH_TIMEOUT).join();
+      if (!auditEndPosition.equals(endPosition) && plan.options().database().hasExactPositions()) {
+        warnings.add("writes that had timed out were still committing after the run");
+      }
+      auditComplete = Objects.requireNonNull(audit).finishAt(auditEndPosition, FINISH_TIMEOUT);
+      if (!auditComplete) {
+        warnings.add(
+            "the audit of the outbox has a gap, so some commit times come from clients alone");
       }
     } catch (CompletionException e) {
       problems.add("the database did not answer after the run: " + e.getCause());
