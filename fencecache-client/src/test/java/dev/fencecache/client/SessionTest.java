@@ -152,6 +152,8 @@ class SessionTest {
     assertThat(cluster.awaitFailure(client.commitAsync(transaction)))
         .isInstanceOf(CommitOutcomeUnknownException.class)
         .hasCauseInstanceOf(HistoryChangedException.class);
+    assertThat(cluster.awaitFailure(client.commitAsync(transaction)))
+        .isInstanceOf(HistoryChangedException.class);
     assertThat(cluster.awaitResult(client.commitAsync(transaction)).getHistoryId()).isEqualTo(2);
     assertThat(cluster.readText(client, "a")).isEqualTo("new");
   }
@@ -164,6 +166,8 @@ class SessionTest {
 
     assertThat(cluster.awaitFailure(client.commitDeleteAsync("b")))
         .hasCauseInstanceOf(HistoryChangedException.class);
+    assertThat(cluster.awaitFailure(client.resumeSession(client.exportToken()).getAsync("a")))
+        .isInstanceOf(HistoryChangedException.class);
   }
 
   /** Makes every source but the primary offer the first version, whatever the floor. */

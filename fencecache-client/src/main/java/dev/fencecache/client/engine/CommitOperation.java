@@ -60,6 +60,14 @@ final class CommitOperation extends Operation {
     return byteCount;
   }
 
+  /** An unknown outcome does not tell the caller of the change, so it is left for the next call. */
+  @Override
+  boolean detectHistoryChange(ProbeWindow window) {
+    return unresolvedAttemptCount == 0
+        ? super.detectHistoryChange(window)
+        : !session.isInHistoryOf(window);
+  }
+
   @Override
   void sendAttempt(ProbeWindow window) {
     if (unconfirmedReply != null) {
@@ -117,7 +125,7 @@ final class CommitOperation extends Operation {
   }
 
   private void acknowledgeCommit(OriginMessage.CommitReply reply, ProbeWindow window) {
-    if (!isFinished() && session.takeHistoryChange(window)) {
+    if (!isFinished() && detectHistoryChange(window)) {
       failWithHistoryChange(window);
     } else if (tryFinish()) {
       for (int index = 0; index < transaction.writes().size(); index++) {

@@ -46,6 +46,11 @@ abstract class Operation extends DeadlineQueue.Entry implements Prober.Waiter {
     return 1;
   }
 
+  /** Returns whether the operation must fail because its session's history has ended. */
+  boolean detectHistoryChange(ProbeWindow window) {
+    return session.takeHistoryChange(window);
+  }
+
   /** Makes an attempt. The session is verified and in the history of {@code window}. */
   abstract void sendAttempt(ProbeWindow window);
 
@@ -69,7 +74,7 @@ abstract class Operation extends DeadlineQueue.Entry implements Prober.Waiter {
     if (window.historyId == LogPosition.NO_HISTORY) {
       awaitProbe();
     } else if (verifyToken(window)) {
-      if (session.takeHistoryChange(window)) {
+      if (detectHistoryChange(window)) {
         failWithHistoryChange(window);
       } else {
         sendAttempt(window);

@@ -40,7 +40,7 @@ final class PeerHealth extends DeadlineQueue.Entry {
   private final NodeContext context;
   private final DeadlineQueue deadlines;
   private final Peer peer;
-  private final Runnable slowStartEndTask = () -> this.slowStartTimer = null;
+  private final Runnable slowStartEndTask = this::endSlowStart;
   private State state = State.HEALTHY;
   private boolean starting;
   private @Nullable Timer slowStartTimer;
@@ -119,6 +119,10 @@ final class PeerHealth extends DeadlineQueue.Entry {
     }
     deadlines.schedule(this, readNanos() + MAX_PING_INTERVAL_NANOS);
     peer.sendCall(new PingCall(peer));
+  }
+
+  private void endSlowStart() {
+    slowStartTimer = null;
   }
 
   private long readNanos() {

@@ -109,7 +109,7 @@ public final class SessionState {
    * discarded floors; the caller must report it.
    */
   boolean takeHistoryChange(ProbeWindow window) {
-    if (historyId == window.historyId) {
+    if (isInHistoryOf(window)) {
       return false;
     }
     boolean hadHistory = historyId != LogPosition.NO_HISTORY;
@@ -121,6 +121,10 @@ public final class SessionState {
       lock.unlockWrite(stamp);
     }
     return hadHistory;
+  }
+
+  boolean isInHistoryOf(ProbeWindow window) {
+    return historyId == window.historyId;
   }
 
   SessionToken createToken(ProbeWindow window, @Nullable LogPosition minimum) {
