@@ -50,3 +50,10 @@ while the member's own append was in progress. It now takes the same lock as the
 The fault tests with real processes found no lost write and no stale probe. The test of the lost-write
 race stalls a follower inside an append and checks that a vote request waits. Ratis has no injection
 point at the exact place of the race, so the loss itself is not reproduced.
+
+## Found on separate machines
+
+- All three members filled 8 GiB disks with a snapshot of a 3.3 GiB table, and exited together. A
+  snapshot that does not fit is now abandoned and retried. The log alone can still fill the disk.
+- During a bulk load over 120 MB/s links, followers twice took the leader for failed, because its
+  heartbeats queued behind entries. Members now echo heartbeats on the other, idle connection.

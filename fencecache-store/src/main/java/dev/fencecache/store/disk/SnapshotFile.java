@@ -33,7 +33,7 @@ public record SnapshotFile(Path path, long term, long index) {
   /** Paces or aborts the writing of a snapshot. */
   public interface Throttle {
     /** Blocks until more than {@code writtenBytes} may be written. */
-    void waitForCapacity(long writtenBytes) throws InterruptedException;
+    void waitForCapacity(long writtenBytes) throws IOException, InterruptedException;
   }
 
   static SnapshotFile resolve(Path directory, long term, long index) {

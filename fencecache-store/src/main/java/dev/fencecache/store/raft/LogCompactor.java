@@ -1,5 +1,6 @@
 package dev.fencecache.store.raft;
 
+import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.LogSegment;
@@ -19,12 +20,17 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Bounds the disk: once the log has grown by about the size of the data, it writes a snapshot in
  * the background and then purges the log through it.
  */
 final class LogCompactor {
+  private static final Logger LOG = LoggerFactory.getLogger(LogCompactor.class);
+  private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
+  private static final long LOG_RESERVE_BYTES = 128 * 1024 * 1024;
   private static final Duration THROTTLE_INTERVAL = Duration.ofMillis(5);
   private static final Duration PURGE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -40,6 +46,7 @@ final class LogCompactor {
   private final DataDirectory directory;
   private final SnapshotStorage storage;
   private final BackgroundTasks tasks;
+  private final Counter failedSnapshotCount;
   private final AtomicLong logBytesSinceSnapshot = new AtomicLong();
 
   /** Differs between members, so that they seldom write snapshots at the same time. */
@@ -58,6 +65,7 @@ final class LogCompactor {
     this.directory = directory;
     this.storage = storage;
     this.tasks = tasks;
+    this.failedSnapshotCount = context.getMetrics().getCounter("raft_failed_snapshots_total");
     this.thresholdFactor = 1.1 + 0.25 * Math.floorMod(context.getNodeId().hashCode(), 3);
   }
 
@@ -74,11 +82,17 @@ final class LogCompactor {
     }
     writing = true;
     logBytesSinceSnapshot.set(0);
+    long snapshotBytes = member.getByteCount();
     Snapshot snapshot = member.openSnapshot(true);
     SnapshotFile file = directory.resolveSnapshot(entry.getTerm(), entry.getIndex());
     tasks.startTask(
         () -> {
-          compactLog(snapshot, file, log);
+          if (tryWriteSnapshot(snapshot, file, snapshotBytes)) {
+            compactLog(file, log);
+          } else {
+            Thread.sleep(RETRY_DELAY);
+            logBytesSinceSnapshot.addAndGet(logBytes);
+          }
           context.execute(
               () -> {
                 snapshot.close();
@@ -87,17 +101,39 @@ final class LogCompactor {
         });
   }
 
-  private void compactLog(Snapshot snapshot, SnapshotFile file, RaftLog log)
+  /** A failure is not fatal, because the log still holds every entry. */
+  private boolean tryWriteSnapshot(Snapshot snapshot, SnapshotFile file, long snapshotBytes)
       throws IOException, InterruptedException {
     long startedAtNanos = context.getClock().readNanos();
-    file.writeTo(
-        directory.getPartialSnapshotPath(),
-        snapshot,
-        writtenBytes -> {
-          while (writtenBytes > computeByteAllowance(startedAtNanos)) {
-            Thread.sleep(THROTTLE_INTERVAL);
-          }
-        });
+    try {
+      file.writeTo(
+          directory.getPartialSnapshotPath(),
+          snapshot,
+          writtenBytes -> {
+            checkFreeSpace(Math.max(0, snapshotBytes - writtenBytes));
+            while (writtenBytes > computeByteAllowance(startedAtNanos)) {
+              Thread.sleep(THROTTLE_INTERVAL);
+            }
+          });
+      return true;
+    } catch (IOException e) {
+      LOG.error("Cannot write a snapshot, so the log keeps growing: {}", e.toString());
+      Files.deleteIfExists(directory.getPartialSnapshotPath());
+      failedSnapshotCount.increment();
+      return false;
+    }
+  }
+
+  private void checkFreeSpace(long remainingBytes) throws IOException {
+    long freeBytes = directory.getRaftDirectory().toFile().getUsableSpace();
+    long requiredBytes = remainingBytes + Math.min(LOG_RESERVE_BYTES, settings.minLogBytes());
+    if (freeBytes < requiredBytes) {
+      throw new IOException(
+          "free_bytes=" + freeBytes + " is below required_bytes=" + requiredBytes);
+    }
+  }
+
+  private void compactLog(SnapshotFile file, RaftLog log) throws IOException, InterruptedException {
     if (storage.publishSnapshot(file)) {
       for (LogSegment segment : directory.listSegments()) {
         if (segment.endIndex() <= file.index()) {

@@ -38,7 +38,10 @@ final class RaftRequestHandler implements ConnectionHandler {
       return;
     }
     channel.get().recordActivity();
-    if (message instanceof Request request
+    if (message instanceof RaftMessage.Heartbeat) {
+      // On a saturated link, the leader's own heartbeats queue behind entries. The echo does not.
+      connection.send(message);
+    } else if (message instanceof Request request
         && !(serving && calls.offer(new Call(connection, request)))) {
       connection.send(createRefusal(request, "the member is starting or its call queue is full"));
     }

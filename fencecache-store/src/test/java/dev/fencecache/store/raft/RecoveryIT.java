@@ -106,16 +106,14 @@ class RecoveryIT {
   }
 
   @Test
-  void fullDiskDuringSnapshotIsFatalAndLosesNothing() throws IOException {
-    Receipt receipt = group.commitValue("key", "acknowledged");
+  void retriesSnapshotThatFailedOnFullDisk() throws IOException {
     group.waitForLeader();
     Path partialSnapshot = group.getDirectory("primary-1").resolve("snapshot.partial");
     Files.createSymbolicLink(partialSnapshot, Path.of("/dev/full"));
 
-    group.commitValue("padding", "x".repeat(2 * TestGroup.MIN_LOG_BYTES));
-    group.commitValue("padding", "x".repeat(2 * TestGroup.MIN_LOG_BYTES));
+    Receipt receipt = commitAndCompact("acknowledged");
 
-    assertThat(group.takeFatalError()).isInstanceOf(IOException.class);
+    assertThat(group.getCount("primary-1", "raft_failed_snapshots_total")).isEqualTo(1);
     group.stopMember("primary-1");
     group.startMember("primary-1");
     assertEveryMemberHas(receipt, "acknowledged");

@@ -209,12 +209,6 @@ final class TestGroup implements AutoCloseable {
     return answer.get();
   }
 
-  /** Waits for a fatal error and removes it. */
-  Throwable takeFatalError() {
-    waitUntil(() -> !fatalErrors.isEmpty());
-    return fatalErrors.removeFirst();
-  }
-
   void waitUntil(BooleanSupplier condition) {
     assertThat(pollCondition(condition, TIMEOUT))
         .as("condition, with fatalErrors=%s", fatalErrors)
