@@ -223,7 +223,7 @@ public final class LocalCluster implements AutoCloseable {
   public void killNode(String nodeId) {
     NodeProcess process = getProcess(nodeId);
     if (getNodeIds(Role.CACHE).contains(nodeId)) {
-      process.findHandle().ifPresent(handle -> CpuScheduling.confineBeforeKill(handle.pid()));
+      process.findHandle().ifPresent(CpuScheduling::confineBeforeKill);
     }
     process.kill();
   }

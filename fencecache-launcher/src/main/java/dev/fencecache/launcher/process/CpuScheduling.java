@@ -16,6 +16,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -30,6 +31,8 @@ public final class CpuScheduling {
   private static final int STARTUP_CPU_DIVISOR = 4;
   private static final int SCHED_OTHER = 0;
   private static final int SCHED_IDLE = 5;
+  private static final long IDLE_STARTUP_MILLIS = 3000;
+  private static final long IDLE_EXIT_MILLIS = 400;
   private static final int AFFINITY_MASK_BYTES = 128;
   private static final int CURRENT_THREAD = 0;
   private static final long SLICE_NANOS = 300_000;
@@ -84,7 +87,7 @@ public final class CpuScheduling {
       builder.environment().put(IDLE_POLICY_VARIABLE, String.valueOf(idlePolicy));
       Process process = starter.apply(builder);
       if (idlePolicy) {
-        listThreadIds(process.pid()).forEach(threadId -> setPolicy(threadId, SCHED_IDLE));
+        applyIdlePolicy(process.toHandle(), IDLE_STARTUP_MILLIS);
       }
       return process;
     } finally {
@@ -93,13 +96,13 @@ public final class CpuScheduling {
   }
 
   /** Confines a process that is about to be killed, because freeing its memory occupies a CPU. */
-  public static void confineBeforeKill(long pid) {
+  public static void confineBeforeKill(ProcessHandle process) {
     BitSet cpus = selectStartupCpus(getAllowedCpus());
     if (!cpus.isEmpty()) {
-      for (int threadId : listThreadIds(pid)) {
-        setAffinity(threadId, cpus);
-        setPolicy(threadId, SCHED_IDLE);
+      if (canLeaveIdlePolicy()) {
+        applyIdlePolicy(process, IDLE_EXIT_MILLIS);
       }
+      pinProcess(process, cpus);
     }
   }
 
@@ -147,6 +150,18 @@ public final class CpuScheduling {
   private static List<Integer> listThreadIds(long pid) {
     String[] names = new File("/proc/" + pid + "/task").list();
     return names == null ? List.of() : Arrays.stream(names).map(Integer::valueOf).toList();
+  }
+
+  /** The duration is limited because on a busy machine the process would never run. */
+  private static void applyIdlePolicy(ProcessHandle process, long durationMillis) {
+    listThreadIds(process.pid()).forEach(threadId -> setPolicy(threadId, SCHED_IDLE));
+    CompletableFuture.delayedExecutor(durationMillis, TimeUnit.MILLISECONDS)
+        .execute(
+            () -> {
+              if (process.isAlive()) {
+                listThreadIds(process.pid()).forEach(threadId -> setPolicy(threadId, SCHED_OTHER));
+              }
+            });
   }
 
   /** Leaving SCHED_IDLE needs CAP_SYS_NICE or an RLIMIT_NICE, so a disposable thread tries it. */
