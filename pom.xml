@@ -28,6 +28,7 @@
     <module>fencecache-simulator</module>
     <module>fencecache-benchmarks</module>
     <module>fencecache-cli</module>
+    <module>tools/independent-check</module>
   </modules>
 
   <properties>

@@ -1,0 +1,47 @@
+"""Records what clients send and receive while nodes fail, and checks it against each promise."""
+
+import argparse
+import random
+import signal
+import sys
+import tempfile
+from pathlib import Path
+
+from .browser import check_browser_protection
+from .record import load_record
+from .recorder import record_run
+from .report import report_record
+
+PARTS = ["store", "postgres", "browser"]
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="scripts/check-independently", description=__doc__)
+    parser.add_argument("--only", choices=PARTS, help="run one part instead of all")
+    parser.add_argument("--phases", nargs="+", help="run these fault phases, in this order")
+    parser.add_argument("--seed", type=int, default=random.randrange(1_000_000))
+    parser.add_argument("--output", type=Path, help="a new directory for the records and logs")
+    parser.add_argument("--record", type=Path, help="check this record.json instead of recording")
+    arguments = parser.parse_args()
+    if arguments.record:
+        return 0 if report_record(load_record(arguments.record)) else 1
+
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    output_directory = arguments.output or Path(tempfile.mkdtemp(prefix="independent-check-"))
+    passed = True
+    for part in [arguments.only] if arguments.only else PARTS:
+        directory = output_directory.resolve() / part
+        if directory.exists():
+            parser.error(f"directory={directory} already exists")
+        directory.mkdir(parents=True)
+        print(f"part={part} seed={arguments.seed} output={directory}", flush=True)
+        random.seed(arguments.seed)
+        if part == "browser":
+            passed &= check_browser_protection(directory)
+        else:
+            passed &= report_record(record_run(directory, part == "postgres", arguments.phases))
+    return 0 if passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,288 @@
+"""The callers that make the load. Each is sequential and runs on a thread of its own."""
+
+import random
+import subprocess
+import threading
+import time
+from abc import ABC, abstractmethod
+from collections import deque
+
+from .cluster import DRIVERS, GATEWAYS, Cluster
+from .connections import Connection, JavaConnection
+from .postgres import Postgres
+from .record import UNCACHED_PREFIX, Call, Record, Write
+
+HOT_KEYS = [f"product:{index}" for index in range(8)]
+COLD_KEYS = [f"product:{index}" for index in range(8, 250)]
+UNCACHED_KEYS = [f"{UNCACHED_PREFIX}{index}" for index in range(6)]
+ALL_KEYS = HOT_KEYS + COLD_KEYS + UNCACHED_KEYS
+# The built-in store remembers a request id for 75 s, and PostgreSQL for 2 minutes.
+MAX_RESEND_AGE_S = 30
+
+Endpoint = tuple[str, str]
+JAVA_ENDPOINTS = [("java", driver) for driver in DRIVERS]
+RESP_ENDPOINTS = [("resp", gateway) for gateway in GATEWAYS]
+HTTP_ENDPOINTS = [("http", gateway) for gateway in GATEWAYS]
+ALL_ENDPOINTS = JAVA_ENDPOINTS + RESP_ENDPOINTS + HTTP_ENDPOINTS
+
+
+class Actor(ABC):
+    mean_delay_s = 0.06
+
+    def __init__(self, name: str, record: Record) -> None:
+        self.name = name
+        self.record = record
+        self.random = random.Random(random.random())
+        self.call_count = 0
+        self.transaction_count = 0
+        self.recent_keys = deque(HOT_KEYS, maxlen=6)
+
+    @abstractmethod
+    def run_step(self) -> None: ...
+
+    def run_steps(self, stopped: threading.Event) -> None:
+        while not stopped.wait(self.random.expovariate(1 / self.mean_delay_s)):
+            self.run_step()
+
+    def choose_keys(self, max_count: int) -> list[str]:
+        """Often repeats a recent key, because only that tests the session promises."""
+        groups = [list(self.recent_keys), HOT_KEYS, COLD_KEYS, UNCACHED_KEYS]
+        chosen = self.random.choices(groups, [35, 20, 41, 4], k=max_count)
+        keys = sorted({self.random.choice(group) for group in chosen})
+        self.recent_keys.extend(keys)
+        return keys
+
+    def create_commit(self, max_write_count: int, versions: dict[str, int]) -> Call:
+        self.transaction_count += 1
+        call = Call(transaction_id=f"{self.name}.{self.transaction_count}")
+        for key in self.choose_keys(max_write_count):
+            body = None if self.random.random() < 0.15 else f"{call.transaction_id}/{key}"
+            expected_version = versions.get(key) if self.random.random() < 0.25 else None
+            call.writes.append(Write(key, body, expected_version))
+        return call
+
+    def record_call(self, call: Call) -> None:
+        self.call_count += 1
+        call.actor, call.index = self.name, self.call_count
+        self.record.calls.append(call)
+
+
+class ClientActor(Actor):
+    """Keeps a connection to one of its endpoints until that fails."""
+
+    write_share = 0.15
+    pipeline_depths: tuple[int, ...] = (1, 1, 1, 1, 2, 6)
+
+    def __init__(
+        self, name: str, record: Record, cluster: Cluster, endpoints: list[Endpoint]
+    ) -> None:
+        super().__init__(name, record)
+        self.cluster = cluster
+        self.endpoints = endpoints
+        self.connection: Connection | None = None
+        self.versions: dict[str, int] = {}
+        self.resendable_commits: deque[Call] = deque(maxlen=8)
+
+    def run_step(self) -> None:
+        try:
+            connection = self.select_connection()
+        except OSError:
+            return
+        depth = 1 if connection.interface == "java" else self.random.choice(self.pipeline_depths)
+        self.execute_calls(connection, [self.create_call(connection) for _ in range(depth)])
+
+    def select_connection(self) -> Connection:
+        if self.connection is None or self.connection.is_closed():
+            self.connection = self.open_connection()
+        return self.connection
+
+    def open_connection(self) -> Connection:
+        return self.cluster.open_connection(*self.random.choice(self.endpoints))
+
+    def get_history_scope(self, connection: Connection) -> str:
+        return connection.name
+
+    def create_call(self, connection: Connection) -> Call:
+        key_count = self.random.choice([1, 1, 1, 4])
+        if self.random.random() < self.write_share:
+            max_write_count = 1 if connection.interface == "http" else key_count
+            if self.resendable_commits and self.random.random() < 0.2:
+                first = self.random.choice(self.resendable_commits)
+                is_recent = time.monotonic() - first.start < MAX_RESEND_AGE_S
+                if is_recent and (len(first.writes) == 1 or connection.interface != "http"):
+                    return Call(writes=first.writes, transaction_id=first.transaction_id)
+            call = self.create_commit(max_write_count, self.versions)
+            call.sends_request_id = self.random.random() < 0.7
+            if call.sends_request_id:
+                self.resendable_commits.append(call)
+            return call
+        # MGET takes neither options nor a token.
+        is_resp = connection.interface == "resp"
+        call = Call(keys=self.choose_keys(1 if is_resp and connection.token else key_count))
+        if not (is_resp and len(call.keys) > 1) and self.random.random() < 0.15:
+            call.max_staleness_ms = self.random.choice([None, 0, 50, 300, 1000, 3000])
+            call.primary = call.max_staleness_ms is None
+        return call
+
+    def execute_calls(self, connection: Connection, calls: list[Call]) -> None:
+        for call in calls:
+            self.record_call(call)
+            call.interface, call.process = connection.interface, connection.process
+            call.shared_session, call.opened_at = connection.shared_session, connection.opened_at
+            call.history_scope = self.get_history_scope(connection)
+        connection.execute_calls(calls)
+        for call in calls:
+            self.versions.update(zip((write.key for write in call.writes), call.versions))
+            self.versions.update((a.key, a.version) for a in call.answers if a.version is not None)
+
+
+class CachedReadActor(ClientActor):
+    """Sends nothing that needs the primary, so that it keeps reading up to the staleness bound."""
+
+    mean_delay_s = 0.03
+
+    def create_call(self, connection: Connection) -> Call:
+        return Call(keys=[self.random.choice(HOT_KEYS + COLD_KEYS[:24])])
+
+
+class DefaultSessionActor(ClientActor):
+    def open_connection(self) -> Connection:
+        connection = super().open_connection()
+        assert isinstance(connection, JavaConnection)
+        connection.use_default_session()
+        return connection
+
+    def get_history_scope(self, connection: Connection) -> str:
+        # Another user of the session may be the one that is told of a new history.
+        return ""
+
+
+class ReconnectingActor(ClientActor):
+    """Moves between gateways without a token."""
+
+    def select_connection(self) -> Connection:
+        if self.connection and self.random.random() < 0.4:
+            self.connection.close()
+        return super().select_connection()
+
+
+class TokenActor(ClientActor):
+    """Keeps a connection to each endpoint, and passes its latest token with every call."""
+
+    write_share = 0.25
+    mean_delay_s = 0.03
+    pipeline_depths = (1,)
+
+    def __init__(
+        self, name: str, record: Record, cluster: Cluster, endpoints: list[Endpoint]
+    ) -> None:
+        super().__init__(name, record, cluster, endpoints)
+        self.connections: dict[Endpoint, Connection] = {}
+        self.token = ""
+        self.base_name = name
+
+    def discard_token(self) -> None:
+        """Continues as a new actor, to which nothing is promised about the earlier calls."""
+        self.token = ""
+        self.name = f"{self.base_name}+{self.call_count}"
+
+    def select_connection(self) -> Connection:
+        # Exporting as late as possible gives tokens made just after a history change.
+        previous, self.connection = self.connection, None
+        if previous:
+            try:
+                token = previous.export_token()
+            except OSError:
+                previous.close()
+                token = None
+            if token is None:
+                self.discard_token()
+            else:
+                self.token = token
+        endpoint = self.random.choice(self.endpoints)
+        if endpoint not in self.connections or self.connections[endpoint].is_closed():
+            self.connections[endpoint] = self.cluster.open_connection(*endpoint)
+        connection = self.connections.pop(endpoint)
+        connection.import_token(self.token)
+        self.connection = self.connections[endpoint] = connection
+        return connection
+
+    def get_history_scope(self, connection: Connection) -> str:
+        return self.name
+
+    def execute_calls(self, connection: Connection, calls: list[Call]) -> None:
+        super().execute_calls(connection, calls)
+        (call,) = calls
+        if call.error == "HISTORYCHANGED" and self.endpoints != JAVA_ENDPOINTS:
+            # A gateway always refuses an earlier token, and each connection fails once by itself.
+            self.connection = None
+            self.discard_token()
+        elif call.error and not call.answers and connection.interface != "java":
+            self.connection = None
+
+
+class IdleTokenActor(TokenActor):
+    """Is often idle throughout a history change, and exports its token only afterwards."""
+
+    mean_delay_s = 3.0
+
+
+class SqlActor(Actor):
+    """Writes in plain SQL, with slow transactions, rollbacks and asynchronous commits."""
+
+    mean_delay_s = 0.1
+
+    def __init__(self, name: str, record: Record, postgres: Postgres) -> None:
+        super().__init__(name, record)
+        self.postgres = postgres
+
+    def run_step(self) -> None:
+        call = self.create_commit(self.random.choice([1, 3]), {})
+        # A crash can undo an asynchronous commit, unless a read has returned it.
+        endings = [
+            ("COMMIT", None),
+            ("SELECT pg_sleep(0.7); COMMIT", None),
+            ("ROLLBACK", "ROLLED_BACK"),
+            ("SET LOCAL synchronous_commit = off; COMMIT", "INDETERMINATE"),
+        ]
+        ((ending, call.error),) = self.random.choices(endings, [70, 2, 8, 20])
+        sql = "; ".join(["BEGIN", *map(self.format_statement, call.writes), ending])
+        self.record_call(call)
+        call.interface, call.start = "sql", time.monotonic()
+        try:
+            self.postgres.run_sql(self.postgres.primary, sql, "shop")
+        except subprocess.SubprocessError:
+            call.error = "INDETERMINATE"
+        call.end = time.monotonic()
+
+    @staticmethod
+    def format_statement(write: Write) -> str:
+        table, row_id = write.key.split(":")
+        if write.body is None:
+            return f"DELETE FROM {table} WHERE id = {row_id}"
+        return (
+            f"INSERT INTO {table} VALUES ({row_id}, '{write.body}')"
+            " ON CONFLICT (id) DO UPDATE SET body = excluded.body"
+        )
+
+
+def create_actors(record: Record, cluster: Cluster, postgres: Postgres | None) -> list[Actor]:
+    kinds: list[tuple[type[ClientActor], list[Endpoint]]] = [
+        *((ClientActor, [endpoint]) for endpoint in ALL_ENDPOINTS),
+        *((CachedReadActor, [endpoint]) for endpoint in ALL_ENDPOINTS),
+        *((DefaultSessionActor, [endpoint]) for endpoint in JAVA_ENDPOINTS * 2),
+        (ReconnectingActor, RESP_ENDPOINTS),
+        (ReconnectingActor, HTTP_ENDPOINTS),
+        (TokenActor, JAVA_ENDPOINTS),
+        (TokenActor, RESP_ENDPOINTS),
+        (TokenActor, HTTP_ENDPOINTS),
+        (TokenActor, ALL_ENDPOINTS),
+        *[(IdleTokenActor, JAVA_ENDPOINTS), (IdleTokenActor, ALL_ENDPOINTS)] * 6,
+    ]
+    actors: list[Actor] = [
+        kind(f"{kind.__name__}-{index}", record, cluster, endpoints)
+        for index, (kind, endpoints) in enumerate(kinds)
+    ]
+    if postgres:
+        actors += [SqlActor(f"SqlActor-{index}", record, postgres) for index in range(2)]
+    return actors

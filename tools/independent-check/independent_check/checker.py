@@ -1,0 +1,248 @@
+"""Checks a record against each promise.
+
+One write precedes another if it was known to be committed before the other was sent, or has a lower
+version. Versions are themselves checked against the first order. No position or history id is used,
+and a reported age is only a claim to check.
+"""
+
+import math
+from collections import Counter, defaultdict
+
+from .histories import assign_histories
+from .record import STALENESS_BOUND_S, Answer, Call, Record, Violation, Write
+from .states import REFUSALS, Floor, FloorTimeline, History, State, is_refused
+
+READ_ERRORS = {None, "OVERLOADED", "UNAVAILABLE", "HISTORYCHANGED", "DISCONNECTED"}
+COMMIT_ERRORS = READ_ERRORS | REFUSALS | {"INDETERMINATE"}
+
+# Indexed by promise, session and key.
+SessionTimelines = defaultdict[tuple[str, str, str], FloorTimeline]
+
+
+def list_sessions(call: Call) -> list[tuple[str, float, float]]:
+    """Returns each session of the call, with the call's start and end in that session's order."""
+    sessions: list[tuple[str, float, float]] = [(call.actor, call.index, call.index)]
+    if call.shared_session:
+        sessions.append((call.shared_session, call.start, call.end))
+    return sessions
+
+
+class Checker:
+    def __init__(self, record: Record) -> None:
+        self.record = record
+        self.call_histories, self.violations = assign_histories(record)
+        self.check_counts: Counter[str] = Counter()
+        # For each read of a replaced state, a lower bound on the time since it was replaced.
+        self.staleness_s: dict[Call, float] = {}
+
+    def check_record(self) -> list[Violation]:
+        histories: list[History] = []
+        for index in range(len(self.record.history_changes) + 1):
+            calls = [call for call, possible in self.call_histories.items() if possible == {index}]
+            calls.sort(key=lambda call: call.end)
+            histories.append(self.create_history(histories))
+            self.apply_replies(histories[-1], calls)
+            self.check_writes(histories[-1])
+            self.check_sessions(histories[-1], calls)
+        for call in self.record.calls:
+            self.check_error(call, histories)
+            if len(possible := self.call_histories.get(call, set())) > 1:
+                self.check_ambiguous_read(call, [histories[index] for index in possible])
+        return self.violations
+
+    def check_promise(self, promise: str, holds: bool, call: Call, *details: object) -> None:
+        self.check_counts[promise] += 1
+        if not holds:
+            self.violations.append(Violation(promise, call, " ".join(map(str, details))))
+
+    def create_history(self, earlier: list[History]) -> History:
+        if earlier:
+            change = self.record.history_changes[len(earlier) - 1]
+            history = History(change.end)
+            for transaction in earlier[-1].transactions.values():
+                history.inherit_transaction(transaction, change)
+            return history
+        history = History(-math.inf)
+        attempts_by_id: dict[str, list[Call]] = defaultdict(list)
+        for call in self.record.calls:
+            if call.writes:
+                attempts_by_id[call.transaction_id].append(call)
+        for attempts in attempts_by_id.values():
+            if not is_refused(attempts):
+                history.add_transaction([call for call in attempts if call.error not in REFUSALS])
+        return history
+
+    def apply_replies(self, history: History, calls: list[Call]) -> None:
+        """Sets commit times and versions. A write with two versions has committed twice."""
+
+        def apply_reply(call: Call, state: State, version: int | None) -> None:
+            state.transaction.committed_by = min(state.transaction.committed_by, call.end)
+            if state.version is None:
+                state.version = version
+            elif version is not None:
+                promise = "request_id_commits_once" if call.writes else "version_matches_value"
+                self.check_promise(
+                    promise, version == state.version, call, "expected", state.version
+                )
+
+        for call in calls:
+            for index, write in enumerate(call.writes):
+                state = history.states[call.transaction_id, write.key]
+                # A repeated receipt can name a version of the previous history.
+                has_version = call.versions and state.transaction.start > history.start
+                apply_reply(call, state, call.versions[index] if has_version else None)
+            for answer in call.answers:
+                if answer.body is not None:
+                    for state in history.find_states(answer.key, answer.body, call.end):
+                        apply_reply(call, state, answer.version)
+        history.index_commits()
+
+    def check_writes(self, history: History) -> None:
+        for transaction in history.transactions.values():
+            call = transaction.attempts[0]
+            for write in call.writes:
+                state = history.states[call.transaction_id, write.key]
+                if state.version is None or transaction.start < history.start:
+                    continue
+                floor = history.commit_timelines[write.key].get_floor_before(transaction.start)
+                self.check_promise(
+                    "versions_rise", state.version > floor.version, call, write, floor
+                )
+                if write.expected_version is not None:
+                    holds = self.could_meet_condition(history, write, state, floor)
+                    self.check_promise("condition_holds", holds, call, write)
+
+    @staticmethod
+    def could_meet_condition(history: History, write: Write, state: State, floor: Floor) -> bool:
+        """Returns whether the state just before `state` can have had the expected version."""
+        versions = (other.version or 0 for other in history.states_by_key[write.key])
+        previous_version = max((v for v in versions if v < (state.version or 0)), default=0)
+        floor = floor.merge_floor(Floor(version=previous_version))
+        if write.expected_version == 0:
+            expected = history.find_states(write.key, None, state.transaction.committed_by)
+        else:
+            expected = [
+                other
+                for other in history.states_by_key[write.key]
+                if other.body
+                and other.version in (write.expected_version, None)
+                and other.transaction.start < state.transaction.committed_by
+            ]
+            if previous_version > (write.expected_version or 0):
+                return False
+        return any(other is not state and other.meets_floor(floor) for other in expected)
+
+    def check_sessions(self, history: History, calls: list[Call]) -> None:
+        timelines: SessionTimelines = defaultdict(FloorTimeline)
+        for call in calls:
+            floors = [
+                (
+                    "read_your_writes",
+                    write.key,
+                    history.states[call.transaction_id, write.key].get_floor(),
+                )
+                for write in call.writes
+            ] + [
+                ("monotonic_reads", answer.key, self.check_answer(history, timelines, call, answer))
+                for answer in call.answers
+            ]
+            for promise, key, floor in floors:
+                for session, _, end in list_sessions(call):
+                    timelines[promise, session, key].add_floor(end, floor)
+
+    def list_time_floors(
+        self, history: History, call: Call, answer: Answer
+    ) -> list[tuple[str, Floor]]:
+        promise, bound_s = call.get_staleness_bound(answer.key)
+        times = {promise: call.start - bound_s}
+        if answer.age_s is not None:
+            times["reported_age"] = call.start - answer.age_s
+        if call.opened_at is not None:
+            times["new_connection_is_current"] = call.opened_at
+        if not any(
+            pause.name == call.process and pause.start < call.end and call.start < pause.end
+            for pause in self.record.pauses
+        ):
+            times["bounded_staleness_at_return"] = call.end - STALENESS_BOUND_S
+        timeline = history.commit_timelines[answer.key]
+        return [(name, timeline.get_floor_before(time)) for name, time in times.items()]
+
+    def check_answer(
+        self, history: History, timelines: SessionTimelines, call: Call, answer: Answer
+    ) -> Floor:
+        """Returns the floor that the answer sets for later reads of its sessions."""
+        states = history.find_states(answer.key, answer.body, call.end)
+        self.check_promise("answer_is_committed", bool(states), call, answer)
+        if not states:
+            return Floor()
+        if (
+            answer.body is not None
+            and (writer := states[0].transaction.attempts[0]).actor == call.actor
+        ):
+            self.check_promise("pipeline_order", writer.index < call.index, call, answer)
+        floors = self.list_time_floors(history, call, answer) + [
+            (promise, timelines[promise, session, answer.key].get_floor_before(start))
+            for promise in ("read_your_writes", "monotonic_reads")
+            for session, start, _ in list_sessions(call)
+        ]
+        for promise, floor in floors:
+            remaining = [state for state in states if state.meets_floor(floor)]
+            if floor != Floor():
+                self.check_promise(promise, bool(remaining), call, answer, "is older than", floor)
+            states = remaining or states
+        self.measure_staleness(history.commit_timelines[answer.key], call, states)
+        # "No such row" can reflect any of several deletes, so only the earliest is binding.
+        starts, versions = zip(*(state.get_floor() for state in states))
+        return Floor(min(starts), min(versions))
+
+    def measure_staleness(self, timeline: FloorTimeline, call: Call, states: list[State]) -> None:
+        replaced_at = max(timeline.find_exclusion_time(state) for state in states)
+        if replaced_at < call.start:
+            self.staleness_s[call] = max(self.staleness_s.get(call, 0), call.start - replaced_at)
+
+    def check_ambiguous_read(self, call: Call, histories: list[History]) -> None:
+        """Checks a read close to a history change, which must be right in one of the histories."""
+        for answer in call.answers:
+            holds = any(
+                all(
+                    state.meets_floor(floor)
+                    for _, floor in self.list_time_floors(history, call, answer)
+                )
+                for history in histories
+                for state in history.find_states(answer.key, answer.body, call.end)
+            )
+            self.check_promise("fresh_in_either_history", holds, call, answer)
+
+    def check_error(self, call: Call, histories: list[History]) -> None:
+        if call.error:
+            allowed_errors = COMMIT_ERRORS if call.writes else READ_ERRORS
+            self.check_promise("error_is_typed", call.error in allowed_errors, call)
+        if call.error == "CONFLICT":
+            holds = any(
+                self.could_conflict(history, call, write)
+                for history in histories
+                for write in call.writes
+            )
+            self.check_promise("conflict_is_real", holds, call)
+        for phase in self.record.phases:
+            if (
+                call.keys
+                and phase.name == "rolling_restart"
+                and phase.start < call.start < phase.end
+            ):
+                must_reconnect = call.error == "DISCONNECTED" and call.interface != "java"
+                self.check_promise(
+                    "rolling_restart_fails_no_read", not call.error or must_reconnect, call
+                )
+
+    @staticmethod
+    def could_conflict(history: History, call: Call, write: Write) -> bool:
+        if write.expected_version is None:
+            return False
+        floor = history.commit_timelines[write.key].get_floor_before(call.start)
+        return any(
+            state.transaction.start < call.end
+            and state.meets_floor(floor)
+            and (state.version if state.body else 0) != write.expected_version
+            for state in [history.initial_state, *history.states_by_key[write.key]]
+        )

@@ -1,0 +1,137 @@
+"""A local cluster, managed through the command line, and two Java application processes."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from .connections import HOST, Connection, HttpConnection, JavaConnection, RespConnection
+from .record import UNCACHED_PREFIX
+
+TOOL_DIRECTORY = Path(__file__).resolve().parent.parent
+FENCECACHE = TOOL_DIRECTORY.parent.parent / "fencecache"
+DRIVER_SOURCE = TOOL_DIRECTORY / "src/main/java/dev/fencecache/independentcheck/ClientDriver.java"
+NEAR_CACHE_BYTES = {"client-1": 32 << 20, "client-2": 0}
+DRIVERS = list(NEAR_CACHE_BYTES)
+GATEWAYS = ["gateway-1", "gateway-2"]
+
+
+def find_free_port() -> int:
+    with socket.create_server((HOST, 0)) as listener:
+        return int(listener.getsockname()[1])
+
+
+def wait_until(condition: Callable[[], object], description: str, timeout_s: float = 90) -> None:
+    """Polls `condition`, which counts as false while it raises OSError."""
+    deadline = time.monotonic() + timeout_s
+    while time.monotonic() < deadline:
+        try:
+            if condition():
+                return
+        except OSError:
+            pass
+        time.sleep(0.1)
+    raise RuntimeError(f"timeout_s={timeout_s} elapsed waiting for {description}")
+
+
+class Cluster:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.data_directory = directory / "cluster"
+        self.nodes: dict[str, dict[str, Any]] = {}
+        self.drivers: dict[str, subprocess.Popen[bytes]] = {}
+        self.driver_ports: dict[str, int] = {}
+
+    def run_command(self, *arguments: str) -> None:
+        command = [str(FENCECACHE), *arguments, "--data-dir", str(self.data_directory)]
+        result = subprocess.run(command, capture_output=True, text=True, timeout=600, check=False)
+        if result.returncode != 0:
+            raise RuntimeError(f"command={arguments} failed: {result.stdout}{result.stderr}")
+        nodes = json.loads((self.data_directory / "cluster.json").read_text())["nodes"]
+        self.nodes = {node["id"]: node for node in nodes}
+
+    def start_nodes(self, *options: str) -> None:
+        settings = {"uncached_prefixes": [UNCACHED_PREFIX], "fault_injection": True}
+        path = self.directory / "settings.json"
+        path.write_text(json.dumps(settings))
+        self.run_command("up", "--config", str(path), "--relays=2", "--gateways=2", *options)
+
+    def start_driver(self, name: str) -> None:
+        self.driver_ports[name] = find_free_port()
+        seeds = [f"{HOST}:{self.nodes[node_id]['port']}" for node_id in self.list_nodes("cache")]
+        java = [f"{os.environ['JAVA_HOME']}/bin/java", "-Xmx256m", "-XX:+UseSerialGC"]
+        arguments = [str(self.driver_ports[name]), name, str(NEAR_CACHE_BYTES[name]), *seeds]
+        with (self.data_directory / "logs" / f"{name}.log").open("ab") as log:
+            self.drivers[name] = subprocess.Popen(
+                [*java, str(DRIVER_SOURCE), *arguments], stdout=log, stderr=log
+            )
+        wait_until(lambda: self.open_connection("java", name), f"driver={name}")
+
+    def stop_processes(self) -> None:
+        for driver in self.drivers.values():
+            driver.kill()
+            driver.wait()
+        if (self.data_directory / "cluster.json").exists():
+            self.run_command("down")
+            shutil.rmtree(self.data_directory / "nodes", ignore_errors=True)
+
+    def list_nodes(self, role: str) -> list[str]:
+        return [node_id for node_id, node in self.nodes.items() if node["role"] == role]
+
+    def open_connection(self, interface: str, process: str) -> Connection:
+        if interface == "java":
+            return JavaConnection(process, self.driver_ports[process])
+        if interface == "resp":
+            return RespConnection(process, self.nodes[process]["resp_port"])
+        return HttpConnection(process, self.nodes[process]["http_port"])
+
+    def send_signal(self, process: str, signal_number: signal.Signals) -> None:
+        if process in self.drivers:
+            self.drivers[process].send_signal(signal_number)
+        else:
+            os.kill(self.nodes[process]["pid"], signal_number)
+
+    def request_admin(self, node_id: str, path: str, body: bytes | None = None) -> str:
+        credential = (self.data_directory / "secrets/admin.credential").read_text().strip()
+        request = urllib.request.Request(
+            f"http://{HOST}:{self.nodes[node_id]['admin_port']}{path}",
+            body,
+            {"Authorization": f"Bearer {credential}"},
+            method="PUT" if body else "GET",
+        )
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(request, timeout=30) as response:
+            return bytes(response.read()).decode()
+
+    def set_faults(self, node_id: str, **faults: object) -> None:
+        defaults = {
+            "blocked_peer_ids": [],
+            "send_delay_millis": 0,
+            "clock_offset_millis": 0,
+            "replica_lag_millis": 0,
+            "outbox_records_per_second": -1,
+        }
+        self.request_admin(node_id, "/faults", json.dumps(defaults | faults).encode())
+
+    def read_metric(self, node_id: str, name: str) -> float:
+        lines = self.request_admin(node_id, "/metrics").splitlines()
+        prefix = f"fencecache_{name}{{"
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(prefix))
+
+    def find_primary(self) -> str:
+        origins = self.list_nodes("primary_group") + self.list_nodes("replica")
+        primaries: list[str] = []
+
+        def poll_origins() -> list[str]:
+            primaries.extend(node for node in origins if self.read_metric(node, "is_primary"))
+            return primaries
+
+        wait_until(poll_origins, "a primary")
+        return primaries[0]

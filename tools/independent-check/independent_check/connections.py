@@ -1,0 +1,293 @@
+"""Sends calls through the Java driver, RESP and HTTP, and stores each reply in its call."""
+
+import base64
+import http.client
+import json
+import socket
+import time
+from abc import ABC, abstractmethod
+from typing import Any
+
+from .record import Answer, Call, Write
+
+HOST = "127.0.0.1"
+SOCKET_TIMEOUT_S = 40
+JAVA_ERROR_CODES = {
+    "CommitOutcomeUnknownException": "INDETERMINATE",
+    "FreshnessUnprovenException": "UNAVAILABLE",
+    "HistoryChangedException": "HISTORYCHANGED",
+    "OverloadedException": "OVERLOADED",
+    "UnavailableException": "UNAVAILABLE",
+    "VersionConflictException": "CONFLICT",
+}
+
+
+def encode_value(key: str, body: str) -> str:
+    """Returns the row as PostgreSQL's row_to_json prints it."""
+    return f'{{"id":{key.partition(":")[2]},"body":"{body}"}}'
+
+
+def decode_body(key: str, value: bytes | None) -> str | None:
+    """Inverts encode_value. Any other bytes give a body that no write has."""
+    if value is None:
+        return None
+    text = value.decode(errors="replace")
+    body = text.rpartition(':"')[2][:-2]
+    return body if encode_value(key, body) == text else f"malformed value={text}"
+
+
+class Connection(ABC):
+    """If `token` is not None, calls carry it."""
+
+    interface: str
+
+    def __init__(self, process: str, port: int) -> None:
+        self.process = process
+        self.shared_session: str | None = process
+        self.opened_at: float | None = time.monotonic()
+        self.name = f"{process}/{self.interface}/{self.opened_at}"
+        self.token: str | None = None
+        self.socket = socket.create_connection((HOST, port), SOCKET_TIMEOUT_S)
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.reader = self.socket.makefile("rb")
+
+    def execute_calls(self, calls: list[Call]) -> None:
+        """Pipelines `calls`. After a disconnect or timeout, the connection is closed."""
+        start = time.monotonic()
+        for call in calls:
+            call.start = start
+        try:
+            self.socket.sendall("".join(map(self.encode_call, calls)).encode())
+            for call in calls:
+                self.receive_reply(call)
+                call.end = time.monotonic()
+        except OSError as error:
+            self.close()
+            for call in calls:
+                if not call.end:
+                    call.error = "NO_REPLY" if isinstance(error, TimeoutError) else "DISCONNECTED"
+                    call.end = time.monotonic()
+
+    def read_line(self) -> str:
+        line = self.reader.readline()
+        if not line.endswith(b"\n"):
+            raise ConnectionResetError(f"end of stream on connection={self.name}")
+        return line.decode().rstrip("\r\n")
+
+    def read_bytes(self, length: int) -> bytes:
+        content = self.reader.read(length)
+        if len(content) < length:
+            raise ConnectionResetError(f"end of stream on connection={self.name}")
+        return content
+
+    def is_closed(self) -> bool:
+        return self.reader.closed
+
+    def close(self) -> None:
+        self.reader.close()
+        self.socket.close()
+
+    def import_token(self, token: str) -> None:
+        self.token = token
+
+    def export_token(self) -> str | None:
+        """Returns None if the connection reports a new history instead."""
+        return self.token or ""
+
+    @abstractmethod
+    def encode_call(self, call: Call) -> str: ...
+
+    @abstractmethod
+    def receive_reply(self, call: Call) -> None: ...
+
+
+class JavaConnection(Connection):
+    interface = "java"
+
+    def __init__(self, process: str, port: int) -> None:
+        super().__init__(process, port)
+        self.shared_session = None
+        self.opened_at = None
+
+    def execute_request(self, request: str) -> str:
+        self.socket.sendall(f"{request}\n".encode())
+        reply = self.read_line()
+        if reply.startswith("!"):
+            raise RuntimeError(f"request={request} failed with reply={reply}")
+        return reply
+
+    def use_default_session(self) -> None:
+        self.execute_request("USE_DEFAULT_SESSION")
+        self.shared_session = self.process
+
+    def import_token(self, token: str) -> None:
+        self.execute_request(f"RESUME {token}")
+
+    def export_token(self) -> str:
+        return self.execute_request("EXPORT_TOKEN")
+
+    def encode_call(self, call: Call) -> str:
+        words: list[object]
+        if call.keys:
+            words = ["READ", "PRIMARY" if call.primary else call.max_staleness_ms, *call.keys]
+        else:
+            words = ["COMMIT", call.transaction_id if call.sends_request_id else None]
+            for write in call.writes:
+                value = write.body and encode_value(write.key, write.body)
+                words += [write.key, value, write.expected_version]
+        return " ".join("-" if word is None else str(word) for word in words) + "\n"
+
+    def receive_reply(self, call: Call) -> None:
+        for index, result in enumerate(self.read_line().split("\t")):
+            if result.startswith("!"):
+                if call.error != "HISTORYCHANGED":
+                    name, _, call.message = result[1:].partition(" ")
+                    call.error = JAVA_ERROR_CODES.get(name, name)
+            elif call.writes:
+                call.versions.append(int(result))
+            else:
+                key = call.keys[index]
+                value, version, age_nanos = result.split(" ")
+                body = decode_body(key, None if value == "-" else base64.b64decode(value))
+                call.answers.append(Answer(key, body, int(version), int(age_nanos) / 1e9))
+
+
+class RespError(str):
+    """The text of an error reply."""
+
+
+class RespConnection(Connection):
+    interface = "resp"
+
+    def export_token(self) -> str | None:
+        self.socket.sendall(b"DB.TOKEN\r\n")
+        reply = self.read_reply()
+        if isinstance(reply, bytes):
+            return reply.decode()
+        if reply.startswith("HISTORYCHANGED"):
+            return None
+        raise RuntimeError(f"DB.TOKEN failed with reply={reply}")
+
+    def encode_call(self, call: Call) -> str:
+        if call.keys:
+            commands = [self.create_read_command(call)]
+        else:
+            commands = [self.create_write_command(write) for write in call.writes]
+            if call.sends_request_id:
+                commands[0] += ["ID", call.transaction_id]
+            if len(commands) > 1:
+                commands = [["MULTI"], *commands, ["EXEC"]]
+        return "".join(
+            f"*{len(command)}\r\n" + "".join(f"${len(word)}\r\n{word}\r\n" for word in command)
+            for command in commands
+        )
+
+    def create_read_command(self, call: Call) -> list[str]:
+        if len(call.keys) > 1:
+            return ["MGET", *call.keys]
+        options = ["PRIMARY"] if call.primary else []
+        if call.max_staleness_ms is not None:
+            options += ["MAXSTALE", str(call.max_staleness_ms)]
+        if self.token:
+            options += ["TOKEN", self.token]
+        return ["DB.GET" if options or call.index % 2 else "GET", call.keys[0], *options]
+
+    @staticmethod
+    def create_write_command(write: Write) -> list[str]:
+        options = (
+            [] if write.expected_version is None else ["IFVERSION", str(write.expected_version)]
+        )
+        if write.body is None:
+            return ["DB.DELETE", write.key, *options]
+        return ["DB.PUT", write.key, encode_value(write.key, write.body), *options]
+
+    def read_reply(self) -> Any:
+        line = self.read_line()
+        match line[0]:
+            case "-":
+                return RespError(line[1:])
+            case ":":
+                return int(line[1:])
+            case "$":
+                return None if line == "$-1" else self.read_bytes(int(line[1:]) + 2)[:-2]
+            case "*":
+                return [self.read_reply() for _ in range(int(line[1:]))]
+        return line
+
+    def receive_reply(self, call: Call) -> None:
+        reply_count = len(call.writes) + 2 if len(call.writes) > 1 else 1
+        reply = [self.read_reply() for _ in range(reply_count)][-1]
+        elements = reply if isinstance(reply, list) else [reply]
+        if isinstance(reply, RespError):
+            call.error, _, call.message = reply.partition(" ")
+        elif call.writes:
+            call.versions = [int(version) for version in elements]
+        elif len(call.keys) == 1 and isinstance(reply, list):
+            value, version, age_ms, _ = reply
+            key = call.keys[0]
+            call.answers = [Answer(key, decode_body(key, value), version, age_ms / 1000)]
+        else:
+            pairs = zip(call.keys, elements, strict=True)
+            call.answers = [Answer(key, decode_body(key, value)) for key, value in pairs]
+
+
+class HttpConnection(Connection):
+    interface = "http"
+
+    def encode_call(self, call: Call) -> str:
+        headers: dict[str, object] = {"Host": HOST}
+        if self.token:
+            headers["Fencecache-Token"] = self.token
+        body = ""
+        if call.writes:
+            (write,) = call.writes
+            target = f"{'DELETE' if write.body is None else 'PUT'} /v1/keys/{write.key}"
+            if write.body is not None:
+                body = encode_value(write.key, write.body)
+            if call.sends_request_id:
+                headers["Idempotency-Key"] = call.transaction_id
+            if write.expected_version == 0:
+                headers["If-None-Match"] = "*"
+            elif write.expected_version:
+                headers["If-Match"] = f'"{write.expected_version}"'
+        elif len(call.keys) > 1:
+            target, body = "POST /v1/batch-get", json.dumps({"keys": call.keys})
+        else:
+            target = f"GET /v1/keys/{call.keys[0]}"
+        if call.primary:
+            target += "?primary=true"
+        elif call.max_staleness_ms is not None:
+            target += f"?max_staleness_ms={call.max_staleness_ms}"
+        headers["Content-Length"] = len(body)
+        header_lines = "".join(f"{name}: {value}\r\n" for name, value in headers.items())
+        return f"{target} HTTP/1.1\r\n{header_lines}\r\n{body}"
+
+    def receive_reply(self, call: Call) -> None:
+        status = int(self.read_line().split(" ")[1])
+        headers = http.client.parse_headers(self.reader)
+        content = self.read_bytes(int(headers.get("Content-Length", 0)))
+        version = int(headers.get("ETag", "0").strip('"'))
+        if self.token is not None:
+            self.token = headers.get("Fencecache-Token", self.token)
+        if status >= 400 and (error := json.loads(content))["error"] != "NOROW":
+            call.error, call.message = error["error"], error["message"]
+        elif call.writes:
+            call.versions = [version]
+        elif len(call.keys) > 1:
+            for key, result in zip(call.keys, json.loads(content)["results"], strict=True):
+                self.add_batch_result(call, key, result)
+        else:
+            body = decode_body(call.keys[0], content if status == 200 else None)
+            age_ms = headers.get("Fencecache-Age-Ms")
+            age_s = None if age_ms is None else int(age_ms) / 1000
+            call.answers = [Answer(call.keys[0], body, version, age_s)]
+
+    @staticmethod
+    def add_batch_result(call: Call, key: str, result: dict[str, Any]) -> None:
+        if "error" not in result:
+            body = decode_body(
+                key, base64.b64decode(result["value_base64"]) if result["found"] else None
+            )
+            call.answers.append(Answer(key, body, result.get("version"), result["age_ms"] / 1000))
+        elif call.error != "HISTORYCHANGED":
+            call.error, call.message = result["error"], result["message"]

@@ -1,0 +1,156 @@
+"""The fault phases. Each injects its faults, holds them, and repairs the cluster."""
+
+import random
+import shutil
+import signal
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+from .cluster import DRIVERS, GATEWAYS, Cluster
+from .postgres import Postgres
+from .record import HistoryChange, Interval, Record
+
+# Longer than the staleness bound, so that a source which ignored the bound would exceed it.
+FAULT_DURATION_S = 7
+READERS = DRIVERS + GATEWAYS
+
+Phases = dict[str, Callable[[], object]]
+
+
+class FaultInjector:
+    def __init__(self, cluster: Cluster, record: Record) -> None:
+        self.cluster = cluster
+        self.record = record
+        self.members = cluster.list_nodes("primary_group")
+        self.replicas = cluster.list_nodes("replica")
+        self.origins = self.members + self.replicas
+        self.relays = cluster.list_nodes("relay")
+        self.caches = cluster.list_nodes("cache")
+        self.servers = self.origins + self.relays + self.caches
+
+    def list_phases(self, postgres: Postgres | None) -> Phases:
+        find_primary = self.cluster.find_primary
+        phases: Phases = {
+            "no_fault": lambda: time.sleep(3),
+            "kill_each_role": lambda: self.kill_processes(self.choose_one_per_role()),
+            "pause_each_role": lambda: self.pause_processes(self.choose_one_per_role()),
+            "pause_relays": lambda: self.pause_processes(self.relays),
+            "pause_primary": lambda: self.pause_processes([find_primary()]),
+            "kill_primary": lambda: self.kill_processes([find_primary()]),
+            "isolate_primary": lambda: self.isolate_processes(
+                [find_primary(), "relay-1", "cache-1", "gateway-1", "client-1"]
+            ),
+            "isolate_readers": self.isolate_readers_and_step_clocks,
+            "cut_invalidations": self.cut_invalidations,
+            "backlog_and_lag": self.restart_caches_during_backlog,
+            "random_links": self.disturb_random_links,
+            "rolling_restart": lambda: self.cluster.run_command("restart"),
+        }
+        if postgres is None:
+            return phases | {
+                "wipe_primary": lambda: self.kill_processes([find_primary()], wipe=True),
+                "kill_primary_group": lambda: self.kill_processes(self.members),
+            }
+        return phases | {
+            "crash_standby": lambda: postgres.restart_server("standby", "immediate"),
+            "restart_postgres": lambda: postgres.restart_server("primary", "fast"),
+            "crash_postgres": lambda: self.change_history(postgres.crash_primary),
+            "promote_standby": lambda: self.change_history(postgres.promote_standby),
+        }
+
+    def choose_one_per_role(self) -> list[str]:
+        roles = [self.replicas, self.relays, self.caches, GATEWAYS, DRIVERS]
+        return [random.choice(processes) for processes in roles]
+
+    @contextmanager
+    def inject_faults(self, faults: dict[str, dict[str, object]]) -> Iterator[None]:
+        for node_id, node_faults in faults.items():
+            self.cluster.set_faults(node_id, **node_faults)
+        yield
+        for node_id in faults:
+            self.cluster.set_faults(node_id)
+
+    def kill_processes(self, processes: list[str], wipe: bool = False) -> None:
+        for process in processes:
+            self.cluster.send_signal(process, signal.SIGKILL)
+        time.sleep(2)
+        node_ids = [process for process in processes if process not in DRIVERS]
+        if wipe:
+            for node_id in node_ids:
+                shutil.rmtree(self.cluster.data_directory / "nodes" / node_id)
+        self.cluster.run_command("start", *node_ids)
+        for driver in set(processes) & set(DRIVERS):
+            self.cluster.start_driver(driver)
+
+    def pause_processes(self, processes: list[str]) -> None:
+        start = time.monotonic()
+        try:
+            for process in processes:
+                self.cluster.send_signal(process, signal.SIGSTOP)
+            time.sleep(FAULT_DURATION_S)
+        finally:
+            for process in processes:
+                self.cluster.send_signal(process, signal.SIGCONT)
+                self.record.pauses.append(Interval(process, start, time.monotonic()))
+
+    def create_partition(self, side: list[str]) -> dict[str, dict[str, object]]:
+        others = [process for process in self.servers + READERS if process not in side]
+        return {
+            node_id: {"blocked_peer_ids": others if node_id in side else side}
+            for node_id in self.cluster.nodes
+        }
+
+    def isolate_processes(self, side: list[str]) -> None:
+        with self.inject_faults(self.create_partition(side)):
+            time.sleep(FAULT_DURATION_S)
+
+    def isolate_readers_and_step_clocks(self) -> None:
+        """Leaves readers with only stale caches, and then sets their wall clocks back."""
+        node_ids = ["gateway-1", "cache-1", "cache-2"]
+        faults = self.create_partition(node_ids + DRIVERS)
+        with self.inject_faults(faults):
+            time.sleep(2)
+            for node_id in node_ids:
+                self.cluster.set_faults(node_id, **faults[node_id], clock_offset_millis=-60_000)
+            time.sleep(FAULT_DURATION_S - 2)
+
+    def cut_invalidations(self) -> None:
+        """Cache nodes get no stream, and only some writers' deletes, but still answer readers."""
+        faults: dict[str, dict[str, object]] = {
+            **{
+                node_id: {"blocked_peer_ids": self.caches + self.relays} for node_id in self.origins
+            },
+            "gateway-2": {"blocked_peer_ids": self.caches},
+        }
+        with self.inject_faults(faults):
+            time.sleep(FAULT_DURATION_S + 3)
+
+    def restart_caches_during_backlog(self) -> None:
+        faults: dict[str, dict[str, object]] = {
+            node_id: {"outbox_records_per_second": 3} for node_id in self.origins
+        }
+        for node_id in self.replicas:
+            faults[node_id]["replica_lag_millis"] = 8000
+        with self.inject_faults(faults):
+            time.sleep(FAULT_DURATION_S)
+            self.kill_processes(random.sample(self.caches, 2))
+            time.sleep(3)
+
+    def disturb_random_links(self) -> None:
+        """Combines one-way partitions, delays and clock steps on every node."""
+        for _ in range(2):
+            faults: dict[str, dict[str, object]] = {
+                node_id: {
+                    "blocked_peer_ids": random.sample(self.servers + READERS, 3),
+                    "send_delay_millis": random.choice([0, 0, 0, 20, 100, 1200]),
+                    "clock_offset_millis": random.choice([0, -4000, 4000, -3_600_000, 3_600_000]),
+                }
+                for node_id in self.cluster.nodes
+            }
+            with self.inject_faults(faults):
+                time.sleep(FAULT_DURATION_S)
+
+    def change_history(self, cause_change: Callable[[], HistoryChange]) -> None:
+        self.record.history_changes.append(cause_change())
+        time.sleep(FAULT_DURATION_S + 3)

@@ -1,0 +1,118 @@
+"""A temporary PostgreSQL primary with a prompt and a delayed standby."""
+
+import os
+import shutil
+import subprocess
+import tempfile
+import time
+from pathlib import Path
+
+from .cluster import FENCECACHE, find_free_port, wait_until
+from .connections import HOST
+from .record import HistoryChange
+
+TABLES = ["product", "stock"]
+APPLY_DELAYS = {"standby": "0", "delayed_standby": "8s"}
+
+
+def find_program_directory() -> Path:
+    on_path = shutil.which("initdb")
+    programs = (
+        [Path(on_path)] if on_path else sorted(Path("/usr/lib/postgresql").glob("*/bin/initdb"))
+    )
+    if not programs:
+        raise RuntimeError(
+            "initdb is neither on PATH nor in /usr/lib/postgresql; install PostgreSQL"
+        )
+    return programs[-1].resolve().parent
+
+
+class Postgres:
+    def __init__(self) -> None:
+        self.program_directory = find_program_directory()
+        self.directory = Path(tempfile.mkdtemp(prefix="independent-check-"))
+        self.ports = {name: find_free_port() for name in ["primary", *APPLY_DELAYS]}
+        self.primary = "primary"
+        # PostgreSQL refuses to run as root.
+        self.system_user = "nobody" if os.geteuid() == 0 else None
+        if self.system_user:
+            shutil.chown(self.directory, self.system_user)
+
+    def run_program(self, name: str, *arguments: str) -> None:
+        subprocess.run(
+            [self.program_directory / name, *arguments],
+            cwd=self.directory,
+            user=self.system_user,
+            stdout=subprocess.DEVNULL,
+            check=True,
+        )
+
+    def run_sql(self, server: str, sql: str, role: str = "postgres") -> str:
+        url = f"postgresql://{role}@{HOST}:{self.ports[server]}/postgres"
+        command = [str(self.program_directory / "psql"), "-XqAt", "-v", "ON_ERROR_STOP=1", url]
+        result = subprocess.run(
+            command, input=sql, capture_output=True, text=True, timeout=90, check=True
+        )
+        return result.stdout.strip()
+
+    def start_server(self, name: str) -> None:
+        options = f"-p {self.ports[name]} -h {HOST} -k ''"
+        options += f" -c recovery_min_apply_delay={APPLY_DELAYS.get(name, 0)} -c wal_keep_size=1GB"
+        self.run_program("pg_ctl", "start", "-D", name, "-l", f"{name}.log", "-o", options)
+
+    def start_servers(self) -> list[str]:
+        """Creates the servers and tables, and returns the options for `fencecache up`."""
+        self.run_program("initdb", "primary", "-U", "postgres", "-A", "trust", "-E", "UTF8", "-N")
+        self.start_server("primary")
+        self.run_sql("primary", "CREATE ROLE shop LOGIN; ALTER DATABASE postgres OWNER TO shop")
+        for table in TABLES:
+            self.run_sql("primary", f"CREATE TABLE {table} (id int PRIMARY KEY, body text)", "shop")
+        for name in APPLY_DELAYS:
+            source = f"postgresql://postgres@{HOST}:{self.ports['primary']}"
+            self.run_program("pg_basebackup", "-d", source, "-D", name, "-R", "-N", "-c", "fast")
+            self.start_server(name)
+        urls = [
+            f"jdbc:postgresql://{HOST}:{port}/postgres?user=shop" for port in self.ports.values()
+        ]
+        tables = [f"--table={table}" for table in TABLES]
+        subprocess.run([FENCECACHE, "postgres", "install", "--url", urls[0], *tables], check=True)
+        return [
+            f"--postgres-url={urls[0]}",
+            *(f"--postgres-replica-url={url}" for url in urls[1:]),
+            *tables,
+        ]
+
+    def stop_servers(self) -> None:
+        for name in self.ports:
+            if (self.directory / name / "postmaster.pid").exists():
+                self.run_program("pg_ctl", "stop", "-D", name, "-m", "immediate")
+        shutil.rmtree(self.directory)
+
+    def restart_server(self, name: str, shutdown_mode: str) -> float:
+        """Returns a time at which the server was down."""
+        self.run_program("pg_ctl", "stop", "-D", name, "-m", shutdown_mode)
+        stopped_at = time.monotonic()
+        self.start_server(name)
+        return stopped_at
+
+    def crash_primary(self) -> HistoryChange:
+        stopped_at = self.restart_server(self.primary, "immediate")
+        return HistoryChange(stopped_at, stopped_at, stopped_at, stopped_at)
+
+    def promote_standby(self) -> HistoryChange:
+        """Promotes a standby that lacks the last 2 s of commits. The old primary keeps running."""
+
+        def wait_for_standby(condition: str) -> None:
+            wait_until(lambda: self.run_sql("standby", f"SELECT {condition}") == "t", condition)
+
+        retained_before = time.monotonic()
+        flushed_lsn = self.run_sql("primary", "SELECT pg_current_wal_flush_lsn()")
+        wait_for_standby(f"pg_last_wal_receive_lsn() >= '{flushed_lsn}'")
+        self.run_sql("standby", "ALTER SYSTEM SET primary_conninfo = ''; SELECT pg_reload_conf()")
+        wait_for_standby("count(*) = 0 FROM pg_stat_wal_receiver")
+        lost_after = time.monotonic()
+        time.sleep(2)
+        start = time.monotonic()
+        self.run_sql("standby", "SELECT pg_promote()")
+        self.primary = "standby"
+        return HistoryChange(start, time.monotonic(), retained_before, lost_after)

@@ -1,0 +1,120 @@
+"""The record of a run. Every time is in seconds on the recorder's monotonic clock."""
+
+import json
+from dataclasses import dataclass, field
+from pathlib import Path
+
+STALENESS_BOUND_S = 5.0
+UNCACHED_PREFIX = "stock:"
+
+
+@dataclass(frozen=True)
+class Write:
+    """A put of a body that no other write has, or a delete if `body` is None."""
+
+    key: str
+    body: str | None
+    expected_version: int | None = None
+
+
+@dataclass(frozen=True)
+class Answer:
+    key: str
+    body: str | None
+    version: int | None = None
+    age_s: float | None = None
+
+
+@dataclass(eq=False)
+class Call:
+    """A read of `keys`, or one attempt to commit `writes`."""
+
+    keys: list[str] = field(default_factory=list)
+    max_staleness_ms: int | None = None
+    primary: bool = False
+    writes: list[Write] = field(default_factory=list)
+    transaction_id: str = ""
+    sends_request_id: bool = True
+
+    interface: str = ""
+    process: str = ""
+    # An actor's calls are ordered by index, even if they are pipelined.
+    actor: str = ""
+    index: int = 0
+    # A session that several actors use: a gateway's, or a Java client's default one.
+    shared_session: str | None = None
+    # The connection, Java session or chain of tokens that must be told of a new history.
+    history_scope: str = ""
+    # When the gateway connection was opened.
+    opened_at: float | None = None
+    start: float = 0.0
+    end: float = 0.0
+
+    answers: list[Answer] = field(default_factory=list)
+    versions: list[int] = field(default_factory=list)
+    error: str | None = None
+    message: str = ""
+
+    def is_acknowledged(self) -> bool:
+        return bool(self.writes) and self.error is None
+
+    def get_staleness_bound(self, key: str) -> tuple[str, float]:
+        """Returns the strictest promise that applies to reading `key`, and its bound in seconds."""
+        if key.startswith(UNCACHED_PREFIX):
+            return "uncached_prefix", 0.0
+        if self.primary:
+            return "no_lost_write", 0.0
+        if self.max_staleness_ms is not None:
+            return "max_staleness", self.max_staleness_ms / 1000
+        return "bounded_staleness", STALENESS_BOUND_S
+
+
+@dataclass(frozen=True)
+class Interval:
+    name: str
+    start: float
+    end: float
+
+
+@dataclass(frozen=True)
+class HistoryChange:
+    """A crash or promotion of PostgreSQL, which took effect between `start` and `end`."""
+
+    start: float
+    end: float
+    # A commit that was complete before this time is part of the new history.
+    retained_before: float
+    # A commit to the old history that began after this time is not.
+    lost_after: float
+
+
+@dataclass
+class Record:
+    calls: list[Call] = field(default_factory=list)
+    phases: list[Interval] = field(default_factory=list)
+    pauses: list[Interval] = field(default_factory=list)
+    history_changes: list[HistoryChange] = field(default_factory=list)
+
+
+@dataclass(frozen=True)
+class Violation:
+    promise: str
+    call: Call
+    detail: str
+
+
+def save_record(record: Record, path: Path) -> None:
+    path.write_text(json.dumps(record, default=vars))
+
+
+def load_record(path: Path) -> Record:
+    fields = json.loads(path.read_text())
+    for call in fields["calls"]:
+        call["writes"] = [Write(**write) for write in call["writes"]]
+        call["answers"] = [Answer(**answer) for answer in call["answers"]]
+    return Record(
+        [Call(**call) for call in fields["calls"]],
+        [Interval(**phase) for phase in fields["phases"]],
+        [Interval(**pause) for pause in fields["pauses"]],
+        [HistoryChange(**change) for change in fields["history_changes"]],
+    )

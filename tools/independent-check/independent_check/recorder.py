@@ -1,0 +1,88 @@
+"""Runs the actors against a new cluster through the fault phases."""
+
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+
+from .actors import ALL_ENDPOINTS, ALL_KEYS, ClientActor, create_actors
+from .cluster import DRIVERS, Cluster, wait_until
+from .faults import FaultInjector, Phases
+from .postgres import Postgres
+from .record import Call, Interval, Record, save_record
+
+RECOVERY_TIMEOUT_S = 60
+
+
+def record_run(directory: Path, uses_postgres: bool, phase_names: list[str] | None) -> Record:
+    record = Record()
+    with ExitStack() as stack:
+        stack.callback(save_record, record, directory / "record.json")
+        postgres, options = None, []
+        if uses_postgres:
+            postgres = Postgres()
+            stack.callback(postgres.stop_servers)
+            options = postgres.start_servers()
+        cluster = Cluster(directory)
+        stack.callback(cluster.stop_processes)
+        cluster.start_nodes(*options)
+        for driver in DRIVERS:
+            cluster.start_driver(driver)
+        phases: Phases = FaultInjector(cluster, record).list_phases(postgres)
+        if unknown_names := set(phase_names or []) - set(phases):
+            raise RuntimeError(f"phases={unknown_names} are not among {list(phases)}")
+
+        actors = create_actors(record, cluster, postgres)
+        stopped = threading.Event()
+        with ThreadPoolExecutor(len(actors)) as executor:
+            futures = [executor.submit(actor.run_steps, stopped) for actor in actors]
+            try:
+                for name in phase_names or phases:
+                    if not any(future.done() for future in futures):
+                        run_phase(record, name, phases[name])
+            finally:
+                stopped.set()
+                for future in futures:
+                    future.result()
+        read_final_state(record, cluster)
+        check_nodes(cluster)
+    return record
+
+
+def run_phase(record: Record, name: str, inject_faults: Callable[[], object]) -> None:
+    """Ends once every endpoint reads and commits again, because refusing all calls is also safe."""
+    print(f"phase={name}", flush=True)
+    start = time.monotonic()
+    inject_faults()
+    first_index = len(record.calls)
+
+    def has_recovered() -> bool:
+        calls = [call for call in record.calls[first_index:] if call.end and not call.error]
+        readers = {(call.interface, call.process) for call in calls if call.keys}
+        writers = {(call.interface, call.process) for call in calls if call.writes}
+        return readers & writers >= set(ALL_ENDPOINTS)
+
+    wait_until(has_recovered, f"recovery from phase={name}", RECOVERY_TIMEOUT_S)
+    record.phases.append(Interval(name, start, time.monotonic()))
+
+
+def read_final_state(record: Record, cluster: Cluster) -> None:
+    """Reads every key from the primary, which exposes a lost last write."""
+    actor = ClientActor("FinalReader", record, cluster, ALL_ENDPOINTS[:1])
+
+    def read_all_keys() -> bool:
+        call = Call(keys=ALL_KEYS, primary=True)
+        actor.execute_calls(actor.select_connection(), [call])
+        return call.error is None
+
+    wait_until(read_all_keys, "the final read", RECOVERY_TIMEOUT_S)
+
+
+def check_nodes(cluster: Cluster) -> None:
+    """Fails if a node has died, exceeded the database's capacity or had an internal error."""
+    for node_id in cluster.nodes:
+        for metric in ("over_capacity_reads_total", "internal_errors_total"):
+            if value := cluster.read_metric(node_id, metric):
+                raise RuntimeError(f"node={node_id} has {metric}={value}")

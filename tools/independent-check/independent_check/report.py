@@ -1,0 +1,42 @@
+"""Prints what a record covers, and its violations."""
+
+from collections import Counter
+
+from .checker import Checker
+from .record import Record
+
+MAX_EXAMPLE_COUNT = 3
+
+
+def report_record(record: Record) -> bool:
+    """Checks the record, and returns whether it has no violation."""
+    checker = Checker(record)
+    violations = checker.check_record()
+    print(f"{'phase':20}{'answers':>8}{'commits':>8}{'stale':>7}{'max_s':>6}  errors")
+    for phase in record.phases:
+        calls = [call for call in record.calls if phase.start <= call.start < phase.end]
+        staleness = [checker.staleness_s[call] for call in calls if call in checker.staleness_s]
+        errors = Counter(call.error for call in calls if call.error and call.interface != "sql")
+        print(
+            f"{phase.name:20}{sum(len(call.answers) for call in calls):8}"
+            f"{sum(call.is_acknowledged() for call in calls):8}"
+            f"{len(staleness):7}{max(staleness, default=0):6.2f}  {dict(errors)}"
+        )
+    for interface in sorted({call.interface for call in record.calls}):
+        calls = [call for call in record.calls if call.interface == interface]
+        print(
+            f"interface={interface} call_count={len(calls)}"
+            f" answer_count={sum(len(call.answers) for call in calls)}"
+            f" commit_count={sum(call.is_acknowledged() for call in calls)}"
+        )
+    print("checks:", *(f"{name}={count}" for name, count in sorted(checker.check_counts.items())))
+    violation_counts: Counter[str] = Counter()
+    for violation in violations:
+        violation_counts[violation.promise] += 1
+        if violation_counts[violation.promise] <= MAX_EXAMPLE_COUNT:
+            names = [p.name for p in record.phases if p.start <= violation.call.start < p.end]
+            print(
+                f"VIOLATION of {violation.promise} in {names}: {violation.detail}\n  {violation.call}"
+            )
+    print(f"violation_count={len(violations)}", *(f"{p}={n}" for p, n in violation_counts.items()))
+    return not violations

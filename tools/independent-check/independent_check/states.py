@@ -1,0 +1,122 @@
+"""Derives from the record the states that each key can have had in one history."""
+
+import math
+from bisect import bisect_left
+from collections import defaultdict
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from .record import Call, HistoryChange
+
+# Errors that promise that the attempt changed nothing.
+REFUSALS = {"OVERLOADED", "UNAVAILABLE", "CONFLICT", "HISTORYCHANGED", "ROLLED_BACK"}
+
+
+class Floor(NamedTuple):
+    """Excludes every state committed before `start`, and every version below `version`."""
+
+    start: float = -math.inf
+    version: int = 0
+
+    def merge_floor(self, other: "Floor") -> "Floor":
+        return Floor(max(self.start, other.start), max(self.version, other.version))
+
+
+class FloorTimeline:
+    """The running maximum of floors, which must be added in order of time."""
+
+    def __init__(self) -> None:
+        self.times: list[float] = []
+        self.floors = [Floor()]
+
+    def add_floor(self, time: float, floor: Floor) -> None:
+        self.times.append(time)
+        self.floors.append(self.floors[-1].merge_floor(floor))
+
+    def get_floor_before(self, time: float) -> Floor:
+        return self.floors[bisect_left(self.times, time)]
+
+    def find_exclusion_time(self, state: "State") -> float:
+        """Returns the first time at which the floor excludes `state`."""
+        index = bisect_left(self.floors, True, key=lambda floor: not state.meets_floor(floor))
+        return self.times[index - 1] if index < len(self.floors) else math.inf
+
+
+@dataclass
+class Transaction:
+    """If it committed, it did so between `start` and `committed_by`."""
+
+    attempts: list[Call]
+    start: float
+    # The first acknowledgement or read of any of its writes; infinite if there is none.
+    committed_by: float = math.inf
+
+
+@dataclass(eq=False)
+class State:
+    """One write of a transaction. Its version is known once a reply has named it."""
+
+    transaction: Transaction
+    body: str | None
+    version: int | None = None
+
+    def get_floor(self) -> Floor:
+        return Floor(self.transaction.start, self.version or 0)
+
+    def meets_floor(self, floor: Floor) -> bool:
+        return self.transaction.committed_by >= floor.start and (
+            self.version is None or self.version >= floor.version
+        )
+
+
+def is_refused(attempts: list[Call]) -> bool:
+    return all(attempt.error in REFUSALS for attempt in attempts)
+
+
+class History:
+    """Has a state for each write that was neither refused nor lost with an earlier history."""
+
+    def __init__(self, start: float) -> None:
+        self.start = start
+        self.transactions: dict[str, Transaction] = {}
+        self.states: dict[tuple[str, str], State] = {}
+        self.states_by_key: dict[str, list[State]] = defaultdict(list)
+        self.states_by_body: dict[tuple[str, str | None], list[State]] = defaultdict(list)
+        self.commit_timelines: dict[str, FloorTimeline] = defaultdict(FloorTimeline)
+        self.initial_state = State(Transaction([], -math.inf, -math.inf), None)
+
+    def add_transaction(self, attempts: list[Call]) -> Transaction:
+        first = attempts[0]
+        transaction = self.transactions[first.transaction_id] = Transaction(attempts, first.start)
+        for write in first.writes:
+            state = self.states[first.transaction_id, write.key] = State(transaction, write.body)
+            self.states_by_key[write.key].append(state)
+            self.states_by_body[write.key, write.body].append(state)
+        return transaction
+
+    def inherit_transaction(self, earlier: Transaction, change: HistoryChange) -> None:
+        """Adds a transaction of the previous history, unless `change` certainly lost it."""
+        if earlier.committed_by < change.retained_before:
+            self.add_transaction(earlier.attempts).committed_by = earlier.committed_by
+            return
+        attempts = [
+            attempt
+            for attempt in earlier.attempts
+            if attempt.start <= change.lost_after or attempt.end >= change.start or attempt.error
+        ]
+        if not is_refused(attempts):
+            self.add_transaction(attempts)
+
+    def index_commits(self) -> None:
+        for key, states in self.states_by_key.items():
+            for state in sorted(states, key=lambda state: state.transaction.committed_by):
+                self.commit_timelines[key].add_floor(
+                    state.transaction.committed_by, state.get_floor()
+                )
+
+    def find_states(self, key: str, body: str | None, before: float) -> list[State]:
+        """Returns the states with `body` whose commit began before the time `before`."""
+        states = [
+            state for state in self.states_by_body[key, body] if state.transaction.start < before
+        ]
+        return states if body is not None else [self.initial_state, *states]

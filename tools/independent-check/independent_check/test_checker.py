@@ -1,0 +1,200 @@
+"""Gives the checker legal records, and records with one planted violation each."""
+
+import unittest
+from typing import Any
+
+from .checker import Checker
+from .record import Answer, Call, HistoryChange, Interval, Record, Write
+
+KEY = "product:1"
+
+
+class CheckerTest(unittest.TestCase):
+    """Each record begins with version 1 ("old") at time 0 and version 2 ("new") at time 10."""
+
+    def setUp(self) -> None:
+        self.record = Record()
+        self.add_commit(0, "old", 1)
+        self.add_commit(10, "new", 2, actor="writer", shared_session="gateway")
+
+    def add_call(self, start: float, **fields: Any) -> None:
+        index = len(self.record.calls)
+        defaults: dict[str, Any] = {"end": start + 0.01, "index": index, "actor": f"actor-{index}"}
+        self.record.calls.append(Call(start=start, **defaults | fields))
+
+    def add_commit(
+        self, start: float, body: str | None, version: int | None, **fields: Any
+    ) -> None:
+        defaults = {"writes": [Write(KEY, body)], "transaction_id": body or f"delete-{start}"}
+        self.add_call(start, versions=[version] if version else [], **defaults | fields)
+
+    def add_read(self, start: float, body: str | None, **fields: Any) -> None:
+        self.add_call(start, keys=[KEY], answers=[Answer(KEY, body)], **fields)
+
+    def add_history_change(self, retained_before: float) -> None:
+        self.record.history_changes.append(HistoryChange(20, 21, retained_before, retained_before))
+
+    def assert_violations(self, *expected: str) -> None:
+        actual = {violation.promise for violation in Checker(self.record).check_record()}
+        self.assertEqual(actual, set(expected))
+
+    def test_stale_read(self) -> None:
+        self.add_read(14.9, "old")
+        self.assert_violations()
+        self.add_read(14.9, "old", end=15.1)
+        self.assert_violations("bounded_staleness_at_return")
+        self.add_read(15.1, "old")
+        self.assert_violations("bounded_staleness", "bounded_staleness_at_return")
+
+    def test_stale_absence(self) -> None:
+        self.add_read(4.9, None)
+        self.assert_violations()
+        self.add_read(5.1, None)
+        self.assert_violations("bounded_staleness", "bounded_staleness_at_return")
+
+    def test_deleted_row_returns(self) -> None:
+        self.add_commit(11, None, 3)
+        self.add_read(12, None, actor="reader")
+        self.assert_violations()
+        self.add_read(13, "new", actor="reader")
+        self.assert_violations("monotonic_reads")
+
+    def test_lost_sql_write(self) -> None:
+        self.add_commit(11, "sql", None)
+        self.add_read(12, "new", primary=True)
+        self.assert_violations("no_lost_write")
+
+    def test_value_that_was_never_sent(self) -> None:
+        self.add_read(9, "new")
+        self.assert_violations("answer_is_committed")
+
+    def test_refused_write_takes_effect(self) -> None:
+        self.add_commit(11, "unknown", None, error="INDETERMINATE")
+        self.add_read(30, "new")
+        self.add_read(31, "unknown")
+        self.assert_violations()
+        self.add_commit(32, "refused", None, error="UNAVAILABLE")
+        self.add_read(33, "refused")
+        self.assert_violations("answer_is_committed")
+
+    def test_own_write_is_missed(self) -> None:
+        self.add_read(11, "old", actor="writer")
+        self.assert_violations("read_your_writes")
+
+    def test_write_of_shared_session_is_missed(self) -> None:
+        self.add_read(10, "old", shared_session="gateway")
+        self.assert_violations()
+        self.add_read(11, "old", shared_session="gateway")
+        self.assert_violations("read_your_writes")
+
+    def test_pipelined_reads_go_backward(self) -> None:
+        self.add_read(11, "new", actor="reader")
+        self.add_read(11, "old", actor="reader")
+        self.assert_violations("monotonic_reads")
+
+    def test_pipelined_commit_overtakes_read(self) -> None:
+        self.add_read(11, "next", actor="writer")
+        self.add_commit(11, "next", 3, actor="writer")
+        self.assert_violations("pipeline_order")
+
+    def test_new_connection_misses_write(self) -> None:
+        self.add_read(12, "old", opened_at=11)
+        self.assert_violations("new_connection_is_current")
+
+    def test_max_staleness_is_exceeded(self) -> None:
+        self.add_read(10.2, "old", max_staleness_ms=300)
+        self.assert_violations()
+        self.add_read(10.4, "old", max_staleness_ms=300)
+        self.assert_violations("max_staleness")
+
+    def test_age_is_understated(self) -> None:
+        self.add_call(12, answers=[Answer(KEY, "old", 1, age_s=1.9)])
+        self.assert_violations("reported_age")
+
+    def test_uncached_key_is_stale(self) -> None:
+        self.add_commit(11, "count", 3, writes=[Write("stock:1", "count")])
+        self.add_call(11.1, answers=[Answer("stock:1", None)])
+        self.assert_violations("uncached_prefix")
+
+    def test_value_has_wrong_version(self) -> None:
+        self.add_call(11, answers=[Answer(KEY, "old", 2)])
+        self.assert_violations("version_matches_value")
+
+    def test_version_is_reused(self) -> None:
+        self.add_commit(11, "next", 2)
+        self.assert_violations("versions_rise")
+
+    def test_request_id_commits_twice(self) -> None:
+        self.add_commit(11, "old", 1)
+        self.assert_violations()
+        self.add_commit(12, "old", 3)
+        self.assert_violations("request_id_commits_once")
+
+    def test_transaction_is_partly_applied(self) -> None:
+        writes = [Write(KEY, "first"), Write("product:2", "second")]
+        self.add_commit(11, "both", None, writes=writes, error="INDETERMINATE")
+        self.add_call(13, answers=[Answer("product:2", None)], primary=True)
+        self.assert_violations()
+        self.add_read(12, "first")
+        self.assert_violations("no_lost_write")
+
+    def test_condition_is_ignored(self) -> None:
+        for expected_version in (0, 1):
+            self.setUp()
+            self.add_commit(11, "next", 3, writes=[Write(KEY, "next", expected_version)])
+            self.assert_violations("condition_holds")
+
+    def test_concurrent_conditional_writes_both_commit(self) -> None:
+        self.add_commit(11, "first", 3, writes=[Write(KEY, "first", 2)])
+        self.assert_violations()
+        self.add_commit(11, "second", 4, writes=[Write(KEY, "second", 2)])
+        self.assert_violations("condition_holds")
+
+    def test_conflict_with_current_version(self) -> None:
+        self.add_commit(11, "next", None, writes=[Write(KEY, "next", 2)], error="CONFLICT")
+        self.assert_violations("conflict_is_real")
+
+    def test_call_gets_no_reply(self) -> None:
+        self.add_call(11, keys=[KEY], error="NO_REPLY")
+        self.assert_violations("error_is_typed")
+
+    def test_read_fails_during_rolling_restart(self) -> None:
+        self.add_call(12, keys=[KEY], error="UNAVAILABLE")
+        self.assert_violations()
+        self.record.phases.append(Interval("rolling_restart", 11, 13))
+        self.assert_violations("rolling_restart_fails_no_read")
+
+    def test_session_changes_history_silently(self) -> None:
+        self.add_history_change(retained_before=5)
+        self.add_read(11, "new", history_scope="session")
+        self.add_read(30, "old", history_scope="session")
+        self.assert_violations("history_change_reported")
+
+    def test_session_fails_twice(self) -> None:
+        self.add_history_change(retained_before=5)
+        self.add_read(22, "new", actor="reader", history_scope="session")
+        self.add_call(23, error="HISTORYCHANGED", history_scope="session")
+        self.add_read(24, "old", actor="reader", history_scope="session")
+        self.assert_violations()
+        self.add_call(25, error="HISTORYCHANGED", history_scope="session")
+        self.assert_violations("history_change_reported_once")
+
+    def test_lost_commit_is_served_after_promotion(self) -> None:
+        self.add_history_change(retained_before=5)
+        self.add_read(25, "new")
+        self.assert_violations()
+        self.add_read(27, "new")
+        self.assert_violations("answer_is_committed")
+
+    def test_crash_undoes_returned_value(self) -> None:
+        self.add_history_change(retained_before=20)
+        self.add_commit(18, "unflushed", None, error="INDETERMINATE")
+        self.add_read(22, "new", primary=True)
+        self.assert_violations()
+        self.add_read(19, "unflushed")
+        self.assert_violations("no_lost_write")
+
+    def test_read_is_stale_in_both_histories(self) -> None:
+        self.add_history_change(retained_before=20)
+        self.add_read(22, "old")
+        self.assert_violations("fresh_in_either_history")
