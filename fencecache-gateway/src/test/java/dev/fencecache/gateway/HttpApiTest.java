@@ -120,6 +120,21 @@ class HttpApiTest {
   }
 
   @Test
+  void tokenOfCommitCoversTokenOfRequest() {
+    assertThat(sendRequest("PUT /v1/keys/a", "value", "Fencecache-Token: 1@7"))
+        .contains("ETag: \"1\"", "Fencecache-Token: 1@7");
+  }
+
+  @Test
+  void refusesCommitWithTokenOfEarlierHistory() {
+    client.historyId = 2;
+
+    assertThat(sendRequest("PUT /v1/keys/a", "value", "Fencecache-Token: 1@7"))
+        .startsWith("HTTP/1.1 409");
+    assertThat(client.transactions).isEmpty();
+  }
+
+  @Test
   void passesReadOptionsToClient() {
     sendRequest("GET /v1/keys/a?max_staleness_ms=0&primary=true", "", "Fencecache-Token: 1@7");
 

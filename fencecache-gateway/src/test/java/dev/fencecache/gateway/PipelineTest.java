@@ -4,6 +4,7 @@ import static dev.fencecache.gateway.EmbeddedGateway.joinLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.client.exception.FreshnessUnprovenException;
+import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
@@ -175,6 +176,42 @@ class PipelineTest {
     assertThat(other.sendCommands(command)).startsWith("-HISTORYCHANGED");
     assertThat(client.transactions).isEmpty();
     assertThat(caller.sendCommands(command, "DB.TOKEN")).startsWith(":").contains("2@");
+  }
+
+  @Test
+  void acknowledgesNoCommitOfNewHistoryBeforeReportingIt() {
+    caller.sendCommands("GET a");
+    client.paused = true;
+    caller.sendCommands("DB.PUT a 2 ID edit");
+    client.historyId = 2;
+
+    client.resume();
+
+    assertThat(caller.receiveText()).startsWith("-INDETERMINATE");
+    assertThat(caller.sendCommands("DB.PUT a 2 ID edit")).startsWith("-HISTORYCHANGED");
+    assertThat(caller.sendCommands("DB.PUT a 2 ID edit")).startsWith(":");
+  }
+
+  @Test
+  void failsConnectionOnceWhenItsCommitGetsHistoryChangeOfSharedSession() {
+    caller.sendCommands("GET a");
+    client.errorForKey =
+        key -> {
+          client.historyId = 2;
+          client.errorForKey = _ -> null;
+          return new HistoryChangedException("shared session");
+        };
+
+    assertThat(caller.sendCommands("DB.PUT a 2")).startsWith("-HISTORYCHANGED");
+    assertThat(caller.sendCommands("DB.PUT a 2")).startsWith(":");
+  }
+
+  @Test
+  void tokenAfterCommitCoversTokenThatItCarried() {
+    assertThat(caller.sendCommands("DB.PUT a 2 TOKEN 1@7", "DB.TOKEN")).endsWith(joinLines("1@7"));
+    assertThat(
+            caller.sendCommands("MULTI", "DB.PUT a 3", "DB.DELETE b TOKEN 1@9", "EXEC", "DB.TOKEN"))
+        .endsWith(joinLines("1@9"));
   }
 
   @Test

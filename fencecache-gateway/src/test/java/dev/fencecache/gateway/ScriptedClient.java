@@ -118,6 +118,8 @@ final class ScriptedClient implements ClusterClient {
   public void verifyToken(String token, ResultCallback<LogPosition> callback) {
     if (token.matches(historyId + "@[0-9]+")) {
       callback.onResult(new LogPosition(historyId, Long.parseLong(token.substring(2))));
+    } else if (token.matches("[0-9]+@[0-9]+")) {
+      callback.onFailure(new HistoryChangedException("token is outdated"));
     } else {
       callback.onFailure(new InvalidTokenException("malformed"));
     }

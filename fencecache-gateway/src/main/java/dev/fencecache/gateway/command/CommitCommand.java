@@ -17,6 +17,7 @@ public final class CommitCommand extends Command {
   private static final int WRITE_OVERHEAD_BYTES = 96;
 
   private final Transaction transaction;
+  private final @Nullable String token;
   private final boolean groupable;
   private final long byteCount;
   private final Consumer<CommitCommand> replyWriter;
@@ -27,22 +28,29 @@ public final class CommitCommand extends Command {
    * Creates a commit, or throws {@link IllegalArgumentException} if it exceeds a limit.
    *
    * @param requestId the caller's own id, if it gave one
+   * @param token the caller's latest token, if it gave one
    */
   public CommitCommand(
-      List<Write> writes, @Nullable RequestId requestId, Consumer<CommitCommand> replyWriter) {
+      List<Write> writes,
+      @Nullable RequestId requestId,
+      @Nullable String token,
+      Consumer<CommitCommand> replyWriter) {
     this.transaction =
         new Transaction(
             requestId == null ? Arguments.toRequestId(UUID.randomUUID()) : requestId, writes);
+    this.token = token;
     this.groupable =
         requestId == null
+            && token == null
             && writes.stream().allMatch(write -> write.expectedVersion() == Write.ANY_VERSION);
-    this.byteCount = countRequestBytes(writes);
+    this.byteCount = countRequestBytes(writes, token);
     this.replyWriter = replyWriter;
   }
 
-  /** Returns the approximate heap size of {@code writes}. */
-  public static long countRequestBytes(List<Write> writes) {
-    return writes.stream().mapToLong(write -> WRITE_OVERHEAD_BYTES + write.getByteCount()).sum();
+  /** Returns the approximate heap size of {@code writes} and {@code token}. */
+  public static long countRequestBytes(List<Write> writes, @Nullable String token) {
+    return (token == null ? 0 : token.length())
+        + writes.stream().mapToLong(write -> WRITE_OVERHEAD_BYTES + write.getByteCount()).sum();
   }
 
   public @Nullable FenceCacheException getError() {
@@ -56,6 +64,10 @@ public final class CommitCommand extends Command {
 
   Transaction getTransaction() {
     return transaction;
+  }
+
+  @Nullable String getToken() {
+    return token;
   }
 
   /** Returns whether the writes may share a transaction with other commands. */

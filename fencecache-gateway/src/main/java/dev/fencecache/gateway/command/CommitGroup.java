@@ -1,10 +1,15 @@
 package dev.fencecache.gateway.command;
 
+import dev.fencecache.client.engine.ResultCallback;
+import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import java.util.ArrayList;
@@ -12,11 +17,12 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 
 /**
  * Consecutive commits of one connection, sent as one transaction. That keeps their order at the
- * cost of one log flush instead of one each. A commit with a condition or a request id is a group
- * by itself.
+ * cost of one log flush instead of one each. A commit with a condition, request id or token is a
+ * group by itself.
  */
 final class CommitGroup {
   private final CommandQueue queue;
@@ -47,24 +53,67 @@ final class CommitGroup {
   }
 
   void start() {
-    if (queue.getFloor().isOutdated()) {
-      // The writes can depend on versions that no longer exist, so the caller must learn that
-      // first.
-      queue
-          .getFloor()
-          .sendOpeningProbe(Callbacks.of(opened -> commitTogether(), this::handleFailure));
-    } else {
+    String token = commands.getFirst().getToken();
+    if (token == null) {
       commitTogether();
+    } else {
+      queue.getClient().verifyToken(token, Callbacks.of(this::applyToken, this::handleFailure));
     }
+  }
+
+  private void applyToken(LogPosition tokenFloor) {
+    // The next token must cover this one, and a repeated request id gets an earlier receipt.
+    queue.getFloor().observePosition(tokenFloor.historyId(), tokenFloor.position());
+    commitTogether();
   }
 
   private void commitTogether() {
     var transaction = new Transaction(commands.getFirst().getTransaction().requestId(), writes);
+    commitTransaction(
+        transaction,
+        Callbacks.of(receipt -> recordReceipt(commands, receipt), this::handleFailure));
+  }
+
+  private void commitTransaction(Transaction transaction, ResultCallback<Receipt> callback) {
+    if (queue.getFloor().isOutdated()) {
+      // The writes can depend on versions that no longer exist, so the caller learns that first.
+      queue
+          .getFloor()
+          .sendOpeningProbe(
+              Callbacks.of(opened -> sendCommit(transaction, callback), callback::onFailure));
+    } else {
+      sendCommit(transaction, callback);
+    }
+  }
+
+  private void sendCommit(Transaction transaction, ResultCallback<Receipt> callback) {
     queue
         .getClient()
         .commit(
             transaction,
-            Callbacks.of(receipt -> recordReceipt(commands, receipt), this::handleFailure));
+            Callbacks.of(
+                receipt -> {
+                  if (queue.getFloor().isOutdated()) {
+                    callback.onFailure(createUnknownOutcome(transaction.requestId()));
+                  } else {
+                    callback.onResult(receipt);
+                  }
+                },
+                error -> {
+                  if (error instanceof HistoryChangedException) {
+                    // This is the shared session's report. Each connection has its own.
+                    commitTransaction(transaction, callback);
+                  } else {
+                    callback.onFailure(error);
+                  }
+                }));
+  }
+
+  /** A connection gets no version of a new history before its HISTORYCHANGED. */
+  private static FenceCacheException createUnknownOutcome(RequestId requestId) {
+    return new CommitOutcomeUnknownException(
+        "the database started a new history during the commit",
+        new UUID(requestId.high(), requestId.low()));
   }
 
   private void handleFailure(FenceCacheException error) {
@@ -82,20 +131,18 @@ final class CommitGroup {
       return;
     }
     CommitCommand command = commands.get(index);
-    queue
-        .getClient()
-        .commit(
-            command.getTransaction(),
-            Callbacks.of(
-                receipt -> {
-                  recordReceipt(List.of(command), receipt);
-                  commitSeparately(index + 1);
-                },
-                error -> {
-                  command.setError(error);
-                  queue.advance();
-                  commitSeparately(index + 1);
-                }));
+    commitTransaction(
+        command.getTransaction(),
+        Callbacks.of(
+            receipt -> {
+              recordReceipt(List.of(command), receipt);
+              commitSeparately(index + 1);
+            },
+            error -> {
+              command.setError(error);
+              queue.advance();
+              commitSeparately(index + 1);
+            }));
   }
 
   private void recordReceipt(List<CommitCommand> committed, Receipt receipt) {

@@ -96,6 +96,7 @@ final class HttpRouter {
         yield new CommitCommand(
             List.of(new Write(key, value, Preconditions.parseExpectedVersion(request.headers()))),
             requestId == null ? null : Arguments.parseRequestId(requestId.getBytes(ISO_8859_1)),
+            request.headers().get(TOKEN_HEADER),
             commit -> responder.accept(createCommitResponse(commit)));
       }
       default -> throw rejectMethod("GET, HEAD, PUT, DELETE");

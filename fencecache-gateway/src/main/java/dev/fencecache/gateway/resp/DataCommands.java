@@ -72,18 +72,21 @@ final class DataCommands {
   private static Operation translateCommit(RespRequest request, Key key, byte @Nullable [] value) {
     long expectedVersion = Write.ANY_VERSION;
     RequestId requestId = null;
+    String token = null;
     while (request.hasArgument()) {
       String option = request.takeKeyword();
       switch (option) {
         case "IFVERSION" ->
             expectedVersion = Arguments.parseNumber(option, request.takeText(), Long.MAX_VALUE);
         case "ID" -> requestId = Arguments.parseRequestId(request.takeBytes());
+        case "TOKEN" -> token = request.takeText();
         default -> throw request.rejectOption(option);
       }
     }
     return new Operation.Commit(
         List.of(new Write(key, value, expectedVersion)),
         requestId,
+        token,
         (writer, versions) -> writer.writeInteger(versions[0]));
   }
 

@@ -62,13 +62,18 @@ final class MultiBlock {
     return !operations.isEmpty() && operations.getFirst() instanceof Operation.Commit;
   }
 
-  /** Returns one commit with all the writes, under the first request id among them. */
+  /** Returns one commit with all the writes, under the first request id and token among them. */
   private Operation mergeCommits() {
     List<Operation.Commit> commits = operations.stream().map(Operation.Commit.class::cast).toList();
     return new Operation.Commit(
         commits.stream().flatMap(commit -> commit.writes().stream()).toList(),
         commits.stream()
             .map(Operation.Commit::requestId)
+            .filter(Objects::nonNull)
+            .findFirst()
+            .orElse(null),
+        commits.stream()
+            .map(Operation.Commit::token)
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null),

@@ -59,11 +59,14 @@ sealed interface Operation {
 
   /** A commit. {@code encoder} receives the version of each write. */
   record Commit(
-      List<Write> writes, @Nullable RequestId requestId, BiConsumer<RespWriter, long[]> encoder)
+      List<Write> writes,
+      @Nullable RequestId requestId,
+      @Nullable String token,
+      BiConsumer<RespWriter, long[]> encoder)
       implements Operation {
     @Override
     public long countBytes() {
-      return CommitCommand.countRequestBytes(writes);
+      return CommitCommand.countRequestBytes(writes, token);
     }
   }
 }

@@ -123,7 +123,7 @@ final class RedisWriteCommands {
       writes.put(key, new Write(key, request.takeBytes(), Write.ANY_VERSION));
     } while (request.hasArgument());
     return new Operation.Commit(
-        List.copyOf(writes.values()), null, (writer, versions) -> writer.writeOk());
+        List.copyOf(writes.values()), null, null, (writer, versions) -> writer.writeOk());
   }
 
   private static Operation commitDeletes(RespRequest request) {
@@ -133,6 +133,6 @@ final class RedisWriteCommands {
             .map(key -> new Write(key, null, Write.ANY_VERSION))
             .toList();
     return new Operation.Commit(
-        writes, null, (writer, versions) -> writer.writeInteger(writes.size()));
+        writes, null, null, (writer, versions) -> writer.writeInteger(writes.size()));
   }
 }

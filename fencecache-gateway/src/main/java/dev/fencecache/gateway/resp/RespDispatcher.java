@@ -163,6 +163,7 @@ final class RespDispatcher {
               new CommitCommand(
                   commit.writes(),
                   commit.requestId(),
+                  commit.token(),
                   command -> writeCommitReply(commit, command)));
       case Operation.Reply reply ->
           queue.add(Command.ofReply(reply.byteCount(), () -> reply.encoder().accept(writer)));
