@@ -8,6 +8,7 @@ import tempfile
 from pathlib import Path
 
 from .browser import check_browser_protection
+from .cluster import Cluster
 from .record import load_record
 from .recorder import record_run
 from .report import report_record
@@ -19,6 +20,7 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="scripts/check-independently", description=__doc__)
     parser.add_argument("--only", choices=PARTS, help="run one part instead of all")
     parser.add_argument("--phases", nargs="+", help="run these fault phases, in this order")
+    parser.add_argument("--settings", type=json.loads, default={}, help="cluster settings, as JSON")
     parser.add_argument("--seed", type=int, default=random.randrange(1_000_000))
     parser.add_argument("--output", type=Path, help="a new directory for the records and logs")
     parser.add_argument("--record", type=Path, help="check this record.json instead of recording")
@@ -39,7 +41,8 @@ def main() -> int:
         if part == "browser":
             passed &= check_browser_protection(directory)
         else:
-            passed &= report_record(record_run(directory, part == "postgres", arguments.phases))
+            cluster = Cluster(directory, arguments.settings)
+            passed &= report_record(record_run(cluster, part == "postgres", arguments.phases))
     return 0 if passed else 1
 
 

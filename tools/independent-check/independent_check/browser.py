@@ -64,7 +64,7 @@ def load_page(url: str, directory: Path, reports: Reports) -> dict[str, str]:
 
 
 def check_browser_protection(directory: Path) -> bool:
-    cluster = Cluster(directory)
+    cluster = Cluster(directory, {})
     try:
         cluster.start_nodes("--caches=1", "--replicas=0")
         gateway = cluster.nodes["gateway-1"]

@@ -42,8 +42,9 @@ def wait_until(condition: Callable[[], object], description: str, timeout_s: flo
 
 
 class Cluster:
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, settings: dict[str, Any]) -> None:
         self.directory = directory
+        self.settings = settings
         self.data_directory = directory / "cluster"
         self.nodes: dict[str, dict[str, Any]] = {}
         self.drivers: dict[str, subprocess.Popen[bytes]] = {}
@@ -60,7 +61,7 @@ class Cluster:
     def start_nodes(self, *options: str) -> None:
         settings = {"uncached_prefixes": [UNCACHED_PREFIX], "fault_injection": True}
         path = self.directory / "settings.json"
-        path.write_text(json.dumps(settings))
+        path.write_text(json.dumps(self.settings | settings))
         self.run_command("up", "--config", str(path), "--relays=2", "--gateways=2", *options)
 
     def start_driver(self, name: str) -> None:

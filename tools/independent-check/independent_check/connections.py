@@ -175,6 +175,8 @@ class RespConnection(Connection):
             commands = [self.create_write_command(write) for write in call.writes]
             if call.sends_request_id:
                 commands[0] += ["ID", call.transaction_id]
+            if self.token:
+                commands[0] += ["TOKEN", self.token]
             if len(commands) > 1:
                 commands = [["MULTI"], *commands, ["EXEC"]]
         return "".join(

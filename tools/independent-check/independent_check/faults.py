@@ -13,6 +13,8 @@ from .record import HistoryChange, Interval, Record
 
 # Longer than the staleness bound, so that a source which ignored the bound would exceed it.
 FAULT_DURATION_S = 7
+# How long the outbox, tombstones and request ids are kept.
+RETENTION_S = 75
 READERS = DRIVERS + GATEWAYS
 
 Phases = dict[str, Callable[[], object]]
@@ -45,11 +47,16 @@ class FaultInjector:
             "cut_invalidations": self.cut_invalidations,
             "backlog_and_lag": self.restart_caches_during_backlog,
             "random_links": self.disturb_random_links,
+            "change_members": self.change_members,
+            "pause_beyond_retention": lambda: self.pause_processes(
+                self.choose_one_per_role(), RETENTION_S + 10
+            ),
             "rolling_restart": lambda: self.cluster.run_command("restart"),
         }
         if postgres is None:
             return phases | {
                 "wipe_primary": lambda: self.kill_processes([find_primary()], wipe=True),
+                "restore_old_disk": self.restore_old_disk,
                 "kill_primary_group": lambda: self.kill_processes(self.members),
             }
         return phases | {
@@ -83,16 +90,36 @@ class FaultInjector:
         for driver in set(processes) & set(DRIVERS):
             self.cluster.start_driver(driver)
 
-    def pause_processes(self, processes: list[str]) -> None:
+    def pause_processes(self, processes: list[str], duration_s: float = FAULT_DURATION_S) -> None:
         start = time.monotonic()
         try:
             for process in processes:
                 self.cluster.send_signal(process, signal.SIGSTOP)
-            time.sleep(FAULT_DURATION_S)
+            time.sleep(duration_s)
         finally:
             for process in processes:
                 self.cluster.send_signal(process, signal.SIGCONT)
                 self.record.pauses.append(Interval(process, start, time.monotonic()))
+
+    def restore_old_disk(self) -> None:
+        """Restarts the primary from a copy of its files that lacks the last 3 s of commits."""
+        node_id = self.cluster.find_primary()
+        directory = self.cluster.data_directory / "nodes" / node_id
+        backup = shutil.copytree(directory, directory.with_suffix(".backup"))
+        time.sleep(3)
+        self.cluster.send_signal(node_id, signal.SIGKILL)
+        time.sleep(2)
+        shutil.rmtree(directory)
+        backup.rename(directory)
+        self.cluster.run_command("start", node_id)
+
+    def change_members(self) -> None:
+        """Moves slots to a new cache node, and then back to nodes that had given them up."""
+        self.cluster.run_command("member", "add", "cache")
+        (added,) = set(self.cluster.list_nodes("cache")) - set(self.caches)
+        for action, node_id in [("drain", "cache-1"), ("enable", "cache-1"), ("remove", added)]:
+            time.sleep(2)
+            self.cluster.run_command("member", action, node_id)
 
     def create_partition(self, side: list[str]) -> dict[str, dict[str, object]]:
         others = [process for process in self.servers + READERS if process not in side]

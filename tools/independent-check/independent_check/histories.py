@@ -34,7 +34,30 @@ def assign_histories(record: Record) -> tuple[dict[Call, set[int]], list[Violati
         for calls in scopes.values()
         for violation in narrow_histories(calls, changes, histories)
     ]
-    return histories, violations
+    return histories, remove_connection_reports(violations, changes)
+
+
+def remove_connection_reports(
+    violations: list[Violation], changes: list[HistoryChange]
+) -> list[Violation]:
+    """A current token can meet a gateway connection that has yet to report a change itself."""
+    reports: set[tuple[float, HistoryChange]] = set()
+    remaining = []
+    for violation in violations:
+        call = violation.call
+        started = [change for change in changes if change.start <= call.end]
+        if (
+            call.error
+            and call.history_scope == call.actor
+            and call.opened_at is not None
+            and started
+        ):
+            report = (call.opened_at, started[-1])
+            if call.opened_at < started[-1].end and report not in reports:
+                reports.add(report)
+                continue
+        remaining.append(violation)
+    return remaining
 
 
 def narrow_histories(

@@ -44,6 +44,7 @@ class Call:
     # A session that several actors use: a gateway's, or a Java client's default one.
     shared_session: str | None = None
     # The connection, Java session or chain of tokens that must be told of a new history.
+    # A chain of tokens has its actor's name.
     history_scope: str = ""
     # When the gateway connection was opened.
     opened_at: float | None = None

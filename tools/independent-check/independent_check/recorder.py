@@ -5,7 +5,6 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
-from pathlib import Path
 
 from .actors import ALL_ENDPOINTS, ALL_KEYS, ClientActor, create_actors
 from .cluster import DRIVERS, Cluster, wait_until
@@ -16,16 +15,15 @@ from .record import Call, Interval, Record, save_record
 RECOVERY_TIMEOUT_S = 60
 
 
-def record_run(directory: Path, uses_postgres: bool, phase_names: list[str] | None) -> Record:
+def record_run(cluster: Cluster, uses_postgres: bool, phase_names: list[str] | None) -> Record:
     record = Record()
     with ExitStack() as stack:
-        stack.callback(save_record, record, directory / "record.json")
+        stack.callback(save_record, record, cluster.directory / "record.json")
         postgres, options = None, []
         if uses_postgres:
             postgres = Postgres()
             stack.callback(postgres.stop_servers)
             options = postgres.start_servers()
-        cluster = Cluster(directory)
         stack.callback(cluster.stop_processes)
         cluster.start_nodes(*options)
         for driver in DRIVERS:

@@ -179,6 +179,14 @@ class CheckerTest(unittest.TestCase):
         self.add_call(25, error="HISTORYCHANGED", history_scope="session")
         self.assert_violations("history_change_reported_once")
 
+    def test_connection_fails_current_token_twice(self) -> None:
+        self.add_history_change(retained_before=5)
+        self.add_read(30, "old", actor="token", history_scope="token")
+        self.add_call(31, error="HISTORYCHANGED", actor="token", history_scope="token", opened_at=1)
+        self.assert_violations()
+        self.add_call(32, error="HISTORYCHANGED", actor="token", history_scope="token", opened_at=1)
+        self.assert_violations("history_change_reported_once")
+
     def test_lost_commit_is_served_after_promotion(self) -> None:
         self.add_history_change(retained_before=5)
         self.add_read(25, "new")
