@@ -1,6 +1,7 @@
 """Records what clients send and receive while nodes fail, and checks it against each promise."""
 
 import argparse
+import json
 import random
 import signal
 import sys
