@@ -41,6 +41,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** Fits a fill of the largest value or a read of the most keys. */
   private static final int MAX_READER_FRAME_BYTES = 2 * Limits.MAX_VALUE_BYTES;
 
+  /**
+   * Replies of this size are written before other connections are served, while they are still in
+   * the CPU's cache, so that all connections reuse one buffer.
+   */
+  private static final int EARLY_WRITE_BYTES = 8192;
+
   private enum State {
     HANDSHAKE,
     OPEN,
@@ -288,6 +294,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
 
   private void dispatchMessages(Channel source) {
     while (!isClosed() && !(accepted && backpressured)) {
+      if (accepted && state == State.OPEN) {
+        receiveBuffer.decodeAhead(maxFrameBytes, handler);
+      }
       Message message = receiveBuffer.pollMessage(maxFrameBytes);
       if (message == null) {
         break;
@@ -304,6 +313,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       } else {
         handler.onMessage(this, message);
       }
+    }
+    if (accepted && !isClosed() && sendQueue.getByteCount() >= EARLY_WRITE_BYTES) {
+      writeDueFrames();
     }
     if (!isClosed()) {
       source.config().setAutoRead(!(accepted && backpressured));

@@ -141,6 +141,22 @@ class NettyRuntimeTest {
   }
 
   @Test
+  void keepsTheOrderOfSmallAndLargeRequestsUnderBackpressure() throws Exception {
+    startServer(settings);
+    var peer = new Peer(settings);
+    peer.runtime.execute(
+        () -> {
+          for (long callId = 1; callId <= 60; callId++) {
+            Key key = Key.of("k".repeat(callId % 23 == 0 ? Limits.MAX_KEY_BYTES : 1));
+            peer.connection.send(new CacheMessage.Get(callId, key, 1, 1));
+          }
+        });
+    for (long callId = 1; callId <= 60; callId++) {
+      assertThat(peer.events.take()).isEqualTo(callId);
+    }
+  }
+
+  @Test
   void refusesAnUnknownCredential() throws Exception {
     startServer(settings);
     var peer = new Peer(settings.withCredential("wrong"));

@@ -3,6 +3,7 @@ package dev.fencecache.benchmarks.harness;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.KeyResult;
 import dev.fencecache.client.Transaction;
+import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.Lifetime;
@@ -17,6 +18,7 @@ import dev.fencecache.launcher.process.CpuScheduling;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -28,12 +30,14 @@ import java.util.stream.Stream;
 public final class BenchmarkCluster implements AutoCloseable {
   public static final Duration TIMEOUT = Duration.ofMinutes(1);
 
+  private static final int RETRY_DELAY_MILLIS = 50;
   private static final int BATCH_BYTES = 512 * 1024;
   private static final int MAX_BATCH_ROW_COUNT = 500;
   private static final int CONCURRENT_BATCH_COUNT = 4;
 
   private final LocalCluster cluster;
   private final CpuLayout layout;
+  private boolean closed;
 
   /** Starts a cluster in a temporary directory, which {@link #close} deletes. */
   public BenchmarkCluster(CpuLayout layout, long cacheMemoryBytes, boolean tls) {
@@ -49,6 +53,8 @@ public final class BenchmarkCluster implements AutoCloseable {
                 .cacheMemory(new ByteSize(cacheMemoryBytes))
                 .tls(tls),
             Lifetime.OWNED);
+    // An interrupted benchmark would otherwise leave gigabytes of log behind.
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     try {
       cluster.startAll(TIMEOUT.multipliedBy(3));
     } catch (RuntimeException e) {
@@ -117,12 +123,7 @@ public final class BenchmarkCluster implements AutoCloseable {
   /** Reads every row, so that each miss fills the cache node. */
   public void readRows(Dataset rows) {
     try (FenceCacheClient client = connectClient(getDeployment(), 0)) {
-      runBatches(
-          rows,
-          ids ->
-              client
-                  .getAllAsync(ids.stream().map(rows::formatKey).toList())
-                  .thenAccept(results -> checkResults(rows, ids, results)));
+      runBatches(rows, ids -> readBatch(client, rows, ids));
     }
   }
 
@@ -133,9 +134,27 @@ public final class BenchmarkCluster implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
     cluster.close();
     FileOperations.deleteRecursively(cluster.getDirectory().root());
+  }
+
+  /** Retries a refusal, which a busy machine can cause while the table is being prepared. */
+  private static CompletableFuture<Void> readBatch(
+      FenceCacheClient client, Dataset rows, List<Integer> ids) {
+    return client
+        .getAllAsync(ids.stream().map(rows::formatKey).toList())
+        .thenAccept(results -> checkResults(rows, ids, results))
+        .exceptionallyComposeAsync(
+            error ->
+                error.getCause() instanceof OverloadedException
+                    ? readBatch(client, rows, ids)
+                    : CompletableFuture.failedFuture(error),
+            CompletableFuture.delayedExecutor(RETRY_DELAY_MILLIS, TimeUnit.MILLISECONDS));
   }
 
   private static void runBatches(Dataset rows, Function<List<Integer>, CompletableFuture<?>> call) {

@@ -7,6 +7,12 @@ public interface ConnectionHandler {
   /** Called once the peer is authenticated, before any message. */
   default void onOpen(Connection connection) {}
 
+  /**
+   * An optional hint that {@link #onMessage} is about to receive {@code messages}, for prefetching
+   * memory. Their permissions are unchecked, so it must have no other effect.
+   */
+  default void onMessagesPending(Iterable<Message> messages) {}
+
   void onMessage(Connection connection, Message message);
 
   /** Called when {@link Connection#isWritable} becomes true again. */

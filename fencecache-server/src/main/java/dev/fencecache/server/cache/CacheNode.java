@@ -84,6 +84,13 @@ public final class CacheNode implements ConnectionHandler {
   }
 
   @Override
+  public void onMessagesPending(Iterable<Message> messages) {
+    if (service != null) {
+      service.prefetchEntries(messages);
+    }
+  }
+
+  @Override
   public void onMessage(Connection connection, Message message) {
     if (message instanceof CacheMessage.Request request) {
       handleRequest(connection, request);

@@ -10,10 +10,12 @@ import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.Message;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.signing.Signer;
+import dev.fencecache.server.cache.entries.EntryPrefetcher;
 
 /** Serves requests within one history. A new history replaces the whole service. */
 final class CacheService {
@@ -27,6 +29,7 @@ final class CacheService {
   private final SlotExporter exporter;
   private final LeaseTable leases;
   private final KeySampler sampler;
+  private final EntryPrefetcher prefetcher;
   private final Counter hitCounter;
   private final Counter deleteCounter;
 
@@ -46,6 +49,7 @@ final class CacheService {
     exporter = new SlotExporter(state);
     leases = new LeaseTable(context, state, settings);
     sampler = new KeySampler(context, state);
+    prefetcher = state.createPrefetcher();
     hitCounter = context.getMetrics().getCounter("reads_total", "result", "hit");
     deleteCounter = context.getMetrics().getCounter("deletes_total", "outcome", "applied");
   }
@@ -78,6 +82,15 @@ final class CacheService {
     SlotSet storedSlots = assignment.findSlots(context.getNodeId(), view.copyCount());
     follower.trackSlots(view, trackedSlots);
     refill.updateSlots(assignment, trackedSlots, storedSlots);
+  }
+
+  void prefetchEntries(Iterable<Message> messages) {
+    for (Message message : messages) {
+      if (message instanceof CacheMessage.Get get) {
+        prefetcher.addKey(get.key());
+      }
+    }
+    prefetcher.loadEntries();
   }
 
   /** Serves a request whose {@code historyId} the caller has checked. */

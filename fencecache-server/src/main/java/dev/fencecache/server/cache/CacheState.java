@@ -6,6 +6,7 @@ import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.server.cache.entries.EntryPrefetcher;
 import dev.fencecache.server.cache.entries.EntryStore;
 import java.lang.foreign.MemorySegment;
 import java.util.function.Predicate;
@@ -49,6 +50,10 @@ final class CacheState {
 
   long getHistoryId() {
     return historyId;
+  }
+
+  EntryPrefetcher createPrefetcher() {
+    return entries.createPrefetcher();
   }
 
   long getFence(Key key) {

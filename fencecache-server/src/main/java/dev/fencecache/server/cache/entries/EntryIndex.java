@@ -67,6 +67,14 @@ final class EntryIndex {
     return NO_CELL;
   }
 
+  /** Returns the cell at which a search for {@code tag} starts, or 0 if the slot has no table. */
+  long readHomeCell(int slot, int tag) {
+    int cellCount = cellCounts[slot];
+    return cellCount == 0
+        ? 0
+        : records.getCell(tableAddresses[slot], computeHomeIndex(tag, cellCount));
+  }
+
   /** Returns the table size for one more entry: the current size while it is 20% to 80% full. */
   int computeRequiredCellCount(int slot) {
     int entryCount = entryCounts[slot] + 1;

@@ -76,6 +76,10 @@ public final class EntryStore {
     return NO_ENTRY;
   }
 
+  public EntryPrefetcher createPrefetcher() {
+    return new EntryPrefetcher(records, index);
+  }
+
   public long getValidThrough(long address) {
     return records.getValidThrough(address);
   }

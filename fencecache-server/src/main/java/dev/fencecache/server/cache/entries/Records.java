@@ -81,6 +81,10 @@ record Records(MemorySegment memory) {
     return memory.get(JAVA_INT_UNALIGNED, address);
   }
 
+  byte readByte(long address) {
+    return memory.get(JAVA_BYTE, address);
+  }
+
   byte getKind(long address) {
     return memory.get(JAVA_BYTE, address + KIND_OFFSET);
   }

@@ -32,12 +32,17 @@ class EntryStoreTest {
   @ValueSource(ints = {1024, 5000, 30_000, 1 << 20})
   void matchesMapExceptForEvictions(int memoryBytes) {
     EntryStore store = createStore(memoryBytes);
+    EntryPrefetcher prefetcher = store.createPrefetcher();
     var expectedAnswers = new HashMap<Key, Answer>();
     for (int step = 0; step < 200_000; step++) {
       Key key =
           step % 7 == 0
               ? createKey(random.nextInt(100))
               : FOUR_SLOT_KEYS.get(random.nextInt(FOUR_SLOT_KEYS.size()));
+      prefetcher.addKey(key);
+      if (step % 20 == 0) {
+        prefetcher.loadEntries();
+      }
       int choice = random.nextInt(1000);
       if (choice == 0) {
         store.clearSlot(key.getSlot());
