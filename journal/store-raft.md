@@ -57,3 +57,7 @@ point at the exact place of the race, so the loss itself is not reproduced.
   snapshot that does not fit is now abandoned and retried. The log alone can still fill the disk.
 - During a bulk load over 120 MB/s links, followers twice took the leader for failed, because its
   heartbeats queued behind entries. Members now echo heartbeats on the other, idle connection.
+- At 25,000 writes/s offered, the group committed about 22,000. The 64 MiB queue then held over 2 s, so
+  every write timed out although 88% committed. The queue is now also bounded by its waiting time.
+- Each follower sent 90 MB/s to three replicas, on a machine that moves 120 to 150 MB/s. Replicas on
+  separate hosts now feed each other, which leaves a follower one replica.

@@ -68,7 +68,11 @@ public final class StoreNode implements AutoCloseable {
     budget.startTracking(context, replica);
     replica.updateView(view);
     return new StoreNode(
-        context, replica, next -> next, replica::updateView, () -> context.execute(replica::close));
+        context,
+        replica,
+        replica::wrapHandler,
+        replica::updateView,
+        () -> context.execute(replica::close));
   }
 
   /** Starts a one-member group with no disk and a new history, for applications' tests. */

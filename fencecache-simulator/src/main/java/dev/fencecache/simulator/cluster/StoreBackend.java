@@ -28,7 +28,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 
 /**
@@ -62,7 +61,7 @@ final class StoreBackend implements DatabaseBackend {
     if (role == Role.REPLICA) {
       var replica = new Replica(process, plan.store());
       replica.updateView(view);
-      return new Instance(replica, UnaryOperator.identity());
+      return new Instance(replica, replica::wrapHandler);
     }
     var participant = new LogParticipant(process);
     participants.put(process.getNodeId(), participant);

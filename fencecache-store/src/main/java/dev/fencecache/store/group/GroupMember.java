@@ -51,7 +51,7 @@ public final class GroupMember extends StoreInstance {
     this.entryCount = context.getMetrics().getCounter("store_log_entries_total");
     this.duplicateCount = context.getMetrics().getCounter("store_duplicate_commits_total");
     this.proposals = new ProposalQueue(context, settings, this::submitProposal);
-    this.replicationSource = new ReplicationSource(context, settings, this);
+    this.replicationSource = new ReplicationSource(context, settings, this, this::getState);
   }
 
   /** Refuses writes that add data once the rows take {@code byteCount} of memory. */
@@ -113,7 +113,7 @@ public final class GroupMember extends StoreInstance {
     AppliedEntry applied = state.applyEntry(entry, outcomes::add);
     entryCount.increment();
     publishState(role, leaderId);
-    replicationSource.addEntry(applied);
+    replicationSource.addEntry(applied, context.getClock().readNanos());
     if (proposal != null) {
       duplicateCount.add(outcomes.stream().filter(Duplicate.class::isInstance).count());
       proposal.completeCalls(outcomes, new LogPosition(state.getHistoryId(), applied.through()));

@@ -15,13 +15,15 @@ import java.util.List;
 /** The commits and probes that share one log entry. */
 final class Proposal {
   final long id;
+  final long createdAtNanos;
   final List<Transaction> transactions = new ArrayList<>();
   final List<Callback<Receipt>> commitCallbacks = new ArrayList<>();
   final List<Callback<LogPosition>> probeCallbacks = new ArrayList<>();
   int byteCount;
 
-  Proposal(long id) {
+  Proposal(long id, long createdAtNanos) {
     this.id = id;
+    this.createdAtNanos = createdAtNanos;
   }
 
   /** Answers every caller, given the position that the entry's last transaction reached. */

@@ -8,6 +8,7 @@ import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.store.state.LogEntry;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,10 @@ final class ProposalQueue {
   private static final int FULL_WINDOW_TRANSACTION_COUNT = 20;
 
   private static final int CHECKS_PER_WINDOW = 5;
+  private static final long MAX_WAIT_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Fewer waiting commits indicate a bulk load or a brief stall, and not overload. */
+  private static final int MIN_STANDING_COMMIT_COUNT = 2000;
 
   private final NodeContext context;
   private final StoreSettings settings;
@@ -35,6 +40,7 @@ final class ProposalQueue {
   private final ArrayDeque<Proposal> queued = new ArrayDeque<>();
   private final List<Proposal> submitted = new ArrayList<>();
   private long queuedBytes;
+  private int queuedCommitCount;
   private long nextId;
   private long nextSubmitAtNanos;
   private boolean submitScheduled;
@@ -50,7 +56,7 @@ final class ProposalQueue {
 
   /** Queues a commit, unless the queue is full. */
   boolean offerCommit(Transaction transaction, Callback<Receipt> callback) {
-    if (queuedBytes >= settings.maxQueuedBytes()) {
+    if (queuedBytes >= settings.maxQueuedBytes() || hasStandingQueue()) {
       return false;
     }
     int size = LogEntry.computeSize(transaction);
@@ -63,6 +69,7 @@ final class ProposalQueue {
     proposal.commitCallbacks.add(callback);
     proposal.byteCount += size;
     queuedBytes += size;
+    queuedCommitCount++;
     scheduleSubmit();
     return true;
   }
@@ -103,12 +110,19 @@ final class ProposalQueue {
     submitted.clear();
     queued.clear();
     queuedBytes = 0;
+    queuedCommitCount = 0;
     submittedProposals.forEach(proposal -> proposal.failCalls(unknownOutcome, refusal));
     queuedProposals.forEach(proposal -> proposal.failCalls(refusal, refusal));
   }
 
+  /** Returns whether further commits would only make every commit miss its caller's timeout. */
+  private boolean hasStandingQueue() {
+    return queuedCommitCount >= MIN_STANDING_COMMIT_COUNT
+        && context.getClock().readNanos() - queued.getFirst().createdAtNanos > MAX_WAIT_NANOS;
+  }
+
   private Proposal addProposal() {
-    queued.addLast(new Proposal(nextId++));
+    queued.addLast(new Proposal(nextId++, context.getClock().readNanos()));
     return queued.getLast();
   }
 
@@ -154,6 +168,7 @@ final class ProposalQueue {
     }
     Proposal proposal = queued.removeFirst();
     queuedBytes -= proposal.byteCount;
+    queuedCommitCount -= proposal.transactions.size();
     submitted.add(proposal);
     nextSubmitAtNanos = context.getClock().readNanos() + computeWindowNanos(proposal);
     submitter.accept(proposal);

@@ -6,10 +6,13 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.database.DatabaseState;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.core.message.ControlMessage.Failure;
 import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.store.instance.MessageRouter;
 import dev.fencecache.store.instance.StoreInstance;
 import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.store.replication.ReplicationMessage.BlockReply;
@@ -33,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replica extends StoreInstance {
   private static final long LAG_RECHECK_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long MAX_PARENT_LAG_NANOS = Duration.ofMillis(300).toNanos();
 
   /** One member's backlog can be short because it has just installed a snapshot. */
   private static final int REFUSALS_BEFORE_COPY = 2;
@@ -43,10 +47,13 @@ public final class Replica extends StoreInstance {
   private final NodeContext context;
   private final StoreSettings settings;
   private final SourceSelector source;
+  private final ReplicationSource childSource;
   private final Deque<Update> updates = new ArrayDeque<>();
   private long bufferedBytes;
   private boolean applyScheduled;
   private int refusalCount;
+  private boolean hasChildren;
+  private long fetchedAsOfNanos;
 
   /** The position through which data was received; null until a snapshot copy has begun. */
   private @Nullable LogPosition fetchedThrough;
@@ -58,12 +65,20 @@ public final class Replica extends StoreInstance {
     this.context = context;
     this.settings = settings;
     this.source = new SourceSelector(context, new SourceListener());
+    this.childSource = new ReplicationSource(context, settings, this, this::getFetchedState);
   }
 
   /** Follows the primary group of {@code view}. The first call starts the replica. */
   public void updateView(ClusterView view) {
-    source.updateView(view);
+    ReplicaTree tree = ReplicaTree.locateReplica(view, context.getNodeId());
+    hasChildren = tree.hasChildren();
+    source.updateView(view, tree);
     sendNextRequest();
+  }
+
+  /** Returns a handler that serves other replicas and passes all else to {@code next}. */
+  public ConnectionHandler wrapHandler(ConnectionHandler next) {
+    return new MessageRouter(FetchRequest.class, childSource, next);
   }
 
   /** Stops following. */
@@ -79,6 +94,17 @@ public final class Replica extends StoreInstance {
   @Override
   public void probe(Callback<LogPosition> callback) {
     callback.onFailure(createNotPrimaryError());
+  }
+
+  /** Children get entries on arrival, so a delay in applying them does not add up. */
+  private DatabaseState getFetchedState() {
+    LogPosition fetched = fetchedThrough;
+    if (fetched == null
+        || !hasChildren
+        || context.getClock().readNanos() - fetchedAsOfNanos > MAX_PARENT_LAG_NANOS) {
+      return new DatabaseState(Mode.UNAVAILABLE, LogPosition.NO_HISTORY, 0, null);
+    }
+    return new DatabaseState(Mode.REPLICA, fetched.historyId(), fetched.position(), null);
   }
 
   private void sendNextRequest() {
@@ -122,12 +148,16 @@ public final class Replica extends StoreInstance {
     refusalCount = 0;
     long committedAtNanos =
         context.getClock().readNanos() - Duration.ofMillis(reply.ageMillis()).toNanos();
+    fetchedAsOfNanos = committedAtNanos;
     for (AppliedEntry entry : reply.entries()) {
       updates.add(
           new Update(
               committedAtNanos, entry.getByteCount(), () -> getStoreState().replayEntry(entry)));
       bufferedBytes += entry.getByteCount();
       fetchedThrough = new LogPosition(reply.historyId(), entry.through());
+      if (hasChildren) {
+        childSource.addEntry(entry, committedAtNanos);
+      }
     }
     if (copy != null) {
       copy.fetchDue = false;
@@ -148,6 +178,7 @@ public final class Replica extends StoreInstance {
     fetchedThrough = null;
     copy = null;
     updates.clear();
+    childSource.clear();
     bufferedBytes = 0;
     replaceStoreState(new StoreState());
     publishState(Mode.UNAVAILABLE, null);

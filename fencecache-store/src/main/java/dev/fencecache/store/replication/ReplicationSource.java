@@ -23,9 +23,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /**
- * Serves recent entries and snapshots of a group member to replicas. Each replica has at most one
+ * Serves recent entries and snapshots of an instance to replicas. Each replica has at most one
  * waiting poll and one open snapshot, and both expire. Confined to the event loop.
  */
 public final class ReplicationSource implements ConnectionHandler {
@@ -39,23 +40,30 @@ public final class ReplicationSource implements ConnectionHandler {
   private final NodeContext context;
   private final StoreSettings settings;
   private final StoreInstance instance;
+  private final Supplier<DatabaseState> stateSupplier;
   private final EntryBacklog backlog;
   private final Map<String, Poll> pollsByReplica = new LinkedHashMap<>();
   private final Map<String, Transfer> transfersByReplica = new LinkedHashMap<>();
 
-  public ReplicationSource(NodeContext context, StoreSettings settings, StoreInstance instance) {
+  /** Creates a source whose mode and last added position come from {@code stateSupplier}. */
+  public ReplicationSource(
+      NodeContext context,
+      StoreSettings settings,
+      StoreInstance instance,
+      Supplier<DatabaseState> stateSupplier) {
     this.context = context;
     this.settings = settings;
     this.instance = instance;
+    this.stateSupplier = stateSupplier;
     this.backlog = new EntryBacklog(settings.backlogBytes());
   }
 
-  /** Adds the entry that the instance has just applied, and answers the polls that wait for it. */
-  public void addEntry(AppliedEntry entry) {
+  /** Adds the next committed entry, and answers the polls that wait for it. */
+  public void addEntry(AppliedEntry entry, long committedAtNanos) {
     if (entry.through() == entry.after()) {
       return;
     }
-    backlog.addEntry(entry, context.getClock().readNanos());
+    backlog.addEntry(entry, committedAtNanos);
     for (Poll poll : List.copyOf(pollsByReplica.values())) {
       if (poll.request.after().position() < entry.through()) {
         completePoll(poll.connection.getPeerId());
@@ -81,7 +89,7 @@ public final class ReplicationSource implements ConnectionHandler {
   private void handleFetch(Connection connection, FetchRequest request) {
     String replicaId = connection.getPeerId();
     completePoll(replicaId);
-    DatabaseState state = instance.getState();
+    DatabaseState state = stateSupplier.get();
     if (canServe(request.allowPrimary())
         && request.after().historyId() == state.historyId()
         && request.after().position() >= state.position()) {
@@ -101,7 +109,7 @@ public final class ReplicationSource implements ConnectionHandler {
   }
 
   private Message readEntries(FetchRequest request) {
-    DatabaseState state = instance.getState();
+    DatabaseState state = stateSupplier.get();
     long after = request.after().position();
     if (!canServe(request.allowPrimary())) {
       return createFailure(request, ErrorCode.UNAVAILABLE);
@@ -149,7 +157,7 @@ public final class ReplicationSource implements ConnectionHandler {
     byte[] block = snapshot.readBlock(settings.batchBytes());
     return block == null
         ? createFailure(request, ErrorCode.INVALID_REQUEST)
-        : new BlockReply(request.callId(), id, instance.getState().position(), block);
+        : new BlockReply(request.callId(), id, stateSupplier.get().position(), block);
   }
 
   private void closeTransfer(String replicaId) {
@@ -161,8 +169,8 @@ public final class ReplicationSource implements ConnectionHandler {
   }
 
   private boolean canServe(boolean allowPrimary) {
-    Mode mode = instance.getState().mode();
-    return mode == Mode.FOLLOWER || (mode == Mode.PRIMARY && allowPrimary);
+    Mode mode = stateSupplier.get().mode();
+    return mode == Mode.PRIMARY ? allowPrimary : mode != Mode.UNAVAILABLE;
   }
 
   private Failure createFailure(Message request, ErrorCode code) {
@@ -171,8 +179,8 @@ public final class ReplicationSource implements ConnectionHandler {
         RequestError.of(
             code,
             "the source has mode="
-                + instance.getState().mode()
+                + stateSupplier.get().mode()
                 + " and position="
-                + instance.getState().position()));
+                + stateSupplier.get().position()));
   }
 }

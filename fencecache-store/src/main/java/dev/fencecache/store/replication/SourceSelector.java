@@ -16,12 +16,14 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends a replica's requests, one at a time, to a primary group member. It moves to the next member
- * after a refusal, a timeout or a disconnect. Confined to the event loop.
+ * Sends a replica's requests, one at a time, to its parent in the {@link ReplicaTree} or else to a
+ * primary group member. It moves to the next member after a refusal, a timeout or a disconnect.
+ * Confined to the event loop.
  */
 final class SourceSelector implements ConnectionHandler {
   private static final long BACKOFF_NANOS = Duration.ofMillis(20).toNanos();
   private static final long PRIMARY_FALLBACK_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long PARENT_RETRY_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long MIN_TIMEOUT_NANOS = Duration.ofMillis(400).toNanos();
   private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
 
@@ -40,6 +42,10 @@ final class SourceSelector implements ConnectionHandler {
   private final NodeContext context;
   private final Listener listener;
   private List<PeerLink> links = List.of();
+  private @Nullable PeerLink parentLink;
+  private boolean callingParent;
+  private long parentRetryAtNanos;
+  private int memberStep;
   private int sourceIndex;
   private int failureCount;
   private long callId;
@@ -52,17 +58,20 @@ final class SourceSelector implements ConnectionHandler {
   SourceSelector(NodeContext context, Listener listener) {
     this.context = context;
     this.listener = listener;
+    this.parentRetryAtNanos = context.getClock().readNanos();
     this.primaryAllowedUntilNanos = context.getClock().readNanos();
   }
 
-  void updateView(ClusterView view) {
+  void updateView(ClusterView view, ReplicaTree tree) {
+    setParent(tree.parent());
+    memberStep = tree.memberStep();
     List<Member> members = view.getMembers(Role.PRIMARY_GROUP);
     if (members.isEmpty() || members.equals(links.stream().map(PeerLink::getMember).toList())) {
       return;
     }
     links.forEach(PeerLink::close);
     links = members.stream().map(member -> new PeerLink(context, member, this)).toList();
-    sourceIndex = Math.floorMod(context.getNodeId().hashCode(), links.size());
+    sourceIndex = Math.floorMod(tree.firstMemberIndex(), links.size());
     failCall();
   }
 
@@ -70,6 +79,7 @@ final class SourceSelector implements ConnectionHandler {
     endCall();
     links.forEach(PeerLink::close);
     links = List.of();
+    setParent(null);
   }
 
   boolean isIdle() {
@@ -84,15 +94,21 @@ final class SourceSelector implements ConnectionHandler {
   /**
    * Sends the request that {@code requestFactory} creates from a call id. Requires {@link #isIdle}.
    *
-   * @param useMaxTimeout for a request that only the current source can answer
+   * @param copying whether a snapshot copy is in progress, which only the current member can serve
    */
-  void sendRequest(LongFunction<Message> requestFactory, boolean useMaxTimeout) {
-    PeerLink link = links.get(sourceIndex);
+  void sendRequest(LongFunction<Message> requestFactory, boolean copying) {
+    Message request = requestFactory.apply(++callId);
     sentAtNanos = context.getClock().readNanos();
-    callTimeout =
-        context.schedule(useMaxTimeout ? MAX_TIMEOUT_NANOS : timeoutNanos, this::handleTimeout);
+    callingParent =
+        parentLink != null
+            && parentLink.isOpen()
+            && !copying
+            && request instanceof ReplicationMessage.FetchRequest
+            && sentAtNanos - parentRetryAtNanos >= 0;
+    PeerLink link = getCalledLink();
+    callTimeout = context.schedule(copying ? MAX_TIMEOUT_NANOS : timeoutNanos, this::handleTimeout);
     if (link.isOpen()) {
-      link.send(requestFactory.apply(++callId));
+      link.send(request);
     } else {
       failCall();
     }
@@ -117,8 +133,23 @@ final class SourceSelector implements ConnectionHandler {
 
   @Override
   public void onClose(Connection connection) {
-    if (!links.get(sourceIndex).isOpen()) {
+    if (!getCalledLink().isOpen()) {
       failCall();
+    }
+  }
+
+  private PeerLink getCalledLink() {
+    return callingParent && parentLink != null ? parentLink : links.get(sourceIndex);
+  }
+
+  /** A request to the previous parent ends by its timeout. */
+  private void setParent(@Nullable Member parent) {
+    if (parentLink != null && !parentLink.getMember().equals(parent)) {
+      parentLink.close();
+      parentLink = null;
+    }
+    if (parentLink == null && parent != null) {
+      parentLink = new PeerLink(context, parent, this);
     }
   }
 
@@ -126,7 +157,7 @@ final class SourceSelector implements ConnectionHandler {
     context.getMetrics().getCounter("replica_source_timeouts_total").increment();
     timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
     // After a partition, a new connection recovers sooner than TCP's retransmission backoff.
-    links.get(sourceIndex).reconnect();
+    getCalledLink().reconnect();
     failCall();
   }
 
@@ -135,10 +166,14 @@ final class SourceSelector implements ConnectionHandler {
       return;
     }
     endCall();
-    // Replicas rotate in opposite directions, which splits those of one member between the others.
-    int step = context.getNodeId().hashCode() % 2 == 0 ? 1 : -1;
-    sourceIndex = Math.floorMod(sourceIndex + step, links.size());
-    boolean allFailed = ++failureCount % links.size() == 0;
+    boolean allFailed = false;
+    if (callingParent) {
+      context.getMetrics().getCounter("replica_parent_failures_total").increment();
+      parentRetryAtNanos = context.getClock().readNanos() + PARENT_RETRY_NANOS;
+    } else {
+      sourceIndex = Math.floorMod(sourceIndex + memberStep, links.size());
+      allFailed = ++failureCount % links.size() == 0;
+    }
     if (allFailed) {
       primaryAllowedUntilNanos = context.getClock().readNanos() + PRIMARY_FALLBACK_NANOS;
     }

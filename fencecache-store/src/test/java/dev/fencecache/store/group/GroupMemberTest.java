@@ -211,6 +211,21 @@ class GroupMemberTest {
     assertThat(delete.getResult().position()).isEqualTo(3);
   }
 
+  @Test
+  void refusesCommitsBehindStandingQueue() {
+    var queue = new ProposalQueue(process, StoreSettings.withReadCapacity(1), proposal -> {});
+    var transaction = createTransaction(createPut("key", "value"));
+    int acceptedCount = 0;
+
+    while (queue.offerCommit(transaction, new RecordingCallback<>())) {
+      acceptedCount++;
+      network.runFor(Duration.ofNanos(50_000));
+    }
+
+    assertThat(Duration.ofNanos(50_000L * acceptedCount))
+        .isBetween(Duration.ofMillis(250), Duration.ofMillis(260));
+  }
+
   private void commitEntries() {
     network.runFor(WINDOW);
     while (!uncommittedEntries.isEmpty()) {

@@ -62,9 +62,29 @@ class ReplicaTest {
         network
             .startProcess("writer")
             .scheduleRepeating(WRITE_INTERVAL.toNanos(), this::commitWrite);
-    List<Member> view =
-        MEMBER_IDS.stream().map(id -> new Member(id, Role.PRIMARY_GROUP, id, 1)).toList();
-    replica.updateView(new ClusterView(0, view, 1, List.of()));
+    replica.updateView(createView("replica-1"));
+  }
+
+  @Test
+  void childFollowsLaggingParentAndFallsBackToMembers() {
+    ClusterView view = createView("replica-0", "replica-1");
+    SimulatedProcess parentProcess = network.startProcess("replica-0");
+    var parent = new Replica(parentProcess, SETTINGS);
+    parentProcess.listen(parent.wrapHandler((connection, message) -> {}));
+    parent.updateView(view);
+    replica.updateView(view);
+    network.runFor(Duration.ofSeconds(5));
+
+    parentProcess.setFaults(new InjectedFaults(Set.of(), 0, 0, 8000, InjectedFaults.UNTHROTTLED));
+    process.setFaults(
+        new InjectedFaults(Set.copyOf(MEMBER_IDS), 0, 0, 0, InjectedFaults.UNTHROTTLED));
+    network.runFor(Duration.ofSeconds(10));
+    assertThat(computeLag()).isLessThanOrEqualTo(WRITE_INTERVAL);
+
+    process.setFaults(InjectedFaults.NONE);
+    parentProcess.pause();
+    network.runFor(Duration.ofSeconds(10));
+    assertConverges(1);
   }
 
   @Test
@@ -141,6 +161,13 @@ class ReplicaTest {
     commitWrite();
 
     assertConverges(2);
+  }
+
+  private static ClusterView createView(String... replicaIds) {
+    var nodes = new ArrayList<Member>();
+    MEMBER_IDS.forEach(id -> nodes.add(new Member(id, Role.PRIMARY_GROUP, id, 1)));
+    List.of(replicaIds).forEach(id -> nodes.add(new Member(id, Role.REPLICA, id, 1)));
+    return new ClusterView(0, nodes, 1, List.of());
   }
 
   private void commitWrite() {
