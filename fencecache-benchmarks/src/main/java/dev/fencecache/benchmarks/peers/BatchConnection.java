@@ -2,12 +2,12 @@ package dev.fencecache.benchmarks.peers;
 
 import dev.fencecache.benchmarks.harness.BenchmarkCluster;
 import dev.fencecache.benchmarks.harness.Dataset;
-import dev.fencecache.launcher.config.MemberConfig;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
@@ -34,7 +34,7 @@ final class BatchConnection implements AutoCloseable {
     this.protocol = protocol;
     this.rows = rows;
     try {
-      channel = SocketChannel.open(new InetSocketAddress(MemberConfig.LOOPBACK_HOST, port));
+      channel = SocketChannel.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
       channel.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -43,7 +43,8 @@ final class NodeProtocol implements WireProtocol {
     if (message instanceof HandshakeMessage.HelloReply) {
       return readReply(input, valueConsumer);
     }
-    if (message instanceof CacheMessage.Hit hit && hit.answer().value() instanceof byte[] value) {
+    byte[] value = message instanceof CacheMessage.Hit hit ? hit.answer().value() : null;
+    if (value != null) {
       valueConsumer.accept(ByteBuffer.wrap(value));
       return Reply.HIT;
     }
