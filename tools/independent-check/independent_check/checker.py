@@ -77,6 +77,8 @@ class Checker:
 
         def apply_reply(call: Call, state: State, version: int | None) -> None:
             state.transaction.committed_by = min(state.transaction.committed_by, call.end)
+            if call.end > self.record.versions_raised_at:
+                return
             if state.version is None:
                 state.version = version
             elif version is not None:
@@ -217,7 +219,7 @@ class Checker:
         if call.error:
             allowed_errors = COMMIT_ERRORS if call.writes else READ_ERRORS
             self.check_promise("error_is_typed", call.error in allowed_errors, call)
-        if call.error == "CONFLICT":
+        if call.error == "CONFLICT" and call.end < self.record.versions_raised_at:
             holds = any(
                 self.could_conflict(history, call, write)
                 for history in histories

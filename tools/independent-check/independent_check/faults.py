@@ -64,6 +64,7 @@ class FaultInjector:
             "restart_postgres": lambda: postgres.restart_server("primary", "fast"),
             "crash_postgres": lambda: self.change_history(postgres.crash_primary),
             "promote_standby": lambda: self.change_history(postgres.promote_standby),
+            "disable_trigger": lambda: self.disable_trigger(postgres),
         }
 
     def choose_one_per_role(self) -> list[str]:
@@ -177,6 +178,14 @@ class FaultInjector:
             }
             with self.inject_faults(faults):
                 time.sleep(FAULT_DURATION_S)
+
+    def disable_trigger(self, postgres: Postgres) -> None:
+        """Plain SQL writes continue, and cause no invalidation."""
+        self.record.versions_raised_at = min(self.record.versions_raised_at, time.monotonic())
+        postgres.run_sql(postgres.primary, "ALTER TABLE product DISABLE TRIGGER USER", "shop")
+        time.sleep(FAULT_DURATION_S)
+        postgres.install_triggers()
+        time.sleep(3)
 
     def change_history(self, cause_change: Callable[[], HistoryChange]) -> None:
         self.record.history_changes.append(cause_change())

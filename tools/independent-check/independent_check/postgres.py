@@ -12,6 +12,7 @@ from .connections import HOST
 from .record import HistoryChange
 
 TABLES = ["product", "stock"]
+TABLE_OPTIONS = [f"--table={table}" for table in TABLES]
 APPLY_DELAYS = {"standby": "0", "delayed_standby": "8s"}
 
 
@@ -71,16 +72,20 @@ class Postgres:
             source = f"postgresql://postgres@{HOST}:{self.ports['primary']}"
             self.run_program("pg_basebackup", "-d", source, "-D", name, "-R", "-N", "-c", "fast")
             self.start_server(name)
-        urls = [
-            f"jdbc:postgresql://{HOST}:{port}/postgres?user=shop" for port in self.ports.values()
+        self.install_triggers()
+        replica_options = [
+            f"--postgres-replica-url={self.format_url(name)}" for name in APPLY_DELAYS
         ]
-        tables = [f"--table={table}" for table in TABLES]
-        subprocess.run([FENCECACHE, "postgres", "install", "--url", urls[0], *tables], check=True)
-        return [
-            f"--postgres-url={urls[0]}",
-            *(f"--postgres-replica-url={url}" for url in urls[1:]),
-            *tables,
-        ]
+        return [f"--postgres-url={self.format_url('primary')}", *replica_options, *TABLE_OPTIONS]
+
+    def format_url(self, server: str) -> str:
+        return f"jdbc:postgresql://{HOST}:{self.ports[server]}/postgres?user=shop"
+
+    def install_triggers(self) -> None:
+        url = self.format_url(self.primary)
+        subprocess.run(
+            [FENCECACHE, "postgres", "install", "--url", url, *TABLE_OPTIONS], check=True
+        )
 
     def stop_servers(self) -> None:
         for name in self.ports:

@@ -1,6 +1,7 @@
 """The record of a run. Every time is in seconds on the recorder's monotonic clock."""
 
 import json
+import math
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -95,6 +96,8 @@ class Record:
     phases: list[Interval] = field(default_factory=list)
     pauses: list[Interval] = field(default_factory=list)
     history_changes: list[HistoryChange] = field(default_factory=list)
+    # A change to a PostgreSQL table gives its rows new versions without a write.
+    versions_raised_at: float = math.inf
 
 
 @dataclass(frozen=True)
@@ -118,4 +121,5 @@ def load_record(path: Path) -> Record:
         [Interval(**phase) for phase in fields["phases"]],
         [Interval(**pause) for pause in fields["pauses"]],
         [HistoryChange(**change) for change in fields["history_changes"]],
+        fields["versions_raised_at"],
     )
