@@ -207,6 +207,16 @@ class PipelineTest {
   }
 
   @Test
+  void historyChangeDuringOpeningProbeFailsNoRead() {
+    client.nextProbeChangesHistory = true;
+
+    Caller other = gateway.openResp(RedisWriteMode.REJECT);
+
+    assertThat(other.sendCommands("GET a", "DB.TOKEN"))
+        .isEqualTo(joinLines("$1", "1", "$3", "2@1"));
+  }
+
+  @Test
   void tokenAfterCommitCoversTokenThatItCarried() {
     assertThat(caller.sendCommands("DB.PUT a 2 TOKEN 1@7", "DB.TOKEN")).endsWith(joinLines("1@7"));
     assertThat(

@@ -37,6 +37,7 @@ final class ScriptedClient implements ClusterClient {
   long stalenessFloor;
   long ageNanos = 1;
   int probeCount;
+  boolean nextProbeChangesHistory;
   FenceCacheException probeError;
   Function<Key, FenceCacheException> errorForKey = key -> null;
 
@@ -107,7 +108,11 @@ final class ScriptedClient implements ClusterClient {
   @Override
   public void probe(ResultCallback<LogPosition> callback) {
     probeCount++;
-    if (probeError == null) {
+    if (nextProbeChangesHistory) {
+      nextProbeChangesHistory = false;
+      historyId++;
+      callback.onFailure(new HistoryChangedException("probe is outdated"));
+    } else if (probeError == null) {
       callback.onResult(new LogPosition(historyId, position));
     } else {
       callback.onFailure(probeError);

@@ -87,7 +87,12 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
 
   @Override
   public void onFailure(FenceCacheException error) {
-    takeWaiters().forEach(waiter -> waiter.onFailure(error));
+    if (error instanceof HistoryChangedException) {
+      // The history changed during the probe. The next one decides whether to report that.
+      client.probe(this);
+    } else {
+      takeWaiters().forEach(waiter -> waiter.onFailure(error));
+    }
   }
 
   private List<ResultCallback<ReadRequirement>> takeWaiters() {
