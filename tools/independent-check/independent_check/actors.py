@@ -106,7 +106,11 @@ class ClientActor(Actor):
         key_count = self.random.choice([1, 1, 1, 4])
         if self.random.random() < self.write_share:
             max_write_count = 1 if connection.interface == "http" else key_count
-            if self.resendable_commits and self.random.random() < 0.2:
+            if (
+                self.cluster.accepts_resends
+                and self.resendable_commits
+                and self.random.random() < 0.2
+            ):
                 first = self.random.choice(self.resendable_commits)
                 is_recent = time.monotonic() - first.start < MAX_RESEND_AGE_S
                 if is_recent and (len(first.writes) == 1 or connection.interface != "http"):

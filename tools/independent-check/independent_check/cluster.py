@@ -45,6 +45,7 @@ class Cluster:
     def __init__(self, directory: Path, settings: dict[str, Any]) -> None:
         self.directory = directory
         self.settings = settings
+        self.accepts_resends = True
         self.data_directory = directory / "cluster"
         self.nodes: dict[str, dict[str, Any]] = {}
         self.drivers: dict[str, subprocess.Popen[bytes]] = {}

@@ -11,7 +11,8 @@ from typing import Any
 from .record import Answer, Call, Write
 
 HOST = "127.0.0.1"
-SOCKET_TIMEOUT_S = 40
+# Longer than the longest pause.
+SOCKET_TIMEOUT_S = 110
 JAVA_ERROR_CODES = {
     "CommitOutcomeUnknownException": "INDETERMINATE",
     "FreshnessUnprovenException": "UNAVAILABLE",

@@ -48,9 +48,7 @@ class FaultInjector:
             "backlog_and_lag": self.restart_caches_during_backlog,
             "random_links": self.disturb_random_links,
             "change_members": self.change_members,
-            "pause_beyond_retention": lambda: self.pause_processes(
-                self.choose_one_per_role(), RETENTION_S + 10
-            ),
+            "pause_beyond_retention": self.pause_beyond_retention,
             "rolling_restart": lambda: self.cluster.run_command("restart"),
         }
         if postgres is None:
@@ -101,6 +99,13 @@ class FaultInjector:
             for process in processes:
                 self.cluster.send_signal(process, signal.SIGCONT)
                 self.record.pauses.append(Interval(process, start, time.monotonic()))
+
+    def pause_beyond_retention(self) -> None:
+        # A repeated request that waits in a paused process would outlive its request id.
+        self.cluster.accepts_resends = False
+        time.sleep(4)
+        self.pause_processes(self.choose_one_per_role(), RETENTION_S + 10)
+        self.cluster.accepts_resends = True
 
     def restore_old_disk(self) -> None:
         """Restarts the primary from a copy of its files that lacks the last 3 s of commits."""

@@ -69,11 +69,13 @@ def run_phase(record: Record, name: str, inject_faults: Callable[[], object]) ->
 def read_final_state(record: Record, cluster: Cluster) -> None:
     """Reads every key from the primary, which exposes a lost last write."""
     actor = ClientActor("FinalReader", record, cluster, ALL_ENDPOINTS[:1])
+    unread_keys = set(ALL_KEYS)
 
     def read_all_keys() -> bool:
-        call = Call(keys=ALL_KEYS, primary=True)
+        call = Call(keys=sorted(unread_keys), primary=True)
         actor.execute_calls(actor.select_connection(), [call])
-        return call.error is None
+        unread_keys.difference_update(answer.key for answer in call.answers)
+        return not unread_keys
 
     wait_until(read_all_keys, "the final read", RECOVERY_TIMEOUT_S)
 
