@@ -26,7 +26,7 @@ final class PostgresNode implements ManagedProcess {
   private final LocalServer server;
   private final Deployment deployment;
 
-  /** Includes the server processes that have exited. */
+  /** Includes the server processes that have exited since the origin started. */
   private final Map<Long, Long> cpuNanosByPid = new ConcurrentHashMap<>();
 
   private boolean isPaused;
@@ -59,6 +59,7 @@ final class PostgresNode implements ManagedProcess {
     origin.killProcess(wipe);
     setServerPaused(false);
     server.crash();
+    cpuNanosByPid.clear();
   }
 
   @Override

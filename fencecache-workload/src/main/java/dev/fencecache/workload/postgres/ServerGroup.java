@@ -56,6 +56,8 @@ final class ServerGroup implements AutoCloseable {
     for (int port : ports.getPorts().subList(1, ports.getPorts().size())) {
       servers.add(servers.getFirst().createStandby(port));
       servers.getLast().start();
+      // Real standbys have their own disks. Here, their flushes would delay the primary's.
+      servers.getLast().changeSetting("fsync", "off");
     }
     // Otherwise the kernel would write the copies back during the first measurements.
     servers.forEach(server -> server.runProgram("initdb", "--sync-only"));
