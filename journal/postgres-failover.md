@@ -31,3 +31,15 @@ cost of closing the hole with no help from the failover tool.
 A file-level copy of a cleanly stopped server has the same timeline and unlogged tables as the original, so restoring
 it looks like a restart while positions go back. Treating every restart as a new history would empty the caches at each
 minor upgrade. The history survives a restart only if the origin saw the log before it and finds its last position again.
+
+## Violations that were the checker's
+
+On a starved machine, the crash-and-promotion test reported 35 stale reads and 15 lost writes. The first guess was that
+the old primary's probes had been trusted for too long. The report showed otherwise: the "stale" history was also the one
+that the database returned after the run, and the listed missed writes all fell in the 100 ms before the promotion.
+
+The crashed primary's origin had needed 9 s to restart. Its history lived for a moment, took a few plain SQL writes that
+the standby never received, and was never seen by the audit subscription. The checker ranked unknown histories last, so
+it took the promoted history for the older one. It now orders histories by their first observation in any log, and the
+runner asks the old primary whether it has a history that the standby lacks. `CheckerTest` has that case, and shows that
+a late answer from the abandoned history is still a violation.

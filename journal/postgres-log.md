@@ -47,6 +47,9 @@ the key's row lock. After TRUNCATE or DDL every version must rise without touchi
   `ATTACH PARTITION`.
 - The table's part rises by a fresh sequence value, which exceeds every key's part. Chosen.
 
+A black-box test then showed versions going back after a promotion that lost commits, so an `If-Match` from a lost
+write could match another value. Each new history now raises every version by at least 2^32.
+
 ## Changes that fire no trigger
 
 Checking the catalog only in the probe leaves a window in which a read returns a new value under an old version,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.PostgresSettings.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
@@ -38,7 +39,8 @@ class PromotionIT extends PostgresFixture {
     standby.changeSetting("primary_conninfo", "");
     TestOrigin.waitUntil(
         () -> queryLong(connection, "SELECT count(*) FROM pg_stat_replication") == 0);
-    oldPrimary.commit(TestOrigin.createWrite("product:1", null));
+    server.runSql("INSERT INTO product SELECT generate_series(3, 1000)");
+    Receipt lostReceipt = oldPrimary.commit(TestOrigin.createWrite("product:1", null));
     LogPosition lostPosition = oldPrimary.probe();
 
     standby.runSql("SELECT pg_promote()", "UPDATE product SET price = 12");
@@ -49,6 +51,7 @@ class PromotionIT extends PostgresFixture {
     assertThat(oldPrimary.getState().primaryId()).isEqualTo(STANDBY_ID);
     TestOrigin.waitUntil(newPrimary::canProbe);
     assertThat(newPrimary.readText("product:1")).contains("12");
+    assertThat(newPrimary.read("product:1").version()).isGreaterThan(lostReceipt.versions()[0]);
     assertThatThrownBy(() -> newPrimary.readOutbox(lostPosition))
         .hasMessageContaining("HISTORY_MISMATCH");
 

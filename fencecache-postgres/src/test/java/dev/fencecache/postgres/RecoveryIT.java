@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Transaction;
 import java.io.IOException;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,6 +37,9 @@ class RecoveryIT extends PostgresFixture {
 
   @Test
   void startsNewHistoryAfterCrashAndKeepsWhatItReturned() throws IOException, SQLException {
+    Transaction transaction =
+        TestOrigin.createTransaction(TestOrigin.createWrite("product:3", "{}", 0));
+    origin.startCommit(transaction).join();
     runSql("BEGIN; DELETE FROM product WHERE id = 2; PREPARE TRANSACTION 'pending'");
     runSql("SET synchronous_commit = off; UPDATE product SET price = 11 WHERE id = 1");
     String returnedValue = origin.readText("product:1");
@@ -46,6 +50,8 @@ class RecoveryIT extends PostgresFixture {
 
     assertThatThrownBy(() -> origin.readOutbox(start)).hasMessageContaining("HISTORY_MISMATCH");
     assertThat(origin.readText("product:1")).isEqualTo(returnedValue).contains("11");
+    assertThat(origin.startCommit(transaction).join().versions())
+        .containsExactly(origin.read("product:3").version());
     LogPosition recovered = origin.probe();
     server.runSql("COMMIT PREPARED 'pending'");
     assertThat(origin.listInvalidations(recovered)).containsExactly("product:2");

@@ -65,7 +65,8 @@ final class TableScripts {
       CREATE OR REPLACE TRIGGER fencecache_record_write AFTER INSERT OR UPDATE OR DELETE ON %3$s
       FOR EACH ROW EXECUTE FUNCTION fencecache.%1$s();
       ALTER TABLE %3$s ENABLE ALWAYS TRIGGER fencecache_record_write;
-      INSERT INTO fencecache.cached_table VALUES (%4$s, '%1$s')
+      INSERT INTO fencecache.cached_table VALUES (%4$s, '%1$s',
+      NULL, (SELECT version_base FROM fencecache.history))
       ON CONFLICT (key_prefix) DO UPDATE
       SET key_column = excluded.key_column, key_type = excluded.key_type,
           column_names = excluded.column_names, value_column = excluded.value_column;

@@ -225,6 +225,7 @@ DECLARE
   conflict_indexes CONSTANT integer[] := ARRAY(
     SELECT w.transaction_index FROM unnest(writes) w
      WHERE CASE WHEN w.expected_version >= 0 THEN NOT fencecache.meets_condition(w) END);
+  version_base CONSTANT bigint := (SELECT h.version_base FROM fencecache.history h);
   skipped_indexes integer[];
   result record;
 BEGIN
@@ -233,7 +234,7 @@ BEGIN
     SELECT w.transaction_index,
            CASE WHEN r.id IS NULL THEN 'CONFLICT'
                 WHEN r.digest = w.request_digest THEN 'REPEATED' ELSE 'REUSED_ID' END,
-           coalesce(r.write_numbers, '{}'), coalesce(r.versions, '{}')
+           coalesce(r.write_numbers, '{}'), ARRAY(SELECT unnest(r.versions) + version_base)
       FROM (SELECT DISTINCT transaction_index, request_id, request_digest FROM unnest(writes)) w
       LEFT JOIN LATERAL (SELECT * FROM fencecache.request WHERE id = w.request_id LIMIT 1) r ON true
      WHERE r.id IS NOT NULL OR w.transaction_index = ANY (conflict_indexes)
@@ -257,7 +258,8 @@ BEGIN
        GROUP BY 1, 2, 3),
     inserted AS (
       INSERT INTO fencecache.request
-      SELECT a.request_id, now(), a.request_digest, a.write_numbers, a.versions FROM applied a
+      SELECT a.request_id, now(), a.request_digest, a.write_numbers,
+             ARRAY(SELECT unnest(a.versions) - version_base) FROM applied a
       ON CONFLICT DO NOTHING RETURNING id)
     SELECT a.transaction_index,
            CASE WHEN (SELECT count(*) FROM inserted) = count(*) OVER () THEN 'APPLIED' END,

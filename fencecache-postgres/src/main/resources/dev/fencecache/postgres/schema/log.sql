@@ -59,6 +59,7 @@ DECLARE
   history record;
   head fencecache.batch;
   appended fencecache.batch;
+  version_increase bigint;
   current_identity CONSTANT text :=
     (pg_control_system()).system_identifier || ':' || 'fencecache.batch'::regclass::oid;
 BEGIN
@@ -76,7 +77,8 @@ BEGIN
 
   -- A restored copy of a cleanly stopped server looks like a restart. Only an origin that saw the
   -- log before the restart can tell them apart.
-  SELECT id, database_identity, server_started_at = pg_postmaster_start_time() AS is_same_start,
+  SELECT id, database_identity, version_base,
+         server_started_at = pg_postmaster_start_time() AS is_same_start,
          id IN (SELECT history_id FROM fencecache.crash_marker) AS has_marker
     INTO history FROM fencecache.history;
   IF (history.has_marker AND history.id = head.history_id
@@ -85,9 +87,17 @@ BEGIN
                ELSE history.is_same_start END) IS NOT TRUE THEN
     appended.history_id := (uuid_hash_extended(gen_random_uuid(), 0) & ~(1::bigint << 63)) | 1;
     appended.is_every_key := true;
+    -- No version may equal one of a lost commit, or a conditional write could match another value.
+    -- The elapsed microseconds separate two histories that start from the same copy.
+    SELECT CASE WHEN history.id = 0 THEN 0 ELSE greatest(
+             1::bigint << 32,
+             extract(epoch FROM now() - installed_at) * 1e6 + (1::bigint << 32) - history.version_base)
+           END INTO version_increase FROM fencecache.installation;
+    UPDATE fencecache.cached_table SET version_offset = version_offset + version_increase;
     UPDATE fencecache.history
        SET id = appended.history_id, database_identity = current_identity,
            server_started_at = pg_postmaster_start_time(), primary_id = node_id,
+           version_base = version_base + version_increase,
            former_primary_ids =
              array_remove(array_remove(former_primary_ids || primary_id, node_id), NULL),
            checkpoint_position = appended.position, checkpoint_at = now(), slot_counts = '{}';

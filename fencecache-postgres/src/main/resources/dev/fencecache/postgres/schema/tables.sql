@@ -3,7 +3,8 @@ CREATE SCHEMA fencecache;
 -- One row. definition_id changes whenever the set of cached tables or their columns does.
 CREATE TABLE fencecache.installation (
   format_version integer PRIMARY KEY,
-  definition_id uuid NOT NULL
+  definition_id uuid NOT NULL,
+  installed_at timestamptz NOT NULL DEFAULT now()
 );
 INSERT INTO fencecache.installation VALUES (1, gen_random_uuid());
 
@@ -54,6 +55,7 @@ CREATE TABLE fencecache.history (
   server_started_at timestamptz,
   primary_id text,
   former_primary_ids text[] NOT NULL DEFAULT '{}',
+  version_base bigint NOT NULL DEFAULT 0,  -- Included in every version_offset.
   checkpoint_position bigint NOT NULL DEFAULT 0,
   checkpoint_at timestamptz NOT NULL DEFAULT now(),
   slot_counts bigint[] NOT NULL DEFAULT '{}'
@@ -69,7 +71,7 @@ CREATE TABLE fencecache.request (
   committed_at timestamptz NOT NULL,
   digest bytea NOT NULL,
   write_numbers bigint[] NOT NULL,
-  versions bigint[] NOT NULL
+  versions bigint[] NOT NULL  -- Relative to version_base.
 ) WITH (vacuum_truncate = off, autovacuum_vacuum_cost_delay = 0);
 CREATE INDEX request_expiry ON fencecache.request (committed_at);
 

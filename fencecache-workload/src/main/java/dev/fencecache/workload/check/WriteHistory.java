@@ -9,7 +9,9 @@ import dev.fencecache.workload.log.LogRecord.Row;
 import dev.fencecache.workload.log.RunLogs;
 import dev.fencecache.workload.traffic.Request;
 import dev.fencecache.workload.traffic.Table;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -48,17 +50,19 @@ final class WriteHistory {
       CheckSettings settings,
       Findings findings) {
     var history = new WriteHistory(table, settings);
+    List<Path> clientLogs = settings.clientIndexes().stream().map(logs::getClientLog).toList();
+    if (!settings.exactPositions()) {
+      history.historyIds.addAll(
+          HistoryOrder.listHistoryIds(
+              Stream.concat(clientLogs.stream(), Stream.of(logs.getAuditLog())).toList()));
+    }
     var audit =
         CompletableFuture.runAsync(
             () -> LogReader.readRecords(logs.getAuditLog(), history::addAuditRecord));
     scheduledCommits.forEach(history::addAttempts);
     audit.join();
     history.visitRows((id, row) -> row.indexAttempts());
-    Stream.concat(
-            settings.clientIndexes().stream().map(logs::getClientLog),
-            Stream.of(logs.getFinalStateLog()))
-        .toList()
-        .parallelStream()
+    Stream.concat(clientLogs.stream(), Stream.of(logs.getFinalStateLog())).toList().parallelStream()
         .forEach(file -> LogReader.readRecords(file, history::addClientRecord));
     long auditedThrough = settings.auditComplete() ? Long.MAX_VALUE : history.auditedThrough;
     history.visitRows(
@@ -161,7 +165,10 @@ final class WriteHistory {
     for (LogPosition surviving : settings.faultLog().survivingPositions()) {
       int historyIndex = findHistoryIndex(surviving.historyId());
       long lossStartMicros =
-          timeline.findNextWriteMicros(surviving.position() - 1) - AUDIT_DELAY_ALLOWANCE_MICROS;
+          surviving.position() == 0
+              ? Long.MIN_VALUE
+              : timeline.findNextWriteMicros(surviving.position() - 1)
+                  - AUDIT_DELAY_ALLOWANCE_MICROS;
       for (WriteRecord write : row.getCommits().listWrites()) {
         if (write.historyIndex == historyIndex && write.commitMicros >= lossStartMicros) {
           write.mayBeLost = true;

@@ -4,6 +4,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.process.Signals;
+import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.local.LocalServer;
 import dev.fencecache.workload.process.ClusterNode;
@@ -12,10 +13,13 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * An origin and the PostgreSQL server beside it, which are killed and paused together. Network
@@ -89,16 +93,23 @@ final class PostgresNode implements ManagedProcess {
   }
 
   @Override
-  public LogPosition promoteReplica() {
+  public List<LogPosition> promoteReplica() {
     try (Connection connection = server.openConnection()) {
       String headQuery = "SELECT * FROM fencecache.batch %s ORDER BY position DESC LIMIT 1";
       long historyId = Sql.queryRow(connection, headQuery.formatted("")).getLong("history_id");
       Sql.runStatements(connection, "SELECT pg_promote()");
+      JdbcUrl oldPrimaryUrl = new JdbcUrl(SqlWriter.readPrimaryUrl(deployment.secrets()));
       SqlWriter.redirectWriters(deployment, server);
-      return new LogPosition(
-          historyId,
+      long position =
           Sql.queryRow(connection, headQuery.formatted("WHERE history_id = ?"), historyId)
-              .getLong("position"));
+              .getLong("position");
+      return Stream.concat(
+              Stream.of(new LogPosition(historyId, position)),
+              findHistoryId(oldPrimaryUrl)
+                  .filter(id -> id != historyId)
+                  .map(id -> new LogPosition(id, 0))
+                  .stream())
+          .toList();
     } catch (SQLException e) {
       throw new IllegalStateException(
           "node_id=" + getId() + " was not promoted: " + e.getMessage(), e);
@@ -119,6 +130,15 @@ final class PostgresNode implements ManagedProcess {
   public void close() {
     setServerPaused(false);
     origin.close();
+  }
+
+  private static Optional<Long> findHistoryId(JdbcUrl url) {
+    try (Connection connection = url.openConnection(Duration.ofSeconds(10))) {
+      return Optional.of(
+          Sql.queryRow(connection, "SELECT id FROM fencecache.history").getLong("id"));
+    } catch (SQLException e) {
+      return Optional.empty();
+    }
   }
 
   private Sample addServerCpuTime(Sample sample) {

@@ -60,6 +60,10 @@ public final class SqlWriter implements TransactionWriter {
     deployment.secrets().writeSecret(URL_SECRET, server.getUrl());
   }
 
+  static String readPrimaryUrl(Secrets secrets) {
+    return secrets.readSecret(URL_SECRET);
+  }
+
   @Override
   public void commitTransaction(Request.Commit commit, ResultHandler handler) {
     long startNanos = System.nanoTime();
@@ -78,7 +82,7 @@ public final class SqlWriter implements TransactionWriter {
   }
 
   private List<LogRecord.Row> runInSession(Request.Commit commit) throws SQLException {
-    String url = secrets.readSecret(URL_SECRET);
+    String url = readPrimaryUrl(secrets);
     Session session = idleSessions.poll();
     if (session != null && !session.url.equals(url)) {
       session.connection.close();

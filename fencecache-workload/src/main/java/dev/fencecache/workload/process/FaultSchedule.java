@@ -82,7 +82,8 @@ public final class FaultSchedule {
     clock.sleepUntil(Math.max(fault.startMicros(), clock.readMicros() + agreementMicros));
     if (fault.kind() == Fault.Kind.PROMOTE) {
       findLocal(targetIds)
-          .forEach(supervisor -> survivingPositions.add(supervisor.getProcess().promoteReplica()));
+          .forEach(
+              supervisor -> survivingPositions.addAll(supervisor.getProcess().promoteReplica()));
       return;
     }
     // The throttle limits the pipeline as a whole, so it applies to the origins that feed it.

@@ -3,6 +3,7 @@ package dev.fencecache.workload.process;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.server.admin.NodeStatus;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -40,8 +41,11 @@ public interface ManagedProcess extends AutoCloseable {
   /** Replaces the faults, also for a process that is killed or paused. */
   void setFaults(InjectedFaults faults);
 
-  /** Promotes this replica, and returns the last position of the old history that it has. */
-  default LogPosition promoteReplica() {
+  /**
+   * Promotes this replica, and returns the last position that it has of each history that ends
+   * here: 0 if it received nothing of that history.
+   */
+  default List<LogPosition> promoteReplica() {
     throw new UnsupportedOperationException("node_id=" + getId() + " cannot be promoted");
   }
 

@@ -260,6 +260,26 @@ class CheckerTest {
   }
 
   @Test
+  void ordersAHistoryThatTheAuditMissedBeforeThePromotedOne() {
+    long crashHistoryId = 9;
+    Row lostValue = new Row(FIRST.id(), FIRST.fingerprint(), crashHistoryId, FIRST.version());
+    history.addUnauditedWrite(WRITER, 1000, lostValue);
+    history.addUnauditedWrite(WRITER, 2000, moveToSecondHistory(SECOND));
+    history.addEmptyAuditBatch(2002, ConstructedHistory.SECOND_HISTORY);
+    history.addRead(READER, 12_000, moveToSecondHistory(SECOND));
+    history.setFinalState(moveToSecondHistory(SECOND));
+    var promotion = new FaultLog(List.of(), List.of(), List.of(new LogPosition(crashHistoryId, 0)));
+
+    Verdict verdict = history.checkHistory(false, promotion).verdict();
+    assertThat(verdict.violationExamples()).isEmpty();
+    assertThat(verdict.databaseLostWriteCount()).isEqualTo(1);
+
+    history.addRead(WRITER, 13_000, lostValue);
+    assertThat(history.checkHistory(false, promotion).verdict().violationCounts())
+        .isEqualTo(Map.of(Promise.P2, 1L));
+  }
+
+  @Test
   void scoresOnlyCorrectTimelyAnswersOutsideClientOutages() {
     history.addWrite(WRITER, 1000, FIRST);
     history.addRead(READER, 1101, INITIAL);

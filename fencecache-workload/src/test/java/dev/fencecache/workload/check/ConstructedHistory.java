@@ -88,6 +88,11 @@ final class ConstructedHistory {
             new long[] {position}));
   }
 
+  void addEmptyAuditBatch(long observedMillis, long historyId) {
+    auditRecords.add(
+        new LogRecord.AuditBatch(observedMillis * 1000, historyId, 0, 0, new int[0], new long[0]));
+  }
+
   void addRead(int sessionIndex, long startMillis, Row answer) {
     addRead(sessionIndex, startMillis, startMillis + 1, answer);
   }
