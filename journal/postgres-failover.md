@@ -20,7 +20,9 @@ Silence cannot be told from "cut off and promoted", so by default it stops the p
 cases keep that from being needlessly strict:
 
 - A refused connection means that the server is not running. It counts only if the URL was last seen to be the
-  server's own address and port, since a dead proxy refuses too.
+  server's own address and port, since a dead proxy refuses too. At first any earlier contact was enough. A review found
+  that a standby could then be promoted, written to and stopped while the origin was cut off or paused. The checks must
+  now have had no gap of 3 s.
 - A replaced primary is not waited for until it has been seen as a standby again. Otherwise no failover could complete.
 
 The loss of a failover candidate's host still stops reads until the operator declares it unpromotable. That is the

@@ -1,5 +1,6 @@
 package dev.fencecache.postgres;
 
+import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.PostgresSettings.Instance;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 final class PromotionGuard implements AutoCloseable {
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(2);
 
+  /** After a longer gap, a stopped standby may have been promoted and written to unnoticed. */
+  static final Duration MAX_UNOBSERVED_TIME = Duration.ofSeconds(3);
+
   private record Waiter(
       long checkNumber, Runnable successHandler, Consumer<String> failureHandler) {}
 
@@ -30,6 +34,9 @@ final class PromotionGuard implements AutoCloseable {
     boolean isChecking;
     boolean isConnected;
     long completedCheckNumber;
+
+    /** The start of the last check that showed the peer's role, or that it was stopped. */
+    long observedAtNanos;
 
     /** The last reply. A promoted peer stays promoted until it replies as a standby. */
     @Nullable ServerStatus status;
@@ -51,12 +58,14 @@ final class PromotionGuard implements AutoCloseable {
     }
   }
 
+  private final Clock clock;
   private final List<Peer> peers;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private List<String> formerPrimaryIds = List.of();
   private long checkNumber;
 
   PromotionGuard(NodeContext context, List<Instance> instances) {
+    clock = context.getClock();
     peers =
         instances.stream()
             .filter(instance -> !instance.nodeId().equals(context.getNodeId()))
@@ -117,12 +126,13 @@ final class PromotionGuard implements AutoCloseable {
     }
     peer.isChecking = true;
     long startedCheckNumber = checkNumber;
+    long startNanos = clock.readNanos();
     peer.executor.submitTask(
         connection -> ServerStatus.fetch(connection, peer.instance.url()),
         status -> {
           peer.status = status;
           peer.isConnected = true;
-          finishCheck(peer, startedCheckNumber, null);
+          finishCheck(peer, startedCheckNumber, startNanos, null);
         },
         exception -> {
           boolean wasConnected = peer.isConnected;
@@ -135,25 +145,32 @@ final class PromotionGuard implements AutoCloseable {
             finishCheck(
                 peer,
                 startedCheckNumber,
+                startNanos,
                 isStopped(peer, exception) ? null : Sql.describeFailure(exception));
           }
         });
   }
 
   /**
-   * A server that is down, starting or stopping accepts no writes. A refusal shows that only if it
-   * comes from the server's own address: a proxy also refuses when it is the one that is down.
+   * A server that was just seen as a standby, and is now down, starting or stopping, accepts no
+   * writes. A refusal shows that only if it comes from the server's own address: a proxy also
+   * refuses when it is the one that is down.
    */
-  private static boolean isStopped(Peer peer, SQLException exception) {
+  private boolean isStopped(Peer peer, SQLException exception) {
     boolean isRefused =
         exception.getCause() instanceof ConnectException cause
             && String.valueOf(cause.getMessage()).contains("refused");
     return peer.status != null
         && peer.status.isDirect()
+        && clock.readNanos() - peer.observedAtNanos < MAX_UNOBSERVED_TIME.toNanos()
         && (isRefused || Sql.hasState(exception, "57P03"));
   }
 
-  private void finishCheck(Peer peer, long completedCheckNumber, @Nullable String failure) {
+  private void finishCheck(
+      Peer peer, long completedCheckNumber, long startNanos, @Nullable String failure) {
+    if (failure == null) {
+      peer.observedAtNanos = startNanos;
+    }
     peer.isChecking = false;
     peer.completedCheckNumber = completedCheckNumber;
     peer.failure = failure;

@@ -73,6 +73,22 @@ class PromotionIT extends PostgresFixture {
   }
 
   @Test
+  void refusesProbesIfStandbyStoppedWhileUnobserved() {
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    origin.probe();
+
+    origin.runWhilePaused(
+        () -> {
+          standby.runSql("SELECT pg_promote()", "UPDATE product SET price = 12");
+          standby.crash();
+        },
+        PromotionGuard.MAX_UNOBSERVED_TIME);
+
+    assertThatThrownBy(origin::probe).hasMessageContaining("may have been promoted");
+    assertThat(origin.canProbe()).isFalse();
+  }
+
+  @Test
   void keepsProbingWhileStandbyIsStopped() {
     TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
     LogPosition start = origin.probe();

@@ -72,6 +72,17 @@ final class TestOrigin implements AutoCloseable {
     return runtime.call(database::getState);
   }
 
+  /** Blocks the event loop while {@code action} runs, and then for {@code extraTime}. */
+  void runWhilePaused(Runnable action, Duration extraTime) {
+    runtime.call(
+        () -> {
+          action.run();
+          long startNanos = System.nanoTime();
+          waitUntil(() -> System.nanoTime() - startNanos > extraTime.toNanos());
+          return true;
+        });
+  }
+
   void waitForMode(DatabaseState.Mode mode) {
     waitUntil(() -> getState().mode() == mode);
   }
