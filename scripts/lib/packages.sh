@@ -8,6 +8,10 @@ require_command() {
   command -v "$command_name" >/dev/null || install_packages "$@"
 }
 
+require_model_checker() {
+  require_command spin spin && require_command gcc gcc libc6-dev
+}
+
 # Installs Debian packages, through sudo if necessary. Returns 1 if this user cannot.
 install_packages() {
   local apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)

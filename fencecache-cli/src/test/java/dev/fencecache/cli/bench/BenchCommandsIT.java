@@ -1,11 +1,11 @@
 package dev.fencecache.cli.bench;
 
+import static dev.fencecache.cli.ExternalPrograms.assumeAnyInstalled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.fencecache.cli.CommandResult;
 import dev.fencecache.server.admin.Json;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -15,7 +15,8 @@ class BenchCommandsIT {
   @TempDir Path outputDirectory;
 
   @Test
-  void writesEveryPeerComparison() throws IOException {
+  void writesEveryPeerComparison() throws Exception {
+    assumeAnyInstalled("valkey-server", "micromamba");
     CommandResult.runCommand(
             "bench",
             "peers",

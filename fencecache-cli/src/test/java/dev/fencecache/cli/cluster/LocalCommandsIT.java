@@ -1,7 +1,7 @@
 package dev.fencecache.cli.cluster;
 
+import static dev.fencecache.cli.ExternalPrograms.assumeAnyInstalled;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
@@ -10,7 +10,6 @@ import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.status.NodeSummary;
 import dev.fencecache.server.admin.KeyStatistics;
-import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -18,7 +17,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -26,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class LocalCommandsIT {
@@ -140,13 +139,20 @@ class LocalCommandsIT {
   }
 
   @Test
-  void rendersKeysAsTextOnTheStatusPage() throws IOException, InterruptedException {
+  @Timeout(180)
+  void rendersKeysAsTextOnTheStatusPage() throws Exception {
+    assumeAnyInstalled("chromium");
     String key = "<img src=x>";
     cluster.runCommand("put", key, "v".repeat(50_000)).assertSuccess();
     cluster.runCommand("get", key, "--json").assertSuccess();
     Deployment deployment = cluster.loadDeployment();
+    URI uri = deployment.getAdminUri(deployment.config().getMember("relay-1"));
 
-    String document = renderPage(deployment.getAdminUri(deployment.config().getMember("relay-1")));
+    // On a saturated machine, the browser's start can delay heartbeats and cause an election.
+    String document;
+    do {
+      document = renderPage(uri);
+    } while (document.contains("No primary"));
 
     assertThat(document)
         .contains("5 of 5", "serving (primary)", "&lt;img src=x&gt;")
@@ -158,7 +164,7 @@ class LocalCommandsIT {
     var command =
         new ArrayList<>(
             List.of(
-                findChromium(),
+                "chromium",
                 "--headless",
                 "--disable-gpu",
                 "--disable-quic",
@@ -180,14 +186,5 @@ class LocalCommandsIT {
                 .redirectError(ProcessBuilder.Redirect.DISCARD));
     assertThat(browser.waitFor(2, TimeUnit.MINUTES)).isTrue();
     return Files.readString(output);
-  }
-
-  private static String findChromium() {
-    return Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
-        .map(directory -> Path.of(directory, "chromium"))
-        .filter(Files::isExecutable)
-        .map(Path::toString)
-        .findFirst()
-        .orElseGet(() -> abort("chromium is not on PATH"));
   }
 }

@@ -1,6 +1,7 @@
 package dev.fencecache.cli.gateway;
 
-import static dev.fencecache.cli.gateway.ExternalPrograms.runProgram;
+import static dev.fencecache.cli.ExternalPrograms.assumeSuccess;
+import static dev.fencecache.cli.ExternalPrograms.runProgram;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -158,7 +159,7 @@ class GatewayClientsIT {
 
   @Test
   void servesRedisPy() throws Exception {
-    ExternalPrograms.assumeSuccess(PYTHON, "-c", "import redis");
+    assumeSuccess(PYTHON, "-c", "import redis");
 
     checkScenario(
         (port, key) -> runProgram(PYTHON, SCRIPT_DIRECTORY.resolve("scenario.py"), port, key));
@@ -167,7 +168,7 @@ class GatewayClientsIT {
   @ParameterizedTest
   @ValueSource(strings = {"ioredis", "node-redis"})
   void servesNodeClient(String library) throws Exception {
-    ExternalPrograms.assumeSuccess("test", "-d", SCRIPT_DIRECTORY.resolve("node_modules"));
+    assumeSuccess("test", "-d", SCRIPT_DIRECTORY.resolve("node_modules"));
 
     checkScenario(
         (port, key) ->

@@ -1,6 +1,6 @@
 package dev.fencecache.cli.gateway;
 
-import static dev.fencecache.cli.gateway.ExternalPrograms.runProgram;
+import static dev.fencecache.cli.ExternalPrograms.runProgram;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.cli.TestCluster;

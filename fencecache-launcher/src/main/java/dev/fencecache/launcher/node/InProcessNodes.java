@@ -60,10 +60,6 @@ final class InProcessNodes implements AutoCloseable {
         settings.members(TOPOLOGY.createLoopbackMembers(ports.getPorts().iterator())).build());
   }
 
-  void startAdminServers() {
-    nodes.forEach(Node::startAdminServer);
-  }
-
   @Override
   public void close() {
     while (!nodes.isEmpty()) {
