@@ -12,12 +12,15 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Scheduler hints that keep event loops responsive on a machine that several processes share. They
@@ -111,12 +114,14 @@ public final class CpuScheduling {
     String mask = System.getenv(AFFINITY_VARIABLE);
     if (mask != null) {
       BitSet allCpus = BitSet.valueOf(HexFormat.of().parseHex(mask));
-      for (int threadId : listThreadIds(ProcessHandle.current().pid())) {
-        setAffinity(threadId, allCpus);
-        if (Boolean.parseBoolean(System.getenv(IDLE_POLICY_VARIABLE))) {
-          setPolicy(threadId, SCHED_OTHER);
-        }
-      }
+      forEachThread(
+          ProcessHandle.current(),
+          threadId -> {
+            setAffinity(threadId, allCpus);
+            if (Boolean.parseBoolean(System.getenv(IDLE_POLICY_VARIABLE))) {
+              setPolicy(threadId, SCHED_OTHER);
+            }
+          });
     }
   }
 
@@ -127,7 +132,7 @@ public final class CpuScheduling {
   }
 
   public static void pinProcess(ProcessHandle process, BitSet cpus) {
-    listThreadIds(process.pid()).forEach(threadId -> setAffinity(threadId, cpus));
+    forEachThread(process, threadId -> setAffinity(threadId, cpus));
   }
 
   /** Returns the CPUs that the current thread may use, or none if the system does not tell. */
@@ -147,6 +152,20 @@ public final class CpuScheduling {
     return selected;
   }
 
+  private static void forEachThread(ProcessHandle process, Consumer<Integer> action) {
+    forEachThread(() -> listThreadIds(process.pid()), action);
+  }
+
+  /** Lists again until no thread is new, because a new one inherits its creator's old settings. */
+  static void forEachThread(Supplier<List<Integer>> threadIdLister, Consumer<Integer> action) {
+    var visitedIds = new HashSet<Integer>();
+    List<Integer> newIds;
+    do {
+      newIds = threadIdLister.get().stream().filter(visitedIds::add).toList();
+      newIds.forEach(action);
+    } while (!newIds.isEmpty());
+  }
+
   private static List<Integer> listThreadIds(long pid) {
     String[] names = new File("/proc/" + pid + "/task").list();
     return names == null ? List.of() : Arrays.stream(names).map(Integer::valueOf).toList();
@@ -154,12 +173,12 @@ public final class CpuScheduling {
 
   /** The duration is limited because on a busy machine the process would never run. */
   private static void applyIdlePolicy(ProcessHandle process, long durationMillis) {
-    listThreadIds(process.pid()).forEach(threadId -> setPolicy(threadId, SCHED_IDLE));
+    forEachThread(process, threadId -> setPolicy(threadId, SCHED_IDLE));
     CompletableFuture.delayedExecutor(durationMillis, TimeUnit.MILLISECONDS)
         .execute(
             () -> {
               if (process.isAlive()) {
-                listThreadIds(process.pid()).forEach(threadId -> setPolicy(threadId, SCHED_OTHER));
+                forEachThread(process, threadId -> setPolicy(threadId, SCHED_OTHER));
               }
             });
   }
