@@ -11,10 +11,12 @@ import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.server.admin.NodeState;
 import dev.fencecache.server.admin.NodeStatus;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -78,7 +80,15 @@ public final class Membership {
    */
   public static void checkServing(
       Deployment deployment, List<MemberConfig> members, String consequence) {
-    Map<String, NodeStatus> statuses = fetchStatuses(deployment, members);
+    // An election suspends running members for a moment, which must not abort a rolling restart.
+    var statuses = new HashMap<String, NodeStatus>();
+    Polling.waitUntil(
+        TIMEOUT,
+        () -> {
+          statuses.clear();
+          statuses.putAll(fetchStatuses(deployment, members));
+          return statuses.values().stream().allMatch(status -> status.state() == NodeState.SERVING);
+        });
     for (MemberConfig member : members) {
       NodeStatus status = statuses.get(member.id());
       if (status == null || status.state() != NodeState.SERVING) {
