@@ -198,6 +198,16 @@ class HttpApiTest {
   }
 
   @Test
+  void commitsNothingOfBodyWithAnotherTransferCoding() {
+    assertThat(
+            caller.exchange(
+                "PUT /v1/keys/a HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: gzip, chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n"))
+        .startsWith("HTTP/1.1 400")
+        .contains("must be chunked");
+    assertThat(client.transactions).isEmpty();
+  }
+
+  @Test
   void refusesOversizedRequestsBeforeTheirBody() {
     assertThat(
             caller.exchange(

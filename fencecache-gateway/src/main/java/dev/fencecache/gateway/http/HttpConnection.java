@@ -5,6 +5,7 @@ import static dev.fencecache.gateway.http.MeasuredRequestDecoder.MAX_REQUEST_LIN
 import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.gateway.command.Arguments;
 import dev.fencecache.gateway.command.Command;
 import dev.fencecache.gateway.command.ErrorKind;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
@@ -138,6 +139,13 @@ public final class HttpConnection extends GatewayConnection {
         || request.headers().contains(HttpHeaderNames.CONTENT_RANGE)) {
       throw reject(
           HttpResponseStatus.BAD_REQUEST, "Content-Encoding and Content-Range are unsupported");
+    }
+    // Netty removes only the chunked coding, so any other would become part of the value.
+    String codings = String.join(",", request.headers().getAll(HttpHeaderNames.TRANSFER_ENCODING));
+    if (!codings.isEmpty() && !HttpHeaderValues.CHUNKED.contentEqualsIgnoreCase(codings)) {
+      throw reject(
+          HttpResponseStatus.BAD_REQUEST,
+          "Transfer-Encoding=" + Arguments.quoteText(codings) + " must be chunked");
     }
     if (HttpUtil.is100ContinueExpected(request)) {
       queue.add(
