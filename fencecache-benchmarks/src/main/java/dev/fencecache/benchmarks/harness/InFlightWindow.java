@@ -19,7 +19,7 @@ public final class InFlightWindow {
     this.permits = new Semaphore(size);
   }
 
-  /** Waits until the window has room, then starts {@code call}. */
+  /** Waits until the window has capacity, then starts {@code call}. */
   public void startCall(Supplier<CompletableFuture<?>> call) {
     if (reservedCount == 0) {
       // Waking this thread for each reply would cost more than the calls being measured.

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes a message as a type byte and its fields. Thread-safe once registration has ended. */
 public final class MessageCodec {
-  /** The largest encoded message; it has room for the largest transaction. */
+  /** The largest encoded message; the largest transaction fits in it. */
   public static final int MAX_MESSAGE_BYTES = 24 * 1024 * 1024;
 
   /** Type ids from here to 255 belong to database implementations. */

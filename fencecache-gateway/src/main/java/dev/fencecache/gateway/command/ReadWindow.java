@@ -24,7 +24,7 @@ public final class ReadWindow {
     private long inFlightBytes;
     private boolean resuming;
 
-    private boolean hasRoom() {
+    private boolean hasCapacity() {
       return inFlightBytes < MAX_GATEWAY_BYTES;
     }
 
@@ -34,7 +34,7 @@ public final class ReadWindow {
       }
       resuming = true;
       try {
-        while (!blockedQueues.isEmpty() && hasRoom()) {
+        while (!blockedQueues.isEmpty() && hasCapacity()) {
           blockedQueues.removeFirst().advance();
         }
       } finally {
@@ -73,7 +73,7 @@ public final class ReadWindow {
         || (queue.exceedsByteLimit() && !read.isNextToReply())) {
       return false;
     }
-    if (inFlightBytes + expectedReadBytes > GUARANTEED_BYTES && !total.hasRoom()) {
+    if (inFlightBytes + expectedReadBytes > GUARANTEED_BYTES && !total.hasCapacity()) {
       total.blockedQueues.add(queue);
       return false;
     }
