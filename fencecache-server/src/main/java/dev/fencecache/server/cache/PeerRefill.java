@@ -37,6 +37,7 @@ final class PeerRefill {
   // node or its source is short of processor time.
   private static final long MAX_PAUSE_NANOS = Duration.ofMillis(10).toNanos();
   private static final int MAX_SOURCE_COUNT = 4;
+  private static final int MAX_EXCESS_SKIPPED_COUNT = 7;
 
   // Longer than clients' reconnect backoff: a delete that misses this node after the copy would
   // leave a gap to be read from the primary.
@@ -51,6 +52,7 @@ final class PeerRefill {
   private final BitSet pendingSlots = new BitSet();
   private final Deque<SlotCopy> queue = new ArrayDeque<>();
   private final Set<Member> skippedSources = new HashSet<>();
+  private final Set<Member> answeringSources = new HashSet<>();
   private SlotSet trackedSlots = SlotSet.of();
   private SlotSet storedSlots = SlotSet.of();
   private int concurrency;
@@ -115,6 +117,12 @@ final class PeerRefill {
         .toList();
   }
 
+  /** Returns false once sources stay silent, or most of the cluster is down or starting too. */
+  private boolean isWorthContinuing() {
+    return context.getClock().readNanos() - lastReplyNanos < MAX_SILENT_NANOS
+        && skippedSources.size() < MAX_EXCESS_SKIPPED_COUNT + answeringSources.size();
+  }
+
   private void startCopies() {
     while (activeCount < concurrency && !queue.isEmpty()) {
       activeCount++;
@@ -123,6 +131,7 @@ final class PeerRefill {
     if (activeCount == 0) {
       starting = false;
       skippedSources.clear();
+      answeringSources.clear();
       caller.cancelCalls();
     }
   }
@@ -139,8 +148,7 @@ final class PeerRefill {
     }
 
     void tryNextSource() {
-      while (sources.hasNext()
-          && context.getClock().readNanos() - lastReplyNanos < MAX_SILENT_NANOS) {
+      while (sources.hasNext() && isWorthContinuing()) {
         Member source = sources.next();
         if (!skippedSources.contains(source)) {
           callSource(
@@ -163,6 +171,7 @@ final class PeerRefill {
     }
 
     private void handleReply(Member source, Message reply, long sentAtNanos) {
+      answeringSources.add(source);
       int cursor = importReply(reply);
       lastReplyNanos = context.getClock().readNanos();
       context.schedule(

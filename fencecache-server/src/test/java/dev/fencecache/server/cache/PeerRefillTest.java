@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.Message;
+import java.util.ArrayList;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -81,6 +83,27 @@ class PeerRefillTest {
     node.fillWithoutLease(KEY, 1);
 
     assertThat(node.waitUntilReady().sendGet(KEY, 1).getAnswer().validThrough()).isEqualTo(1);
+  }
+
+  @Test
+  void stopsAskingPeersWhenMostAreStartingToo() {
+    var cluster = new CacheFixture(40);
+    var requests = new ArrayList<Message>();
+    for (int number = 2; number <= 40; number++) {
+      cluster
+          .network
+          .startProcess("cache-" + number)
+          .listen(
+              (connection, request) -> {
+                requests.add(request);
+                connection.send(
+                    new ControlMessage.Failure(request.callId(), PeerRefill.PENDING_ERROR));
+              });
+    }
+
+    cluster.startNode(1, SETTINGS).waitUntilReady();
+
+    assertThat(requests).hasSizeBetween(1, 10);
   }
 
   @Test
