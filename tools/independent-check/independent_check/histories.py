@@ -34,30 +34,37 @@ def assign_histories(record: Record) -> tuple[dict[Call, set[int]], list[Violati
         for calls in scopes.values()
         for violation in narrow_histories(calls, changes, histories)
     ]
-    return histories, remove_connection_reports(violations, changes)
+    return histories, remove_connection_reports(violations, record)
 
 
-def remove_connection_reports(
-    violations: list[Violation], changes: list[HistoryChange]
-) -> list[Violation]:
+def remove_connection_reports(violations: list[Violation], record: Record) -> list[Violation]:
     """A current token can meet a gateway connection that has yet to report a change itself."""
-    reports: set[tuple[float, HistoryChange]] = set()
+    reports: set[tuple[float | None, HistoryChange]] = set()
     remaining = []
     for violation in violations:
         call = violation.call
-        started = [change for change in changes if change.start <= call.end]
-        if (
-            call.error
-            and call.history_scope == call.actor
-            and call.opened_at is not None
-            and started
-        ):
+        started = [change for change in record.history_changes if change.start <= call.end]
+        if call.error and call.history_scope == call.actor and started:
             report = (call.opened_at, started[-1])
-            if call.opened_at < started[-1].end and report not in reports:
+            if report not in reports and connection_predates(call, started[-1], record):
                 reports.add(report)
                 continue
         remaining.append(violation)
     return remaining
+
+
+def connection_predates(call: Call, change: HistoryChange, record: Record) -> bool:
+    """Returns whether the call's connection, or another token it carried, precedes `change`."""
+    if call.opened_at is None:
+        return False
+    actors = {
+        other.actor
+        for other in record.calls
+        if other.opened_at == call.opened_at and other.start < call.start
+    } - {call.actor}
+    return call.opened_at < change.end or any(
+        other.actor in actors and other.start < change.end for other in record.calls
+    )
 
 
 def narrow_histories(

@@ -187,6 +187,16 @@ class CheckerTest(unittest.TestCase):
         self.add_call(32, error="HISTORYCHANGED", actor="token", history_scope="token", opened_at=1)
         self.assert_violations("history_change_reported_once")
 
+    def test_connection_of_new_history_reports_change(self) -> None:
+        self.add_history_change(retained_before=5)
+        self.add_read(30, "old", actor="token", history_scope="token")
+        self.add_call(
+            31, error="HISTORYCHANGED", actor="token", history_scope="token", opened_at=22
+        )
+        self.assert_violations("history_change_reported_once")
+        self.add_commit(22, "next", None, error="INDETERMINATE", actor="writer", opened_at=22)
+        self.assert_violations()
+
     def test_lost_commit_is_served_after_promotion(self) -> None:
         self.add_history_change(retained_before=5)
         self.add_read(25, "new")

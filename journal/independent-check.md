@@ -1,0 +1,52 @@
+# The independent check
+
+The workload checker and the simulator use the product's own positions and its client engine, and
+neither goes through the gateway. `scripts/check-independently` was written from the docs and the
+public API, by a model that had written none of the product.
+
+## Design
+
+Each put has a unique value. A write precedes another if it was acknowledged or read before the other
+was sent, or has a lower version. One writer per key would have given a total order, but no
+contention, conditional races or plain SQL on the same rows. "No such row" may reflect any delete that
+fits, so only the earliest of those binds later reads. A write with an unknown outcome binds nobody
+until a read returns it.
+
+RESP and HTTP show no history id. The checker instead requires that a session's calls between two
+`HISTORYCHANGED` errors fit one history. Before the promotion, the recorder disconnects the standby
+for 2 s, so it knows which commits PostgreSQL must keep and which it loses.
+
+## Defects found
+
+| Defect | How it showed | Fix |
+|---|---|---|
+| **P3 violated across gateways.** A write ignored the caller's token. A repeated request id gets its first receipt, so the next token was lower than the previous one. | 1 of 94,059 answers: a write of version 2385 through one gateway, a repeated request through the other, then a read of version 845 there. | Writes take the token, and the next token covers it (`HttpApiTest.tokenOfCommitCoversTokenOfRequest`). |
+| A gateway write exchanged a token of an ended history for a current one, with no error. | `history_change_reported` after a PostgreSQL crash | The same (`HttpApiTest.refusesCommitWithTokenOfEarlierHistory`) |
+| A gateway acknowledged a commit in the new history before the connection's `HISTORYCHANGED`. From reading the code: a commit could also get the shared session's error in addition to its connection's. | Both history checks | `PipelineTest.acknowledgesNoCommitOfNewHistoryBeforeReportingIt` and the test after it |
+| A history change during a connection's opening probe failed every pipelined read. | Once in four changes | The probe is repeated (`PipelineTest.historyChangeDuringOpeningProbeFailsNoRead`). |
+| A Java commit in flight consumed the session's one report and threw only "outcome unknown". | Two sessions in one crash never failed. | The next call reports the change. |
+| PostgreSQL reused versions after a promotion, so an old `If-Match` could match another value. | One key had versions 1005 and 1114, and then 994. | A new history raises all versions. |
+
+**Not fixed.** A rolling restart fails reads on PostgreSQL, whose primary has a single origin: 26 reads
+at a load average of 100 on 32 CPUs, when the origin took 3.3 s to return, and 341 at about 250. The check
+still reports it. A second origin that takes over would remove it.
+
+## Does the checker detect real defects?
+
+Mutants from `mutants/mutants.toml` were compiled into a copy of the jars and run for one or two phases.
+
+| Mutant | Violations |
+|---|---|
+| `no_deadline` | 60 `bounded_staleness`, 61 at return |
+| `age_ignores_monotonic_clock` | 2 `bounded_staleness`, 2 at return, 4 `reported_age` |
+| `write_raises_no_session_floor` | 5 `read_your_writes` |
+| `read_raises_no_session_floor` | 6 `monotonic_reads` |
+| `near_entry_not_detached` | 2 `reported_age` |
+
+## Mistakes in the check itself
+
+- Its socket timeout of 40 s was shorter than its own 85 s pause of a gateway, so it reported missing replies.
+- It allowed a chain of tokens one `HISTORYCHANGED` per change. Each gateway connection that the chain
+  uses also has its own one, if it was opened in the old history or has carried a token of it. The
+  corrected rule still fails the three records in which the history defects above were found.
+- `./fencecache` rebuilds when a source file changes, so editing the checkout during a run breaks the run.
