@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 /** Resolves selectors to process ids. Every machine of a run arrives at the same ids. */
 public record TargetResolver(Workload workload, ClusterConfig config, AdminClient adminClient) {
   private static final Duration STATUS_TIMEOUT = Duration.ofMillis(200);
+  private static final Duration SLOW_STATUS_TIMEOUT = Duration.ofSeconds(1);
 
   public static String formatClientId(int clientIndex) {
     return ManagedProcess.CLIENT_ROLE + "-" + (clientIndex + 1);
@@ -64,8 +65,14 @@ public record TargetResolver(Workload workload, ClusterConfig config, AdminClien
     return config.getMembers(role).stream().map(MemberConfig::id).toList();
   }
 
+  /** A paused origin uses up the whole timeout, so the longer one is only for a busy primary. */
   private List<String> findPrimary() {
-    return adminClient.fetchStatuses(listOrigins(), STATUS_TIMEOUT).values().stream()
+    List<String> ids = fetchPrimaryId(STATUS_TIMEOUT);
+    return ids.isEmpty() ? fetchPrimaryId(SLOW_STATUS_TIMEOUT) : ids;
+  }
+
+  private List<String> fetchPrimaryId(Duration timeout) {
+    return adminClient.fetchStatuses(listOrigins(), timeout).values().stream()
         .filter(status -> status.getMetric("is_primary") == 1)
         .max(Comparator.comparingDouble(status -> status.getMetric("applied_position")))
         .map(NodeStatus::id)
