@@ -61,3 +61,10 @@ point at the exact place of the race, so the loss itself is not reproduced.
   every write timed out although 88% committed. The queue is now also bounded by its waiting time.
 - Each follower sent 90 MB/s to three replicas, on a machine that moves 120 to 150 MB/s. Replicas on
   separate hosts now feed each other, which leaves a follower one replica.
+
+## A stop that never ended
+
+A recovery test hung once on a saturated machine. Ratis swallows an interrupt that arrives while it
+updates the commit index, so the thread that serves calls kept running and `close` waited for it. A
+repeated run showed the same stack next to the warning that Ratis logs. `close` now interrupts until
+every thread has ended.

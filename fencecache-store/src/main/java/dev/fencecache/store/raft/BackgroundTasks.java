@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
@@ -55,7 +56,13 @@ final class BackgroundTasks implements AutoCloseable {
   @Override
   public void close() {
     stopping.set(true);
-    executor.shutdownNow();
-    executor.close();
+    try {
+      // Ratis swallows an interrupt that arrives while it updates the commit index.
+      do {
+        executor.shutdownNow();
+      } while (!executor.awaitTermination(100, TimeUnit.MILLISECONDS));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 }
