@@ -98,7 +98,10 @@ public final class OperationsBenchmark {
             BenchmarkCluster.connectClient(
                 cluster.getDeployment(), NearCacheSettings.DEFAULTS.maxBytes());
         var gateway = new GatewayOperations(cluster)) {
-      measureCalls(new ClientOperations(nearClient, hotRows).createGet("get_near"), valueBytes);
+      Operation nearGet = new ClientOperations(nearClient, hotRows).createGet("get_near");
+      // A new client first has to fill its near cache and subscribe to invalidations.
+      nearGet.repeatCalls(settings.duration().multipliedBy(2), Long.MAX_VALUE);
+      measureCalls(nearGet, valueBytes);
       gateway.listReads(hotRows).forEach(read -> measureCalls(read, valueBytes));
     }
     operations.listCommits().forEach(commit -> measureCalls(commit, valueBytes));
