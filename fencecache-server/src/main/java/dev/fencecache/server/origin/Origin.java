@@ -73,6 +73,7 @@ public final class Origin implements ConnectionHandler {
   public void start() {
     database.setStateListener(this::handleStateChange);
     handleStateChange();
+    viewPublisher.updateWatchedMembers();
     heartbeats.scheduleHeartbeat();
   }
 
@@ -141,7 +142,7 @@ public final class Origin implements ConnectionHandler {
       viewPublisher.loadView();
     }
     if (current.primaryId() != null && !current.primaryId().equals(previous.primaryId())) {
-      viewPublisher.watchPrimary(current.primaryId());
+      viewPublisher.updateWatchedMembers();
     }
     floorWaiter.releaseWaiters();
   }

@@ -1,6 +1,8 @@
 package dev.fencecache.server.origin;
 
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.core.codec.MalformedMessageException;
 import dev.fencecache.core.data.Answer;
@@ -23,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an origin's view current. The primary loads the member list row whenever it may have
- * changed, and the other origins watch the primary. Confined to the event loop.
+ * changed, and the other origins learn it from the primary group, since a replica need not know the
+ * primary. Confined to the event loop.
  */
 final class ViewPublisher implements AdmissionController.Task, ConnectionHandler {
   private static final long RELOAD_DELAY_NANOS = Duration.ofMillis(100).toNanos();
@@ -33,7 +36,7 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
   private final RequestGate gate;
   private final AdmissionController admission;
   private final ControlService control;
-  private @Nullable PeerLink primaryLink;
+  private List<PeerLink> links = List.of();
   private boolean loading;
   private boolean loadRequired;
 
@@ -64,17 +67,24 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
     }
   }
 
-  void watchPrimary(String primaryId) {
-    if (primaryLink != null) {
-      primaryLink.close();
-    }
-    primaryLink =
-        control
-            .getView()
-            .findMember(primaryId)
+  /** Watches the primary group, and the primary if it is a promoted replica. */
+  void updateWatchedMembers() {
+    String primaryId = database.getState().primaryId();
+    List<Member> members =
+        control.getView().members().stream()
+            .filter(member -> member.role() == Role.PRIMARY_GROUP || member.id().equals(primaryId))
             .filter(member -> !member.id().equals(context.getNodeId()))
-            .map(member -> new PeerLink(context, member, this))
-            .orElse(null);
+            .toList();
+    if (!members.equals(links.stream().map(PeerLink::getMember).toList())) {
+      links.forEach(PeerLink::close);
+      links = members.stream().map(member -> new PeerLink(context, member, this)).toList();
+    }
+  }
+
+  private void adoptView(ClusterView view) {
+    if (control.updateView(view)) {
+      updateWatchedMembers();
+    }
   }
 
   @Override
@@ -85,7 +95,7 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
   @Override
   public void onMessage(Connection connection, Message message) {
     if (message instanceof ControlMessage.ViewUpdate(ClusterView view)) {
-      control.updateView(view);
+      adoptView(view);
     }
   }
 
@@ -116,7 +126,7 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
       return;
     }
     try {
-      control.updateView(ClusterViewCodec.decodeView(answer.value()));
+      adoptView(ClusterViewCodec.decodeView(answer.value()));
     } catch (MalformedMessageException | IllegalArgumentException e) {
       // Commits are validated, so the row was edited directly. The current view stays in use.
       context.getMetrics().getCounter("invalid_views_total").increment();

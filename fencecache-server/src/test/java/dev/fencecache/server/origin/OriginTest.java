@@ -216,6 +216,21 @@ class OriginTest {
   }
 
   @Test
+  void replicaLearnsMemberListFromAnyGroupMember() {
+    cluster.startRelays();
+    var newView = new ClusterView(1, cluster.view.members(), 2, List.of());
+    cluster.blockPeer("primary-1", "replica-1");
+
+    primary.send(
+        createCommit(
+            new Write(
+                ClusterView.ROW_KEY, ClusterViewCodec.encodeView(newView), Write.ANY_VERSION)));
+    cluster.runMillis(200);
+
+    assertThat(cluster.origins.get("replica-1").getView()).isEqualTo(newView);
+  }
+
+  @Test
   void drainAnswersAcceptedRequestsAndRefusesNewOnes() {
     cluster.databases.get("primary-1").setLatency(() -> 50_000_000);
     primary.send(createCommit(new Write(KEY, null, Write.ANY_VERSION)));
