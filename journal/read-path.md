@@ -1,0 +1,42 @@
+# The cost of a read
+
+## Problem
+
+The goal is half the CPU per read of the best peer. With 16 reads of 1 KiB in flight per connection, a cache node first spent 3.1 µs per hit, and Valkey and memcached 2.5 µs.
+
+All figures are from a 32-vCPU AMD EPYC VM at load averages of 90 to 390. Compare within a table only.
+
+## The node's hit path
+
+Server CPU per hit without compiler threads: the median and range of nine alternating runs of 250 ms, with 100,000 rows, 64 connections and huge pages. Each version ran in one JVM with an idle database and relay.
+
+| Version | Depth 16, µs | Depth 1, µs |
+|---|---|---|
+| Replies written at the end of the event loop iteration | 3.13 (2.65-4.50) | 14.7 (12.0-19.9) |
+| + replies of 8 KiB or more written at once | 2.88 (2.42-3.63) | 14.3 (10.9-17.2) |
+| + up to 16 requests decoded ahead and their entries prefetched | 2.40 (2.23-3.42) | 15.6 (12.5-18.0) |
+| Valkey | 2.50 (1.87-2.94) | 13.1 (10.2-14.4) |
+| memcached | 2.50 (2.18-3.26) | 13.0 (10.6-14.1) |
+
+Both changes stay. With 64 connections, a megabyte of replies waited for the end of the iteration, more than the send buffer cache keeps. Writing at once gained 8%, which is within the noise. Prefetching gained 17%, by overlapping the cache misses of cell, header and value across keys. Neither applies at depth 1.
+
+The profile after both: kernel 42%, prefetching 18%, lookup and the copy to the heap 13%, garbage collection 5%.
+
+## Tried and not kept
+
+Each was run alternately with the unchanged code. The runs varied by a factor of two to five, so these results are inconclusive, not negative.
+
+| Experiment | Without, µs | With, µs |
+|---|---|---|
+| No array allocation per hit, as an estimate for encoding straight from the entry store | 3.37 | 3.44 |
+| No atomic counter per near-cache hit, in the gateway (two series) | 2.92, 3.71 | 3.72, 2.93 |
+| The client waits up to 100 µs for more reads while 32 are in progress | 20.2 | 22.7 |
+
+The last is the one to repeat on a quiet machine: context switches and wake-ups were a quarter of the client's profile.
+
+## What the benchmark taught
+
+- Wrong guess: that automatic batching would make the remote client three times cheaper than Lettuce. Lettuce batches too once Netty's `FlushConsolidationHandler` is added, which cut its cost from 25 to 11 µs. That configuration is the peer, and it is ahead of our client.
+- Compiler threads run at the lowest priority, so they starve on a saturated CPU. A new gateway pinned to one CPU served 6,000 to 18,000 hits per CPU second in its first second, against 450,000 once compiled. The benchmark warms nodes up before it pins them.
+- Valkey disables transparent huge pages for itself. The benchmark enables them for both peers and reports each server's share of huge pages, so that page size is not our advantage.
+- Near-cache hits first appeared to cost 11 to 29 µs, because the run included a new client's misses.
