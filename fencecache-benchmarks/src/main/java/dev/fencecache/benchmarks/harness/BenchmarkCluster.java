@@ -5,6 +5,8 @@ import dev.fencecache.client.KeyResult;
 import dev.fencecache.client.Transaction;
 import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Write;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
@@ -15,6 +17,8 @@ import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.process.CpuScheduling;
+import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.workload.database.DatabaseClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -117,6 +121,28 @@ public final class BenchmarkCluster implements AutoCloseable {
             return client.commitAsync(transaction.build());
           });
       return client.getEngine().getHistoryId();
+    }
+  }
+
+  /** Commits every row past the client library, which would also fill the cache node. */
+  public void commitUncachedRows(Dataset rows) {
+    try (var runtime =
+        new NettyRuntime(
+            "client-loader", getDeployment().createTransportSettings(Permission.COMMIT))) {
+      var database = new DatabaseClient(runtime, cluster.getConfig().toView());
+      runBatches(
+          rows,
+          ids ->
+              database.commitWrites(
+                  ids.stream()
+                      .map(
+                          id ->
+                              new Write(
+                                  Key.wrap(rows.encodeKey(id)),
+                                  rows.createValue(id, 0),
+                                  Write.ANY_VERSION))
+                      .toList(),
+                  TIMEOUT));
     }
   }
 

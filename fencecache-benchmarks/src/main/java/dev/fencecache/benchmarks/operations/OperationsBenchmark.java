@@ -134,7 +134,7 @@ public final class OperationsBenchmark {
   private Dataset commitRows(String label, int rowCount, int valueBytes) {
     var rows =
         new Dataset((warmup ? "w" : "m") + label + valueBytes + ":", rowCount, _ -> valueBytes);
-    cluster.commitRows(rows);
+    cluster.commitUncachedRows(rows);
     return rows;
   }
 
