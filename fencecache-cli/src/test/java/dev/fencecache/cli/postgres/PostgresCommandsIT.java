@@ -7,24 +7,31 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.fencecache.cli.CommandResult;
 import dev.fencecache.cli.FenceCacheCommand;
 import dev.fencecache.cli.TestCluster;
+import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.process.OwnedProcesses;
+import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.launcher.process.PortReservation;
 import dev.fencecache.postgres.local.LocalServer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The path from an existing table to a cached read, and a workload run with a failover. */
 class PostgresCommandsIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(1);
+
   @TempDir Path directory;
 
   @Test
-  void servesExistingTableWithoutExposingPassword() throws IOException {
+  void servesExistingTableThroughFailoversWithoutExposingPassword() throws IOException {
     try (var ports = PortReservation.reserve(2);
         var server =
             LocalServer.createPrimary(
@@ -69,7 +76,20 @@ class PostgresCommandsIT {
             .runCommand("member", "add", "replica", "--postgres-replica-url", standby.getUrl())
             .assertSuccess();
         runPostgres("check", url, "--replica-url", standby.getUrl()).assertSuccess();
-        standby.runSql("SELECT pg_promote()", "UPDATE product SET title = 'Shelf'");
+        try (FenceCacheClient client =
+            cluster
+                .loadDeployment()
+                .createClientBuilder(Permission.READ)
+                .connectTimeout(TIMEOUT)
+                .build()) {
+          waitForTitle(client, "Desk");
+          server.crash();
+          server.start();
+          server.runSql("UPDATE product SET title = 'Stool'");
+          waitForTitle(client, "Stool");
+          standby.runSql("SELECT pg_promote()", "UPDATE product SET title = 'Shelf'");
+          waitForTitle(client, "Shelf");
+        }
         assertThat(readValue(cluster, "product:42")).contains("Shelf");
         assertSecretIsHidden(url.substring(url.lastIndexOf('=') + 1));
       }
@@ -78,7 +98,7 @@ class PostgresCommandsIT {
   }
 
   @Test
-  void keepsPromisesAndRecoversThroughCrashAndPromotion() throws IOException {
+  void keepsPromisesThroughCrashAndPromotion() throws IOException {
     CommandResult.runCommand(
             "run",
             "src/test/resources/workloads/postgres_failover.json",
@@ -91,7 +111,22 @@ class PostgresCommandsIT {
     JsonNode report = new ObjectMapper().readTree(directory.resolve("report.json").toFile());
     assertThat(report.required("violation_count").asLong()).isZero();
     assertThat(report.required("final_row_count").asLong()).isPositive();
-    assertThat(report.requiredAt("/phases/2/on_time_share").asDouble()).isPositive();
+  }
+
+  private static void waitForTitle(FenceCacheClient client, String expectedTitle) {
+    BooleanSupplier hasTitle =
+        () ->
+            client
+                .getAsync("product:42")
+                .thenApply(
+                    result ->
+                        new String(result.getValue(), StandardCharsets.UTF_8)
+                            .contains(expectedTitle))
+                .exceptionally(_ -> false)
+                .join();
+    assertThat(Polling.waitUntil(TIMEOUT, hasTitle))
+        .as("a read of title=%s", expectedTitle)
+        .isTrue();
   }
 
   private static String readValue(TestCluster cluster, String key) throws IOException {
