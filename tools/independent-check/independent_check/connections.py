@@ -92,7 +92,7 @@ class Connection(ABC):
         self.token = token
 
     def export_token(self) -> str | None:
-        """Returns None if the connection reports a new history instead."""
+        """Returns None if the gateway refuses, or reports a new history instead."""
         return self.token or ""
 
     @abstractmethod
@@ -165,7 +165,7 @@ class RespConnection(Connection):
         reply = self.read_reply()
         if isinstance(reply, bytes):
             return reply.decode()
-        if reply.startswith("HISTORYCHANGED"):
+        if reply.startswith(("HISTORYCHANGED", "OVERLOADED", "UNAVAILABLE")):
             return None
         raise RuntimeError(f"DB.TOKEN failed with reply={reply}")
 
