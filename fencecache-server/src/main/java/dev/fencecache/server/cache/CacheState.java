@@ -76,7 +76,9 @@ final class CacheState {
   /** Returns the size of the entry for {@code key}, or 0 if there is none. */
   int getEntryBytes(Key key) {
     long address = entries.findEntry(key);
-    return address == EntryStore.NO_ENTRY ? 0 : entries.getEntryBytes(address);
+    return address == EntryStore.NO_ENTRY || entries.getValidThrough(address) < 0
+        ? 0
+        : entries.getEntryBytes(address);
   }
 
   /** Returns the entry for {@code key} if it is proven through {@code floor}. */
@@ -86,11 +88,20 @@ final class CacheState {
       return null;
     }
     long validThrough = computeValidThrough(key.getSlot(), address);
-    if (validThrough < floor) {
+    if (validThrough < Math.max(0, floor)) {
       return null;
     }
     entries.recordAccess(address);
     return entries.readAnswer(address, historyId, validThrough);
+  }
+
+  /** Returns the invalidated value of {@code key} if it was proven through {@code floor}. */
+  @Nullable Answer readFrozenEntry(Key key, long floor) {
+    long address = entries.findEntry(key);
+    long frozenThrough = address == EntryStore.NO_ENTRY ? -1 : ~entries.getValidThrough(address);
+    return frozenThrough < Math.max(0, floor)
+        ? null
+        : entries.readAnswer(address, historyId, frozenThrough);
   }
 
   /** Offers an authentic answer of this history for storage, and returns whether it was stored. */
@@ -125,7 +136,8 @@ final class CacheState {
     if (record.position() <= getAppliedPosition(slot)) {
       getSequence(slot).markCompleteThrough(record.slotSequence());
     } else {
-      invalidateKey(record.key().getHash(), record.position());
+      fences.raiseFence(record.key().getHash(), record.position());
+      freezeEntry(record.key(), record.position());
       getSequence(slot).markApplied(record.slotSequence());
     }
   }
@@ -183,6 +195,17 @@ final class CacheState {
               entries.readAnswer(address, historyId, computeValidThrough(slot, address));
           return visitor.test(new CacheMessage.Entry(entries.readKey(address), answer));
         });
+  }
+
+  /** A frozen entry stores the complement of its validThrough, which no stream extends. */
+  private void freezeEntry(Key key, long position) {
+    long address = entries.findEntry(key);
+    if (address != EntryStore.NO_ENTRY) {
+      long validThrough = computeValidThrough(key.getSlot(), address);
+      if (validThrough >= 0 && validThrough < position) {
+        entries.setValidThrough(address, ~validThrough);
+      }
+    }
   }
 
   private long computeValidThrough(int slot, long address) {

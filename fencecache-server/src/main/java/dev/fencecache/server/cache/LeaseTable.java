@@ -35,6 +35,10 @@ final class LeaseTable {
   // After the database refuses a holder, older waiters share the refusal and a newer one retries.
   private static final long MAX_RETRY_WAIT_NANOS = Duration.ofMillis(20).toNanos();
 
+  // After a slow or failed fill, frozen values are served without a refill for a while.
+  private static final long SLOW_FILL_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long SLOW_PERIOD_NANOS = Duration.ofMillis(250).toNanos();
+
   private static final RequestError FULL_ERROR =
       new RequestError(ErrorCode.OVERLOADED, "max_lease_count is reached", 50, null, null);
   private static final RequestError WAIT_TIMEOUT_ERROR =
@@ -50,6 +54,7 @@ final class LeaseTable {
   private final Counter coalescedCounter;
   private final Counter refusedCounter;
   private long nextLeaseId;
+  private long slowUntilNanos;
   private int leaseCount;
   private int waiterCount;
   private boolean sweepScheduled;
@@ -72,6 +77,7 @@ final class LeaseTable {
     timeoutNanos = settings.leaseTimeout().toNanos();
     // A late fill for a lease of an earlier process must not end an unrelated lease.
     nextLeaseId = context.getRandom().nextLong(1, 1L << 40);
+    slowUntilNanos = context.getClock().readNanos();
     var metrics = context.getMetrics();
     grantCounter = metrics.getCounter("reads_total", "result", "miss");
     bypassGrantCounter = metrics.getCounter("reads_total", "result", "behind");
@@ -82,6 +88,14 @@ final class LeaseTable {
   }
 
   void handleMiss(Connection connection, CacheMessage.Get get) {
+    if (leasesByKey.containsKey(get.key()) || readNanos() - slowUntilNanos < 0) {
+      Answer frozen = state.readFrozenEntry(get.key(), get.floor());
+      if (frozen != null) {
+        context.getMetrics().getCounter("reads_total", "result", "frozen").increment();
+        connection.send(new CacheMessage.Hit(get.callId(), frozen));
+        return;
+      }
+    }
     var waiter =
         new Waiter(connection, get.callId(), get.floor(), state.getFence(get.key()), readNanos());
     if (leaseCount >= maxLeaseCount || waiterCount >= maxLeaseCount) {
@@ -102,6 +116,9 @@ final class LeaseTable {
         key,
         keyLeases -> {
           Lease lease = keyLeases.removeLease(leaseId);
+          if (lease != null && readNanos() - lease.grantedAtNanos() > SLOW_FILL_NANOS) {
+            slowUntilNanos = readNanos() + SLOW_PERIOD_NANOS;
+          }
           // The current applied position is no proof here: a write can have voided the lease.
           keyLeases.answerWaiters(
               lease != null && answer.validThrough() >= lease.floor()
@@ -119,6 +136,7 @@ final class LeaseTable {
           }
           countEndedLeases("released", 1);
           keyLeases.pauseGrants();
+          slowUntilNanos = readNanos() + SLOW_PERIOD_NANOS;
           if (release.error().code() == ErrorCode.OVERLOADED) {
             keyLeases.refuseWaiters(MAX_RETRY_WAIT_NANOS, release.error());
           }

@@ -80,6 +80,10 @@ public final class EntryStore {
     return records.getValidThrough(address);
   }
 
+  public void setValidThrough(long address, long validThrough) {
+    records.setValidThrough(address, validThrough);
+  }
+
   /** Returns the entry's size, with its key and header. */
   public int getEntryBytes(long address) {
     return records.getSize(address);

@@ -109,6 +109,10 @@ record Records(MemorySegment memory) {
     return memory.get(JAVA_LONG_UNALIGNED, address + VALID_THROUGH_OFFSET);
   }
 
+  void setValidThrough(long address, long validThrough) {
+    memory.set(JAVA_LONG_UNALIGNED, address + VALID_THROUGH_OFFSET, validThrough);
+  }
+
   boolean hasKey(long address, byte[] keyBytes) {
     long start = address + KEY_OFFSET;
     long end = start + getKeyLength(address);
