@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
  */
 public final class PortReservation implements AutoCloseable {
   private static final int FIRST_PORT = 10_240;
-  private static final int FIRST_EPHEMERAL_PORT = 32_768;
+  // Linux starts at 32,768 by default, and servers often lower that.
+  private static final int FIRST_EPHEMERAL_PORT = 16_384;
   private static final int BLOCK_SIZE = 64;
 
   private final List<ServerSocket> blockLocks = new ArrayList<>();

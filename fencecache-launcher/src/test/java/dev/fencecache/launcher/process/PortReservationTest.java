@@ -13,7 +13,7 @@ class PortReservationTest {
       assertThat(Stream.concat(first.getPorts().stream(), second.getPorts().stream()))
           .hasSize(4000)
           .doesNotHaveDuplicates()
-          .allMatch(port -> port < 32_768);
+          .allMatch(port -> port < 16_384);
     }
   }
 }
