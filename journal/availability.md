@@ -35,6 +35,10 @@ Hedging, back-off and early revalidation were not measured by themselves here.
   ranks, lagging replicas refill a quarter of the keys in time. The second copy buys a fourfold cut
   in database reads during a restart, and a warm node to hedge to. `copy_count=1` stays for
   clusters that are short of memory.
+- **Refill from peers, not on demand.** In a separate run, on a host so contended that only its
+  database figures are usable, refilling on demand cost 87 reads per 1,000 keys in `all_failures`
+  instead of 17, saturated the primary, and had 1.15% of reads refused. The price of the peer
+  refill is that a restarted node takes several seconds, not one, to serve.
 - **Fences on two more ranks.** They cost two deferred messages per write and cut the primary's peak
   by about four fifths.
 
@@ -48,5 +52,7 @@ Hedging, back-off and early revalidation were not measured by themselves here.
   Refusals during the cold start itself still take 606 ms at p99, against a target of 250 ms.
 - `gray_failures.json`, 20 nodes: 99.5% or more with no error in every fault phase but the rolling
   restart, which exposed the starvation described in [restart-interference](restart-interference.md).
+  After that fix it reached 99.99%. That run's host was contended, and its other phases had 90% to
+  100%, again with no error.
 - `small_memory.json` and `large_values.json`, 12 nodes each and sharing 16 vCPUs: no errors after
   warm-up, and at least 97.7% and 98.9% on time. Their late reads were not diagnosed.
