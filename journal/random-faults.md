@@ -15,7 +15,9 @@ Each long run scheduled 450 faults. Those on the primary found none 3 and 23 tim
 
 In seeds 3 and 9, the generators ran about a second late and the cluster got under one core, against the three to four that it uses otherwise. A replay of seed 3 recovered.
 
-Seed 2000 failed. It had 0.2 to 2.4 cores for its last seven minutes, and the primary group logged pauses of up to 11 s during the run. The group kept losing its leader, restarted clients never got their first probe, and one replica did not accept a fault within 60 s. After all three members were killed, they took about 100 s to serve again, just as the run ended; the written rows were then read back intact. Lack of CPU is the likely cause, but a liveness bug is not excluded until this seed is replayed on an idle machine.
+Seed 2000 failed. It had 0.2 to 2.4 cores for its last seven minutes, and the primary group logged pauses of up to 11 s during the run. The group kept losing its leader, restarted clients never got their first probe, and one replica did not accept a fault within 60 s. After all three members were killed, they took about 100 s to serve again, just as the run ended; the written rows were then read back intact. Lack of CPU is the likely cause.
+
+On otherwise idle 4-core machines at `8577b74`, the last twelve rounds (eight minutes) of seed 2000 passed and recovered, with 1.9 million answers. So did seeds 3, 9, 10, 11, 15, 16 and 17 at their default length. Seed 4 did not start there, because an ephemeral port had taken a node's; ports are now reserved lower. The whole of seed 2000 has not been replayed.
 
 ## Memory and disk
 
