@@ -29,7 +29,12 @@ for 2 s, so it knows which commits PostgreSQL must keep and which it loses.
 
 **Not fixed.** A rolling restart fails reads on PostgreSQL, whose primary has a single origin: 26 reads
 at a load average of 100 on 32 CPUs, when the origin took 3.3 s to return, and 341 at about 250. The check
-still reports it. A second origin that takes over would remove it.
+still reports it. On a quieter machine no read failed. A second origin that takes over would remove it.
+
+**Not fixed.** The store committed nothing for 6.35 s when its leader was killed 0.3 s after the previous
+leader resumed from a pause; 295 calls were refused and no answer was wrong. The resumed member logged
+Ratis's "Failed to step down" 5.0 s after resuming, so it probably could not vote until then. Seen once, with
+`--phases pause_primary kill_primary` as part of a longer run.
 
 ## Does the checker detect real defects?
 
@@ -42,6 +47,7 @@ Mutants from `mutants/mutants.toml` were compiled into a copy of the jars and ru
 | `write_raises_no_session_floor` | 5 `read_your_writes` |
 | `read_raises_no_session_floor` | 6 `monotonic_reads` |
 | `near_entry_not_detached` | 2 `reported_age` |
+| `fill_without_fence` | None, in a run that was interrupted; not shown to be caught |
 
 ## Mistakes in the check itself
 
@@ -49,4 +55,15 @@ Mutants from `mutants/mutants.toml` were compiled into a copy of the jars and ru
 - It allowed a chain of tokens one `HISTORYCHANGED` per change. Each gateway connection that the chain
   uses also has its own one, if it was opened in the old history or has carried a token of it. The
   corrected rule still fails the three records in which the history defects above were found.
+- It aborted when `DB.TOKEN` was refused, which a gateway may do as for any read.
 - `./fencecache` rebuilds when a source file changes, so editing the checkout during a run breaks the run.
+
+## Last runs
+
+| Commit | Database | Phases | Answers | Commits | Highest staleness | Violations |
+|---|---|---|---|---|---|---|
+| `ff52c4b` | Built-in store | All but the 85 s pause | 129,103 | 8,447 | 3.95 s | 0 |
+| `ff52c4b` | PostgreSQL | All but the 85 s pause | 114,830 | 9,086 | 4.43 s | 0 |
+| `8577b74` | Built-in store | All, without the final read of every key | 193,582 | 11,951 | 4.10 s | 0 |
+
+In Chromium, before the gateway fixes above, none of 72 attempts from three page origins read or changed a row.
