@@ -1,0 +1,70 @@
+# Review before the first release
+
+A model that wrote none of the code read the Raft, transport, gateway and PostgreSQL code and the client's
+floors and near cache. It did not read the cache node, relay or origin, which the simulation covers.
+
+## Defects fixed
+
+| Defect | How it was found | Fix |
+|---|---|---|
+| The old PostgreSQL primary took a refused connection as proof that a standby had not been promoted, even if it had not observed that standby for a long time. A smart shutdown also refuses connections while open sessions still commit. | Reading, and PostgreSQL's shutdown documentation | A refusal counts only if the checks had no gap of 3 s. `PromotionIT.refusesProbesIfStandbyStoppedWhileUnobserved` |
+| A `PUT` with `Transfer-Encoding: gzip, chunked` committed the compressed bytes. Netty requires only that `chunked` comes last. | `HttpObjectDecoder` | 400. `HttpApiTest.commitsNothingOfBodyWithAnotherTransferCoding` |
+| A thread created while a starting cache node left idle priority could inherit that priority and keep it. | Reading | List the threads until none is new. `CpuSchedulingTest` |
+| A rolling restart stopped halfway if a member was briefly not serving between two restarts. | `OperationsIT` on a saturated machine | The majority check waits up to 10 s for running members. No test forces this timing. |
+| The peer benchmark's test needed Valkey or micromamba, and `scripts/test` installed neither. | Comparing the programs that tests start with those installed | Install Valkey, or skip that test with a message. |
+| The status page's test failed if the page was rendered while there was no primary. | A run on a saturated machine | It renders again, with the same assertions. |
+
+## Assumptions that held
+
+| Assumption | Source read |
+|---|---|
+| `bytesBeforeUnwritable()` exceeds the high watermark only if nothing is queued, so a direct socket write cannot overtake a queued one. | Netty 4.2.21 `ChannelOutboundBuffer`. It depends on a `+ 1` there; without that, the direct write is never used. |
+| A request body cut off by a disconnect yields no last chunk, and so no commit. | `HttpObjectDecoder.decodeLast` |
+| A `+` in a key's path stays a `+`. | `QueryStringDecoder` |
+| By default, the flush index rises after `force`. | Ratis 3.3.1 `SegmentedRaftLogWorker`, `BufferedWriteChannel` |
+
+## Open
+
+- A PostgreSQL standby that is promoted and also stopped within 3 s still counts as never promoted
+  ([Failover](../docs/postgres.md#failover)).
+- Ratis does not sync the directory after it creates or renames a log segment, and the store adds that sync
+  only for votes and snapshots. The store thus relies on the file system to persist a new file's name with
+  its first sync, which POSIX does not promise. No test covers a file system that does not.
+- In the gateway's `commit` mode, `DEL` counts the keys named, where Redis counts those that existed.
+- `OperationsIT` once found no reachable origin on a saturated machine, and this review put that down to CPU
+  starvation. That was a wrong guess: replicas never learned a new member list, which has since been fixed.
+  Other failures on a saturated machine deserve the same suspicion.
+- A member is presumed failed after 300 ms of silence, so CPU starvation alone causes elections.
+
+## Design
+
+- No Java file had more than 400 lines. Of the 40 largest repeated passages, 36 share only their shape
+  (option and field declarations). The other four are option declarations, a record's copy methods, the
+  accessors of the two runtimes and a test fixture. None repeats logic.
+- The search of `PATH` was written three times. The copy in the tests is gone; `Programs` and `PeerProgram`
+  keep one each.
+- One unused method was removed. No system property or environment variable selects an experiment.
+
+## Duration of `.ci/run`
+
+The model check takes about 7 minutes of CPU time and ran after the tests. It now runs beside them at the
+lowest priority. The integration tests stay sequential: several require that no request fails, and clusters
+that compete for two cores would break that.
+
+## Two cores
+
+The command line's integration tests were run on two cores each, of a machine that other jobs saturated.
+`PostgresCommandsIT` failed in three of three runs, with no violation: no read was on time in its last phase,
+which ends 19 s after the restart of the killed origin begins. In two runs of the same workload from the
+command line, reads resumed only 12 to 15 s after that. With `-XX:TieredStopAtLevel=1` it passed in two of
+two, so `scripts/test` sets that option on four cores or fewer. The workload and its limits are unchanged.
+
+| Test | Default | Without the optimizing compiler |
+|---|---|---|
+| `PostgresCommandsIT` | 164 s, failed | 82 s |
+| `RunCommandIT` | 116 s | 79 s |
+| `ManyMachinesIT` | 150 s | 121 s |
+| `LocalCommandsIT` | 120 s | 95 s |
+| `BenchCommandsIT` | 171 s | 116 s |
+
+These are single runs under a background load that varied.
