@@ -98,7 +98,7 @@ class PostgresCommandsIT {
   }
 
   @Test
-  void keepsPromisesThroughCrashAndPromotion() throws IOException {
+  void keepsPromisesAndRecoversThroughCrashAndPromotion() throws IOException {
     CommandResult.runCommand(
             "run",
             "src/test/resources/workloads/postgres_failover.json",
@@ -111,6 +111,7 @@ class PostgresCommandsIT {
     JsonNode report = new ObjectMapper().readTree(directory.resolve("report.json").toFile());
     assertThat(report.required("violation_count").asLong()).isZero();
     assertThat(report.required("final_row_count").asLong()).isPositive();
+    assertThat(report.requiredAt("/phases/2/on_time_share").asDouble()).isPositive();
   }
 
   private static void waitForTitle(FenceCacheClient client, String expectedTitle) {
