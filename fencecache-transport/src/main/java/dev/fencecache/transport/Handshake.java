@@ -1,5 +1,7 @@
 package dev.fencecache.transport;
 
+import static dev.fencecache.core.message.HandshakeMessage.PROTOCOL_VERSION;
+
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.HandshakeMessage;
@@ -12,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules for opening a connection. */
 final class Handshake {
-  static final int PROTOCOL_VERSION = 1;
 
   /** The frame limit for an unauthenticated peer. Text protocols such as HTTP exceed it at once. */
   static final int MAX_FRAME_BYTES = 2048;

@@ -90,7 +90,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (!accepted) {
       sendQueue.addMessage(
           new HandshakeMessage.Hello(
-              Handshake.PROTOCOL_VERSION, context.getNodeId(), settings.credential()));
+              HandshakeMessage.PROTOCOL_VERSION, context.getNodeId(), settings.credential()));
     }
     connections.addConnection(this);
   }

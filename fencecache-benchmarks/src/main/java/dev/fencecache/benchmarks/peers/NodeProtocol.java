@@ -12,7 +12,6 @@ import java.util.function.Consumer;
 
 /** The protocol of a fencecache cache node. */
 final class NodeProtocol implements WireProtocol {
-  private static final int PROTOCOL_VERSION = 1;
 
   private final MessageCodec codec = new MessageCodec();
   private final long historyId;
@@ -25,7 +24,8 @@ final class NodeProtocol implements WireProtocol {
   public void writeHandshake(ByteBuf output) {
     writeFrame(
         output,
-        new HandshakeMessage.Hello(PROTOCOL_VERSION, "client-benchmark", AccessPolicy.ANONYMOUS));
+        new HandshakeMessage.Hello(
+            HandshakeMessage.PROTOCOL_VERSION, "client-benchmark", AccessPolicy.ANONYMOUS));
   }
 
   @Override

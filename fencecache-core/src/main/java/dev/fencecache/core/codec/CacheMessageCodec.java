@@ -14,8 +14,16 @@ final class CacheMessageCodec {
             out.writeLong(message.callId())
                 .writeKey(message.key())
                 .writeLong(message.historyId())
-                .writeLong(message.floor()),
-        in -> new CacheMessage.Get(in.readLong(), in.readKey(), in.readLong(), in.readLong()));
+                .writeLong(message.floor())
+                .writeInt(message.maxValueBytes()),
+        in ->
+            new CacheMessage.Get(
+                in.readLong(), in.readKey(), in.readLong(), in.readLong(), in.readInt()));
+    codec.registerType(
+        121,
+        CacheMessage.LargeValue.class,
+        (out, message) -> out.writeLong(message.callId()),
+        in -> new CacheMessage.LargeValue(in.readLong()));
     codec.registerType(
         97,
         CacheMessage.Hit.class,

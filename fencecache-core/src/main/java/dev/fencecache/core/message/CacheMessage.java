@@ -26,8 +26,17 @@ public sealed interface CacheMessage extends Message {
   /**
    * Asks for an answer proven through {@code floor}. The reply is a {@link Hit}, a {@link
    * LeaseGrant} or a failure; it is deferred while the reader waits on another reader's lease.
+   *
+   * @param maxValueBytes an entry with a longer value is answered with {@link LargeValue}; the
+   *     limit does not apply to a deferred reply
    */
-  record Get(long callId, Key key, long historyId, long floor) implements Request, ReaderMessage {
+  record Get(long callId, Key key, long historyId, long floor, int maxValueBytes)
+      implements Request, ReaderMessage {
+    /** Creates a request that accepts a value of any length. */
+    public Get(long callId, Key key, long historyId, long floor) {
+      this(callId, key, historyId, floor, Limits.MAX_VALUE_BYTES);
+    }
+
     @Override
     public int slot() {
       return key.getSlot();
@@ -36,6 +45,12 @@ public sealed interface CacheMessage extends Message {
 
   /** An answer from an entry, or from the fill that the reader waited for. */
   record Hit(long callId, Answer answer) implements CacheMessage {}
+
+  /**
+   * Reports a hit whose value exceeds the request's {@code maxValueBytes}. The reader repeats the
+   * request on a second connection, where the value delays no small reply.
+   */
+  record LargeValue(long callId) implements CacheMessage {}
 
   /**
    * Makes the reader the lease holder. It reads an answer with {@code validThrough >= leaseFloor}

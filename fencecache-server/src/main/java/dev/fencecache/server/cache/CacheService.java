@@ -113,6 +113,8 @@ final class CacheService {
     Answer answer = state.readEntry(get.key(), get.floor());
     if (answer == null) {
       leases.handleMiss(connection, get);
+    } else if (answer.value() != null && answer.value().length > get.maxValueBytes()) {
+      connection.send(new CacheMessage.LargeValue(get.callId()));
     } else {
       hitCounter.increment();
       connection.send(new CacheMessage.Hit(get.callId(), answer));
