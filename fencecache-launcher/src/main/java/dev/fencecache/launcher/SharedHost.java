@@ -29,6 +29,7 @@ public final class SharedHost {
   public static void configureNodePacing(NettyRuntime runtime, ClusterConfig config, Role role) {
     if (countCacheNodesPerProcessor(config) > 1) {
       runtime.enablePacing(Duration.ofNanos(role == Role.CACHE ? 1_500_000 : 500_000), 1.8);
+      enableDomainSockets(runtime, config);
     }
   }
 
@@ -36,6 +37,15 @@ public final class SharedHost {
   public static void configureClientPacing(NettyRuntime runtime, ClusterConfig config) {
     if (countCacheNodesPerProcessor(config) > 1) {
       runtime.enablePacing(Duration.ofMillis(1), 5);
+      enableDomainSockets(runtime, config);
+    }
+  }
+
+  private static void enableDomainSockets(NettyRuntime runtime, ClusterConfig config) {
+    // A member with a bind_host can be behind a proxy.
+    if (config.isLoopbackOnly()
+        && config.members().stream().allMatch(member -> member.bindHost() == null)) {
+      runtime.enableDomainSockets();
     }
   }
 

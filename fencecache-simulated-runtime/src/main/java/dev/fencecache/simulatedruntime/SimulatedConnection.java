@@ -145,7 +145,12 @@ final class SimulatedConnection implements Connection {
 
   private void receiveMessage(Message message) {
     if (open && !closed) {
-      handler.onMessage(this, message);
+      var batch = new ArrayDeque<Message>(1);
+      batch.add(message);
+      handler.serveReads(0, this, batch);
+      if (!batch.isEmpty()) {
+        handler.onMessage(this, message);
+      }
     }
   }
 

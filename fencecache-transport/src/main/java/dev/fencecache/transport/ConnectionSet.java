@@ -3,7 +3,6 @@ package dev.fencecache.transport;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.metrics.Metrics;
 import io.netty.channel.Channel;
-import io.netty.channel.SingleThreadEventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -20,27 +19,38 @@ import org.slf4j.LoggerFactory;
  */
 final class ConnectionSet {
   private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-  private final SingleThreadEventLoop eventLoop;
+  private final PacedEventLoop eventLoop;
+  private final int loopIndex;
   private final TransportSettings settings;
   private final Metrics metrics;
   private final Set<NettyConnection> connections = new HashSet<>();
   private final ArrayDeque<NettyConnection> flushQueue = new ArrayDeque<>();
-  private final Runnable flushTask = this::flushConnections;
-  private final SendBufferCache buffers = new SendBufferCache();
+
+  private final BufferCache buffers = new BufferCache();
   private int acceptedCount;
   // The sum of each connection's last measurement; an overestimate, since sockets drain unobserved.
   private long bufferedBytes;
   private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
   private volatile @Nullable RequestError lastHandshakeError;
 
-  ConnectionSet(SingleThreadEventLoop eventLoop, TransportSettings settings, Metrics metrics) {
+  ConnectionSet(
+      PacedEventLoop eventLoop, int loopIndex, TransportSettings settings, Metrics metrics) {
     this.eventLoop = eventLoop;
+    this.loopIndex = loopIndex;
     this.settings = settings;
     this.metrics = metrics;
   }
 
-  SendBufferCache getBuffers() {
+  BufferCache getBuffers() {
     return buffers;
+  }
+
+  PacedEventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  int getLoopIndex() {
+    return loopIndex;
   }
 
   void addConnection(NettyConnection connection) {
@@ -73,9 +83,6 @@ final class ConnectionSet {
 
   /** Flushes {@code connection} at the end of this event loop iteration. */
   void enqueueFlush(NettyConnection connection) {
-    if (flushQueue.isEmpty() && !eventLoop.isShutdown()) {
-      eventLoop.executeAfterEventLoopIteration(flushTask);
-    }
     flushQueue.add(connection);
   }
 
@@ -131,9 +138,15 @@ final class ConnectionSet {
     return lastHandshakeError;
   }
 
-  private void flushConnections() {
-    while (!flushQueue.isEmpty()) {
-      flushQueue.remove().flush();
+  void flushConnections() {
+    for (NettyConnection connection; (connection = flushQueue.poll()) != null; ) {
+      try {
+        connection.completeIteration();
+      } catch (RuntimeException | OutOfMemoryError e) {
+        // An exception from here would end the event loop.
+        reportInternalError(e);
+        eventLoop.execute(connection::close);
+      }
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.fencecache.core.codec.MessageCodec;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.HandshakeMessage;
 import dev.fencecache.core.message.Message;
@@ -19,15 +20,17 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.AbstractEpollStreamChannel;
 import io.netty.handler.ssl.NotSslRecordException;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.Queue;
 import java.util.Set;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One TCP connection. Its state moves from HANDSHAKE to OPEN, and from either to CLOSED.
+ * One socket connection. Its state moves from HANDSHAKE to OPEN, and from either to CLOSED.
  *
  * <p>The accepting side stops reading requests while it cannot write replies. The connecting side
  * always reads, so the two cannot deadlock. Confined to the event loop.
@@ -47,6 +50,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
    */
   private static final int EARLY_WRITE_BYTES = 8192;
 
+  /** After this many bytes of replies, the event loop's other connections get a turn. */
+  private static final int MAX_TURN_REPLY_BYTES = 256 * 1024;
+
+  private static final int MAX_TURN_READ_COUNT = 4;
+
   private enum State {
     HANDSHAKE,
     OPEN,
@@ -58,18 +66,25 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final ConnectionSet connections;
   private final ConnectionHandler handler;
   private final boolean accepted;
+  private final boolean plaintext;
   private final SendQueue sendQueue;
   private final ReceiveBuffer receiveBuffer;
   private final Timer handshakeTimer;
   private @Nullable Channel channel;
+  private @Nullable DirectSocket socket;
   private State state = State.HANDSHAKE;
   private String peerId;
   private Set<Permission> permissions = Set.of();
   private int maxFrameBytes = Handshake.MAX_FRAME_BYTES;
   private long measuredBytes;
+  private long turnStartByteCount;
   private boolean flushRequested;
   private boolean delayedFlushScheduled;
-  private boolean backpressured;
+  private boolean reader;
+  private boolean readingPaused;
+
+  // Another event loop of the node can call isWritable.
+  private volatile boolean backpressured;
 
   NettyConnection(
       NodeContext context,
@@ -84,8 +99,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     this.handler = handler;
     this.accepted = accepted;
     this.peerId = peerId;
-    sendQueue = new SendQueue(context, settings, connections.getBuffers());
-    receiveBuffer = new ReceiveBuffer(settings.codec());
+    plaintext = settings.tls() == null;
+    sendQueue = new SendQueue(context, settings.codec(), connections.getBuffers());
+    receiveBuffer = new ReceiveBuffer(settings.codec(), connections.getBuffers());
     handshakeTimer = context.schedule(Handshake.TIMEOUT.toNanos(), this::close);
     if (!accepted) {
       sendQueue.addMessage(
@@ -101,6 +117,29 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
       return;
     }
     sendQueue.addMessage(message);
+    completeSend();
+  }
+
+  @Override
+  public void sendHit(BorrowedHit hit) {
+    if (isClosed()) {
+      return;
+    }
+    sendQueue.addHit(hit);
+    completeSend();
+    if (sendQueue.getTotalByteCount() - turnStartByteCount > MAX_TURN_REPLY_BYTES) {
+      backpressured = true;
+    }
+  }
+
+  @Override
+  public void flush() {
+    if (!isClosed()) {
+      writeDueFrames();
+    }
+  }
+
+  private void completeSend() {
     requestFlush();
     if (sendQueue.getByteCount() > WATERMARK.high()) {
       backpressured = true;
@@ -161,7 +200,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
-  void flush() {
+  void completeIteration() {
     flushRequested = false;
     if (isClosed()) {
       return;
@@ -186,7 +225,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   long measureBufferGrowth() {
     long previousBytes = measuredBytes;
     measuredBytes = sendQueue.getByteCount() + receiveBuffer.getCapacity();
-    if (!isClosed() && channel != null && channel.isActive()) {
+    if (!isClosed()
+        && (socket == null || socket.mayHaveChannelOutput())
+        && channel != null
+        && channel.isActive()) {
       measuredBytes +=
           channel.isWritable()
               ? Math.max(0, WATERMARK.high() - channel.bytesBeforeUnwritable())
@@ -206,7 +248,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         .config()
         .setWriteBufferWaterMark(WATERMARK)
         .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(8192, 8192, 256 * 1024));
-    Sockets.enableDeadPeerDetection(channel);
+    Sockets.configureChannel(channel);
   }
 
   @Override
@@ -234,12 +276,17 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     if (isClosed()) {
       receiveBuffer.discardBytes();
     } else {
-      dispatchMessages(handlerContext.channel());
+      dispatchMessages();
+      setReadingPaused(isStalled());
     }
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable error) {
+    handleFailure(error);
+  }
+
+  private void handleFailure(Throwable error) {
     if (isClosed()) {
       return;
     }
@@ -264,8 +311,42 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
   }
 
+  /** Serves a read event past the pipeline. Returns false if the channel must handle it. */
+  private boolean readDirectly(DirectSocket source) {
+    if (isStalled()) {
+      setReadingPaused(true);
+      return true;
+    }
+    var result = ReceiveBuffer.ReadResult.FILLED;
+    for (int readCount = 0;
+        result == ReceiveBuffer.ReadResult.FILLED
+            && readCount < MAX_TURN_READ_COUNT
+            && !isStalled();
+        readCount++) {
+      try {
+        result = receiveBuffer.readFrom(source);
+        dispatchMessages();
+      } catch (RuntimeException | Error e) {
+        handleFailure(e);
+      }
+    }
+    return result != ReceiveBuffer.ReadResult.FAILED;
+  }
+
+  private boolean isStalled() {
+    return isClosed() || (accepted && backpressured);
+  }
+
+  private void setReadingPaused(boolean paused) {
+    if (paused != readingPaused && channel != null && !isClosed()) {
+      readingPaused = paused;
+      channel.config().setAutoRead(!paused);
+    }
+  }
+
   private long writeDueFrames() {
-    if (channel == null
+    if (sendQueue.tryWriteDirectly()
+        || channel == null
         || !channel.isActive()
         || context.getFaults().blockedPeerIds().contains(peerId)) {
       return 0;
@@ -283,19 +364,29 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     }
     backpressured = false;
     try {
-      dispatchMessages(channel);
+      dispatchMessages();
+      if (!isStalled()) {
+        setReadingPaused(false);
+      }
       if (state == State.OPEN && !backpressured) {
         handler.onWritable(this);
       }
-    } catch (RuntimeException e) {
-      channel.pipeline().fireExceptionCaught(e);
+    } catch (RuntimeException | Error e) {
+      handleFailure(e);
     }
   }
 
-  private void dispatchMessages(Channel source) {
-    while (!isClosed() && !(accepted && backpressured)) {
-      if (accepted && state == State.OPEN) {
-        receiveBuffer.decodeAhead(maxFrameBytes, handler);
+  private void dispatchMessages() {
+    turnStartByteCount = sendQueue.getTotalByteCount();
+    while (!isStalled()) {
+      if (reader) {
+        Queue<Message> batch = receiveBuffer.decodeAhead(maxFrameBytes);
+        if (!batch.isEmpty()) {
+          handler.serveReads(connections.getLoopIndex(), this, batch);
+          if (batch.isEmpty() || isStalled()) {
+            continue;
+          }
+        }
       }
       Message message = receiveBuffer.pollMessage(maxFrameBytes);
       if (message == null) {
@@ -314,11 +405,11 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         handler.onMessage(this, message);
       }
     }
+    receiveBuffer.returnBorrowedBuffer();
     if (accepted && !isClosed() && sendQueue.getByteCount() >= EARLY_WRITE_BYTES) {
       writeDueFrames();
     }
     if (!isClosed()) {
-      source.config().setAutoRead(!(accepted && backpressured));
       connections.enforceBufferLimit(this);
     }
   }
@@ -350,6 +441,16 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         permissions.equals(Set.of(Permission.READ))
             ? MAX_READER_FRAME_BYTES
             : MessageCodec.MAX_MESSAGE_BYTES;
+    reader = hasPermission(Permission.READ);
+    if (plaintext && channel instanceof AbstractEpollStreamChannel epollChannel) {
+      // The handshake loads the channel's own paths. If a failing peer caused that later, the new
+      // classes would deoptimize the buffer allocator at the worst time.
+      writeDueFrames();
+      var directSocket = new DirectSocket(epollChannel);
+      socket = directSocket;
+      sendQueue.setDirectSocket(directSocket);
+      connections.getEventLoop().setDirectReader(epollChannel, () -> readDirectly(directSocket));
+    }
     handshakeTimer.cancel();
     handler.onOpen(this);
   }

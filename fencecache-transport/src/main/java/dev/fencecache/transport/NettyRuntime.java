@@ -10,18 +10,14 @@ import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.channel.ServerChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.SplittableRandom;
@@ -53,6 +49,7 @@ public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
   // Name resolution blocks, so it stays off the event loop.
   private final ExecutorService resolver =
       Executors.newFixedThreadPool(2, new DefaultThreadFactory("fencecache-resolver", true));
+  private volatile boolean domainSocketsEnabled;
   private volatile InjectedFaults faults = InjectedFaults.NONE;
 
   public NettyRuntime(String nodeId, TransportSettings settings) {
@@ -61,12 +58,17 @@ public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
 
   /** Creates a runtime that shares {@code metrics} with the process's other runtimes. */
   public NettyRuntime(String nodeId, TransportSettings settings, Metrics metrics) {
+    this(nodeId, settings, metrics, 0);
+  }
+
+  private NettyRuntime(String nodeId, TransportSettings settings, Metrics metrics, int loopIndex) {
     Handshake.checkPeerId(nodeId);
     this.nodeId = nodeId;
     this.settings = settings;
     this.metrics = metrics;
     eventLoop = new PacedEventLoop();
-    connections = new ConnectionSet(eventLoop, settings, metrics);
+    connections = new ConnectionSet(eventLoop, loopIndex, settings, metrics);
+    eventLoop.setFlushTask(connections::flushConnections);
   }
 
   /**
@@ -74,48 +76,54 @@ public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
    * loop.
    */
   public InetSocketAddress listen(InetSocketAddress address, ConnectionHandler handler) {
+    return listen(address, handler, () -> this);
+  }
+
+  /** Like the public form, with each connection on the runtime that {@code selector} returns. */
+  InetSocketAddress listen(
+      InetSocketAddress address, ConnectionHandler handler, Supplier<NettyRuntime> selector) {
     settings.accessPolicy().checkListenAddress(address);
-    return (InetSocketAddress)
-        bindServer(
-                address,
-                channel -> {
-                  if (!connections.tryAccept(channel)) {
-                    channel.close();
-                    return;
-                  }
-                  if (settings.tls() != null) {
-                    channel.pipeline().addLast(settings.tls().createServerHandler(channel.alloc()));
-                  }
-                  channel
-                      .pipeline()
-                      .addLast(
-                          new NettyConnection(
-                              this,
-                              settings,
-                              connections,
-                              /* accepted= */ true,
-                              String.valueOf(channel.remoteAddress()),
-                              handler));
-                })
-            .localAddress();
+    Consumer<Channel> acceptor =
+        channel -> {
+          if (connections.tryAccept(channel)) {
+            selector.get().adoptChannel(channel, handler);
+          } else {
+            channel.unsafe().closeForcibly();
+          }
+        };
+    var boundAddress =
+        (InetSocketAddress) Listener.bind(eventLoop, address, acceptor).localAddress();
+    SocketAddress domainAddress = Sockets.findDomainAddress(boundAddress);
+    if (domainAddress != null) {
+      Listener.bind(eventLoop, domainAddress, acceptor);
+    }
+    return boundAddress;
+  }
+
+  private void adoptChannel(Channel accepted, ConnectionHandler handler) {
+    registerChannel(
+        accepted,
+        channel -> {
+          if (settings.tls() != null) {
+            channel.pipeline().addLast(settings.tls().createServerHandler(channel.alloc()));
+          }
+          String peer = String.valueOf(channel.remoteAddress());
+          channel
+              .pipeline()
+              .addLast(
+                  new NettyConnection(
+                      this, settings, connections, /* accepted= */ true, peer, handler));
+        });
   }
 
   /** Binds a listener of any protocol to this event loop. Blocks, so call it off the event loop. */
   public Channel bindServer(InetSocketAddress address, Consumer<Channel> initializer) {
-    ChannelFuture binding =
-        new ServerBootstrap()
-            .group(eventLoop)
-            .channelFactory((ChannelFactory<ServerChannel>) Sockets::createServerChannel)
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .childHandler(createInitializer(initializer))
-            .bind(address)
-            .awaitUninterruptibly();
-    if (!binding.isSuccess()) {
-      throw new UncheckedIOException(
-          "cannot listen on address=" + address + ": " + binding.cause().getMessage(),
-          new IOException(binding.cause()));
-    }
-    return binding.channel();
+    return Listener.bind(eventLoop, address, channel -> registerChannel(channel, initializer));
+  }
+
+  private void registerChannel(Channel channel, Consumer<Channel> initializer) {
+    channel.pipeline().addLast(createInitializer(initializer));
+    eventLoop.register(channel);
   }
 
   @Override
@@ -142,9 +150,11 @@ public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
       connection.close();
       return;
     }
+    SocketAddress domainAddress = domainSocketsEnabled ? Sockets.findDomainAddress(address) : null;
+    SocketAddress target = domainAddress != null ? domainAddress : address;
     new Bootstrap()
         .group(eventLoop)
-        .channelFactory((ChannelFactory<Channel>) Sockets::createChannel)
+        .channelFactory((ChannelFactory<Channel>) () -> Sockets.createChannel(target))
         .disableResolver()
         .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
         .handler(
@@ -161,7 +171,7 @@ public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
                   }
                   channel.pipeline().addLast(connection);
                 }))
-        .connect(address)
+        .connect(target)
         .addListener(
             result -> {
               if (!result.isSuccess()) {
@@ -194,6 +204,15 @@ public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
    */
   public void enablePacing(Duration interval, double minEventsPerPoll) {
     execute(() -> eventLoop.enablePacing(interval, minEventsPerPoll));
+  }
+
+  /**
+   * Makes later connections to loopback addresses use Unix domain sockets, which cost the kernel
+   * less than TCP (journal/wake-up-cost.md). It is off by default because a loopback port can be a
+   * tunnel or a proxy. Turn it on where the nodes are known to run on this host. Thread-safe.
+   */
+  public void enableDomainSockets() {
+    domainSocketsEnabled = true;
   }
 
   /** Replaces the injected faults. Thread-safe. */

@@ -1,10 +1,12 @@
 package dev.fencecache.transport;
 
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.channel.epoll.AbstractEpollStreamChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,15 +19,32 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
   private static final int TASK_QUANTUM_MILLIS = 1;
 
   private @Nullable PollPacer pacer;
+  private Runnable flushTask = () -> {};
 
   PacedEventLoop() {
     super(
         null,
         new DefaultThreadFactory("fencecache-loop", true),
-        Sockets.createIoHandlerFactory(),
+        Sockets::createIoHandler,
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_QUANTUM_MILLIS);
+  }
+
+  /** Sets the task that ends each iteration. Call it before the loop's first use. */
+  void setFlushTask(Runnable task) {
+    flushTask = task;
+  }
+
+  /** See {@link DirectReadIoHandler#setReader}. */
+  void setDirectReader(AbstractEpollStreamChannel channel, BooleanSupplier reader) {
+    ((DirectReadIoHandler) ioHandler()).setReader(channel.fd(), reader);
+  }
+
+  @Override
+  protected void afterRunningAllTasks() {
+    super.afterRunningAllTasks();
+    flushTask.run();
   }
 
   void enablePacing(Duration interval, double minEventsPerPoll) {

@@ -2,13 +2,12 @@ package dev.fencecache.transport;
 
 import dev.fencecache.core.codec.MalformedMessageException;
 import dev.fencecache.core.codec.MessageCodec;
+import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.message.Message;
-import dev.fencecache.core.runtime.ConnectionHandler;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.ByteToMessageDecoder;
 import java.util.ArrayDeque;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,50 +15,99 @@ import org.jspecify.annotations.Nullable;
  * frames for backpressure. Confined to the event loop.
  */
 final class ReceiveBuffer {
+  enum ReadResult {
+    /** The socket had no more bytes. */
+    DRAINED,
+    /** The buffer had no more room. */
+    FILLED,
+    FAILED
+  }
+
   private static final int MAX_LOOKAHEAD_COUNT = 16;
-  private static final int MIN_ANNOUNCED_COUNT = 3;
 
   /** Keeps the decoded messages, which no buffer limit counts, to a few KiB. */
   private static final int MAX_LOOKAHEAD_FRAME_BYTES = 192;
 
-  private final MessageCodec codec;
-  private final ArrayDeque<Message> decodedMessages = new ArrayDeque<>(0);
-  private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
+  /** Once this much of a frame has arrived, it is completed in a buffer of its own. */
+  private static final int MIN_DEDICATED_BYTES = 16 * 1024;
 
-  ReceiveBuffer(MessageCodec codec) {
+  /** The most that is allocated for a frame before half of it has arrived. */
+  private static final int MAX_PREALLOCATED_BYTES = 2 * Limits.MAX_VALUE_BYTES;
+
+  private final MessageCodec codec;
+  private final BufferCache buffers;
+  private final ArrayDeque<Message> decodedMessages = new ArrayDeque<>(1);
+  private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
+  private boolean borrowed;
+
+  ReceiveBuffer(MessageCodec codec, BufferCache buffers) {
     this.codec = codec;
+    this.buffers = buffers;
   }
 
   /** Returns the memory held, which can exceed the unread bytes. */
   int getCapacity() {
-    return bytes.capacity();
+    return borrowed ? 0 : bytes.capacity();
   }
 
   /** Takes ownership of {@code received}. */
   void addBytes(ByteBuf received) {
-    bytes =
-        ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(
-            ByteBufAllocator.DEFAULT, bytes.discardSomeReadBytes(), received);
+    if (!bytes.isReadable()) {
+      discardBytes();
+      bytes = received;
+      return;
+    }
+    try {
+      reserveBytes(received.readableBytes());
+      bytes.writeBytes(received);
+    } finally {
+      received.release();
+    }
   }
 
   /**
-   * Decodes a run of small frames ahead of {@link #pollMessage}, and announces it to {@code
-   * handler}.
+   * Reads from {@code socket} once. The caller must call {@link #returnBorrowedBuffer} before any
+   * other connection reads.
    */
-  void decodeAhead(int maxFrameBytes, ConnectionHandler handler) {
-    if (!decodedMessages.isEmpty()) {
-      return;
+  ReadResult readFrom(DirectSocket socket) {
+    int maxBytes;
+    if (bytes.readableBytes() < MIN_DEDICATED_BYTES) {
+      moveBytesTo(buffers.borrowReadBuffer());
+      borrowed = true;
+      maxBytes = bytes.writableBytes();
+    } else {
+      reserveBytes(1);
+      long missingBytes = getFrameBytes() - bytes.readableBytes();
+      maxBytes =
+          (int) Math.min(bytes.writableBytes(), missingBytes > 0 ? missingBytes : Long.MAX_VALUE);
     }
-    for (Message message;
-        decodedMessages.size() < MAX_LOOKAHEAD_COUNT
-            && bytes.readableBytes() >= Integer.BYTES
-            && bytes.getUnsignedInt(bytes.readerIndex()) <= MAX_LOOKAHEAD_FRAME_BYTES
-            && (message = decodeFrame(maxFrameBytes)) != null; ) {
-      decodedMessages.add(message);
+    int byteCount = socket.readBytes(bytes, maxBytes);
+    if (byteCount < 0) {
+      return ReadResult.FAILED;
     }
-    if (decodedMessages.size() >= MIN_ANNOUNCED_COUNT) {
-      handler.onMessagesPending(decodedMessages);
+    return byteCount < maxBytes ? ReadResult.DRAINED : ReadResult.FILLED;
+  }
+
+  void returnBorrowedBuffer() {
+    if (!bytes.isReadable()) {
+      discardBytes();
+    } else if (borrowed) {
+      reserveBytes(0);
     }
+  }
+
+  /** Returns the next messages, after decoding a run of small frames if there were none. */
+  Queue<Message> decodeAhead(int maxFrameBytes) {
+    if (decodedMessages.isEmpty()) {
+      for (Message message;
+          decodedMessages.size() < MAX_LOOKAHEAD_COUNT
+              && bytes.readableBytes() >= Integer.BYTES
+              && getFrameBytes() <= MAX_LOOKAHEAD_FRAME_BYTES
+              && (message = decodeFrame(maxFrameBytes)) != null; ) {
+        decodedMessages.add(message);
+      }
+    }
+    return decodedMessages;
   }
 
   /** Returns the next message, or null if its frame is incomplete. */
@@ -90,7 +138,39 @@ final class ReceiveBuffer {
   }
 
   void discardBytes() {
-    bytes.release();
+    if (!borrowed) {
+      bytes.release();
+    }
+    borrowed = false;
     bytes = Unpooled.EMPTY_BUFFER;
+  }
+
+  /** Returns the unvalidated length of the next frame, with its length field. */
+  private long getFrameBytes() {
+    return Integer.BYTES + bytes.getUnsignedInt(bytes.readerIndex());
+  }
+
+  /** Makes the buffer this connection's own, with room for {@code byteCount} more bytes. */
+  private void reserveBytes(int byteCount) {
+    if (!borrowed && bytes.writableBytes() >= byteCount) {
+      return;
+    }
+    int unreadBytes = bytes.readableBytes();
+    long capacity = (long) unreadBytes + byteCount;
+    if (unreadBytes >= MIN_DEDICATED_BYTES) {
+      long expectedBytes =
+          Math.min(getFrameBytes(), Math.max(MAX_PREALLOCATED_BYTES, 2L * unreadBytes));
+      // The last TLS record of a frame can extend beyond it.
+      capacity = Math.max(capacity, expectedBytes) + MIN_DEDICATED_BYTES;
+    }
+    moveBytesTo(buffers.allocateBuffer((int) capacity));
+  }
+
+  private void moveBytesTo(ByteBuf target) {
+    if (bytes.isReadable()) {
+      target.writeBytes(bytes);
+    }
+    discardBytes();
+    bytes = target;
   }
 }

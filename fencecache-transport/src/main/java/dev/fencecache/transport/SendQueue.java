@@ -1,11 +1,15 @@
 package dev.fencecache.transport;
 
 import dev.fencecache.core.codec.MessageCodec;
+import dev.fencecache.core.codec.ReadCodec;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.NodeContext;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -16,35 +20,45 @@ import org.jspecify.annotations.Nullable;
  */
 final class SendQueue {
 
-  private static final int MAX_CHUNK_BYTES = 64 * 1024;
+  private static final int MAX_CHUNK_BYTES = 224 * 1024;
+
+  /** From this length, a system call of its own costs a value less than a copy. */
+  private static final int MIN_UNCOPIED_VALUE_BYTES = 64 * 1024;
 
   private record Chunk(ByteBuf frames, boolean delayed, long dueNanos) {}
 
   private final NodeContext context;
   private final MessageCodec codec;
-  private final SendBufferCache buffers;
-  private final boolean plaintext;
+  private final BufferCache buffers;
   private final ArrayDeque<Chunk> sealedChunks = new ArrayDeque<>(2);
   private @Nullable ByteBuf openChunk;
 
   private long byteCount;
-  private boolean hasWritten;
+  private long totalByteCount;
+  private @Nullable DirectSocket socket;
 
-  SendQueue(NodeContext context, TransportSettings settings, SendBufferCache buffers) {
+  SendQueue(NodeContext context, MessageCodec codec, BufferCache buffers) {
     this.context = context;
-    this.codec = settings.codec();
+    this.codec = codec;
     this.buffers = buffers;
-    this.plaintext = settings.tls() == null;
   }
 
   long getByteCount() {
     return byteCount;
   }
 
+  /** Returns the length of all frames ever added. */
+  long getTotalByteCount() {
+    return totalByteCount;
+  }
+
+  void setDirectSocket(DirectSocket directSocket) {
+    socket = directSocket;
+  }
+
   /** Appends a frame: a 4-byte length, then the message. Appends nothing if encoding fails. */
   void addMessage(Message message) {
-    ByteBuf chunk = openChunk != null ? openChunk : buffers.takeBuffer();
-    openChunk = chunk;
+    ByteBuf chunk = ensureOpenChunk();
     int startIndex = chunk.writerIndex();
     try {
       codec.encodeMessage(message, chunk.writeInt(0));
@@ -55,10 +69,41 @@ final class SendQueue {
       chunk.writerIndex(startIndex);
       throw e;
     }
-    byteCount += chunk.writerIndex() - startIndex;
-    if (chunk.writerIndex() >= MAX_CHUNK_BYTES) {
-      sealChunk();
+    completeFrame(chunk, chunk.writerIndex() - startIndex);
+  }
+
+  /** Appends the frame of {@code hit}. A large value goes straight to the socket if it can. */
+  void addHit(BorrowedHit hit) {
+    ByteBuffer value = hit.value();
+    int valueBytes = value == null ? 0 : value.remaining();
+    int length = ReadCodec.HIT_HEADER_BYTES + valueBytes;
+    ByteBuf chunk = ensureOpenChunk();
+    ReadCodec.writeHitHeader(chunk.writeInt(length), hit);
+    if (value != null && valueBytes >= MIN_UNCOPIED_VALUE_BYTES) {
+      totalByteCount += Integer.BYTES + length;
+      byteCount += Integer.BYTES + ReadCodec.HIT_HEADER_BYTES;
+      addLargeValue(chunk, value);
+      return;
     }
+    if (value != null) {
+      chunk.writeBytes(value);
+    }
+    completeFrame(chunk, Integer.BYTES + length);
+  }
+
+  /** The common case of {@link #flushTo}. Returns whether the queue is empty now. */
+  boolean tryWriteDirectly() {
+    ByteBuf chunk = openChunk;
+    DirectSocket target = findUnobstructedSocket();
+    if (chunk != null && target != null) {
+      boolean complete = target.writeBytes(chunk);
+      byteCount = chunk.readableBytes();
+      if (complete) {
+        openChunk = null;
+        buffers.recycleSendBuffer(chunk);
+      }
+    }
+    return byteCount == 0;
   }
 
   /**
@@ -89,16 +134,62 @@ final class SendQueue {
     byteCount = 0;
   }
 
+  private ByteBuf ensureOpenChunk() {
+    if (openChunk == null) {
+      openChunk = buffers.takeSendBuffer();
+    }
+    return openChunk;
+  }
+
+  private void completeFrame(ByteBuf chunk, int frameBytes) {
+    byteCount += frameBytes;
+    totalByteCount += frameBytes;
+    if (chunk.writerIndex() >= MAX_CHUNK_BYTES) {
+      sealChunk();
+    }
+  }
+
+  private void addLargeValue(ByteBuf chunk, ByteBuffer value) {
+    DirectSocket target = findUnobstructedSocket();
+    if (target != null) {
+      boolean complete = target.writeBytes(chunk, value);
+      byteCount = chunk.readableBytes();
+      if (byteCount == 0) {
+        openChunk = null;
+        buffers.recycleSendBuffer(chunk);
+      }
+      if (complete) {
+        return;
+      }
+    }
+    sealChunk();
+    byteCount += value.remaining();
+    openChunk = buffers.allocateBuffer(value.remaining()).writeBytes(value);
+    sealChunk();
+  }
+
+  /**
+   * Returns the direct socket, unless earlier chunks or an injected fault hold the open chunk back.
+   */
+  private @Nullable DirectSocket findUnobstructedSocket() {
+    InjectedFaults faults = context.getFaults();
+    return sealedChunks.isEmpty()
+            && faults.sendDelayMillis() == 0
+            && faults.blockedPeerIds().isEmpty()
+        ? socket
+        : null;
+  }
+
   @SuppressWarnings("FutureReturnValueIgnored") // The void promise reports to the pipeline.
   private void writeFrames(Channel channel, ByteBuf frames) {
-    // The first write loads the channel's write path. If a failing peer caused that later, the new
-    // classes would deoptimize the buffer allocator at the worst time.
-    if (plaintext && hasWritten && Sockets.tryWriteDirectly(channel, frames)) {
-      buffers.recycleBuffer(frames);
-    } else {
-      hasWritten = true;
-      channel.writeAndFlush(frames, channel.voidPromise());
+    if (socket != null) {
+      if (socket.writeBytes(frames)) {
+        buffers.recycleSendBuffer(frames);
+        return;
+      }
+      socket.recordChannelWrite();
     }
+    channel.writeAndFlush(frames, channel.voidPromise());
   }
 
   private void sealChunk() {

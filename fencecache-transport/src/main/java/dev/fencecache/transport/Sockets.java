@@ -1,63 +1,79 @@
 package dev.fencecache.transport;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.IoHandler;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollDomainSocketChannel;
 import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import java.io.IOException;
+import io.netty.channel.unix.DomainSocketAddress;
+import io.netty.util.concurrent.ThreadAwareExecutor;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import org.jspecify.annotations.Nullable;
 
 /** Creates and configures channels: epoll where it is available, otherwise NIO. */
 final class Sockets {
+  private static final int MIN_UNPRIVILEGED_PORT = 1024;
+  private static final int DOMAIN_SEND_BUFFER_BYTES = 2 * 1024 * 1024;
+
   private Sockets() {}
 
+  static IoHandler createIoHandler(ThreadAwareExecutor executor) {
+    return Epoll.isAvailable()
+        ? new DirectReadIoHandler(EpollIoHandler.newFactory().newHandler(executor))
+        : NioIoHandler.newFactory().newHandler(executor);
+  }
+
   /**
-   * Writes {@code bytes} past the channel's pipeline and outbound buffer if nothing is queued
-   * there. Returns whether the socket took them all; otherwise the rest stays readable.
+   * Returns the Unix domain socket that a listener on {@code address} also binds, or null if there
+   * is none. Any local process can bind a free name, so a privileged port has none.
    */
-  static boolean tryWriteDirectly(Channel channel, ByteBuf bytes) {
-    if (!(channel instanceof EpollSocketChannel socket)
-        || !bytes.hasMemoryAddress()
-        || socket.bytesBeforeUnwritable() <= socket.config().getWriteBufferHighWaterMark()) {
-      return false;
-    }
-    try {
-      bytes.skipBytes(
-          socket
-              .fd()
-              .writeAddress(bytes.memoryAddress(), bytes.readerIndex(), bytes.writerIndex()));
-      return !bytes.isReadable();
-    } catch (IOException e) {
-      // The channel's own write fails in the same way and closes it.
-      return false;
-    }
+  static @Nullable SocketAddress findDomainAddress(InetSocketAddress address) {
+    return Epoll.isAvailable()
+            && address.getAddress().isLoopbackAddress()
+            && address.getPort() >= MIN_UNPRIVILEGED_PORT
+        ? new DomainSocketAddress(
+            "\0fencecache:" + address.getAddress().getHostAddress() + ":" + address.getPort())
+        : null;
   }
 
-  static IoHandlerFactory createIoHandlerFactory() {
-    return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
-  }
-
-  static Channel createChannel() {
+  static Channel createChannel(SocketAddress address) {
+    if (address instanceof DomainSocketAddress) {
+      return new EpollDomainSocketChannel();
+    }
     return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
   }
 
-  static ServerChannel createServerChannel() {
+  static ServerChannel createServerChannel(SocketAddress address) {
+    if (address instanceof DomainSocketAddress) {
+      return new EpollServerDomainSocketChannel();
+    }
     return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+  }
+
+  static void configureChannel(Channel channel) {
+    if (channel instanceof EpollDomainSocketChannel) {
+      // Unlike TCP's, this buffer does not grow with the traffic.
+      channel.config().setOption(ChannelOption.SO_SNDBUF, DOMAIN_SEND_BUFFER_BYTES);
+    } else {
+      enableDeadPeerDetection(channel);
+    }
   }
 
   /**
    * Makes the kernel close a connection to an unreachable host. Retransmission backoff would
    * otherwise keep it silent long after a partition has healed.
    */
-  static void enableDeadPeerDetection(Channel channel) {
+  private static void enableDeadPeerDetection(Channel channel) {
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     if (Epoll.isAvailable()) {
       channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, 4000);

@@ -8,28 +8,14 @@ final class CacheMessageCodec {
 
   static void registerTypes(MessageCodec codec) {
     codec.registerType(
-        96,
-        CacheMessage.Get.class,
-        (out, message) ->
-            out.writeLong(message.callId())
-                .writeKey(message.key())
-                .writeLong(message.historyId())
-                .writeLong(message.floor())
-                .writeInt(message.maxValueBytes()),
-        in ->
-            new CacheMessage.Get(
-                in.readLong(), in.readKey(), in.readLong(), in.readLong(), in.readInt()));
+        ReadCodec.GET_TYPE_ID, CacheMessage.Get.class, ReadCodec::writeGet, ReadCodec::readGet);
+    codec.registerType(
+        ReadCodec.HIT_TYPE_ID, CacheMessage.Hit.class, ReadCodec::writeHit, ReadCodec::readHit);
     codec.registerType(
         121,
         CacheMessage.LargeValue.class,
         (out, message) -> out.writeLong(message.callId()),
         in -> new CacheMessage.LargeValue(in.readLong()));
-    codec.registerType(
-        97,
-        CacheMessage.Hit.class,
-        (out, message) ->
-            out.writeLong(message.callId()).writeObject(message.answer(), DataCodec::writeAnswer),
-        in -> new CacheMessage.Hit(in.readLong(), DataCodec.readAnswer(in)));
     codec.registerType(
         98,
         CacheMessage.LeaseGrant.class,

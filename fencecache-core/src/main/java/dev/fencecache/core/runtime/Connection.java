@@ -1,5 +1,6 @@
 package dev.fencecache.core.runtime;
 
+import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.message.Message;
 import java.time.Duration;
 
@@ -18,6 +19,14 @@ public interface Connection {
    * closes they are discarded. A connection whose send buffer overflows is closed.
    */
   void send(Message message);
+
+  /** Like {@link #send}, but consumes the hit's value before it returns. */
+  default void sendHit(BorrowedHit hit) {
+    send(hit.toMessage());
+  }
+
+  /** A hint to write the queued messages now, instead of at the end of the iteration. */
+  default void flush() {}
 
   /** Returns false while the send buffer is above its high watermark. */
   boolean isWritable();

@@ -19,6 +19,7 @@ import dev.fencecache.server.control.ControlService;
 import dev.fencecache.server.control.FreshnessMonitor;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,18 +76,18 @@ public final class CacheNode implements ConnectionHandler {
 
   /** Returns up to ten of the most read keys with their estimated reads per second. */
   public List<KeyStatistic> findHottestKeys() {
-    return service == null ? List.of() : service.getSampler().findHottestKeys();
+    return service == null ? List.of() : service.findHottestKeys();
   }
 
   /** Returns up to ten of the largest entries with their sizes in bytes. */
   public List<KeyStatistic> findLargestKeys() {
-    return service == null ? List.of() : service.getSampler().findLargestKeys();
+    return service == null ? List.of() : service.findLargestKeys();
   }
 
   @Override
-  public void onMessagesPending(Iterable<Message> messages) {
-    if (service != null) {
-      service.prefetchEntries(messages);
+  public void serveReads(int loopIndex, Connection connection, Queue<Message> messages) {
+    if (service != null && messages.peek() instanceof CacheMessage.Get) {
+      service.serveReads(loopIndex, connection, messages);
     }
   }
 

@@ -15,7 +15,10 @@ import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.signing.Signer;
-import dev.fencecache.server.cache.entries.EntryPrefetcher;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Queue;
 
 /** Serves requests within one history. A new history replaces the whole service. */
 final class CacheService {
@@ -28,9 +31,8 @@ final class CacheService {
   private final PeerRefill refill;
   private final SlotExporter exporter;
   private final LeaseTable leases;
-  private final KeySampler sampler;
-  private final EntryPrefetcher prefetcher;
-  private final Counter hitCounter;
+  private final LargeKeySampler largeKeys;
+  private final HitReader[] readers;
   private final Counter deleteCounter;
 
   CacheService(
@@ -48,9 +50,9 @@ final class CacheService {
     refill = new PeerRefill(context, state);
     exporter = new SlotExporter(state);
     leases = new LeaseTable(context, state, settings);
-    sampler = new KeySampler(context, state);
-    prefetcher = state.createPrefetcher();
-    hitCounter = context.getMetrics().getCounter("reads_total", "result", "hit");
+    largeKeys = new LargeKeySampler(state);
+    readers = new HitReader[settings.loopCount()];
+    Arrays.setAll(readers, _ -> new HitReader(context, state, repairer, refill));
     deleteCounter = context.getMetrics().getCounter("deletes_total", "outcome", "applied");
   }
 
@@ -58,8 +60,16 @@ final class CacheService {
     return state.getHistoryId();
   }
 
-  KeySampler getSampler() {
-    return sampler;
+  List<KeyStatistic> findHottestKeys() {
+    var rates = new HashMap<Key, Long>();
+    for (HitReader reader : readers) {
+      reader.getSampler().addReadRates(rates);
+    }
+    return KeyStatistic.selectHighest(rates.keySet(), key -> rates.getOrDefault(key, 0L));
+  }
+
+  List<KeyStatistic> findLargestKeys() {
+    return largeKeys.findLargestKeys();
   }
 
   boolean isStarting() {
@@ -84,13 +94,8 @@ final class CacheService {
     refill.updateSlots(assignment, trackedSlots, storedSlots);
   }
 
-  void prefetchEntries(Iterable<Message> messages) {
-    for (Message message : messages) {
-      if (message instanceof CacheMessage.Get get) {
-        prefetcher.addKey(get.key());
-      }
-    }
-    prefetcher.loadEntries();
+  void serveReads(int loopIndex, Connection connection, Queue<Message> messages) {
+    readers[loopIndex].serveReads(connection, messages);
   }
 
   /** Serves a request whose {@code historyId} the caller has checked. */
@@ -108,16 +113,10 @@ final class CacheService {
   }
 
   private void handleGet(Connection connection, CacheMessage.Get get) {
-    sampler.recordRead(get.key());
-    repairer.recordRead(get.key().getSlot());
-    Answer answer = state.readEntry(get.key(), get.floor());
-    if (answer == null) {
+    repairer.recordRead(get.slot());
+    // No other event runs at the same time, so any reader is free.
+    if (!readers[0].serveRead(connection, get)) {
       leases.handleMiss(connection, get);
-    } else if (answer.value() != null && answer.value().length > get.maxValueBytes()) {
-      connection.send(new CacheMessage.LargeValue(get.callId()));
-    } else {
-      hitCounter.increment();
-      connection.send(new CacheMessage.Hit(get.callId(), answer));
     }
   }
 
@@ -131,7 +130,7 @@ final class CacheService {
         handleFill(delete.record().key(), CacheMessage.NO_LEASE, answer);
       }
       case CacheMessage.ReadSample(Key key) ->
-          sampler.recordReads(key, CacheMessage.ReadSample.READ_COUNT);
+          readers[0].getSampler().recordReads(key, CacheMessage.ReadSample.READ_COUNT);
       case CacheMessage.ReleaseLease release -> leases.handleRelease(release);
       default -> context.getMetrics().getCounter("unexpected_messages_total").increment();
     }
@@ -158,7 +157,7 @@ final class CacheService {
     } else {
       byte[] value = answer.value();
       if (state.fillEntry(key, answer) && value != null) {
-        sampler.recordFill(key, value.length);
+        largeKeys.recordFill(key, value.length);
       }
       leases.handleFill(key, leaseId, answer);
     }

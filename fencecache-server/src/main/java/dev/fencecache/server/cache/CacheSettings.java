@@ -13,13 +13,15 @@ import java.time.Duration;
  * @param maxLeaseCount the limit on leases, and separately on waiters, beyond which a miss is
  *     refused
  * @param leaseTimeout how long waiters rely on one holder before one of them gets a lease too
+ * @param loopCount how many event loops serve reads
  */
 public record CacheSettings(
     long memoryBytes,
     int fenceCapacity,
     int maxLeaseCount,
     Duration leaseTimeout,
-    MemoryAllocator allocator) {
+    MemoryAllocator allocator,
+    int loopCount) {
   private static final int FENCE_MEMORY_DIVISOR = 64;
   private static final int MAX_FENCE_CAPACITY = 1 << 21;
 
@@ -44,18 +46,26 @@ public record CacheSettings(
         Math.clamp(fenceCapacity, 1, MAX_FENCE_CAPACITY),
         16_384,
         Duration.ofMillis(100),
-        MemoryAllocator.NATIVE);
+        MemoryAllocator.NATIVE,
+        1);
   }
 
   public CacheSettings withFenceCapacity(int capacity) {
-    return new CacheSettings(memoryBytes, capacity, maxLeaseCount, leaseTimeout, allocator);
+    return new CacheSettings(
+        memoryBytes, capacity, maxLeaseCount, leaseTimeout, allocator, loopCount);
   }
 
   public CacheSettings withMaxLeaseCount(int count) {
-    return new CacheSettings(memoryBytes, fenceCapacity, count, leaseTimeout, allocator);
+    return new CacheSettings(memoryBytes, fenceCapacity, count, leaseTimeout, allocator, loopCount);
   }
 
   public CacheSettings withAllocator(MemoryAllocator newAllocator) {
-    return new CacheSettings(memoryBytes, fenceCapacity, maxLeaseCount, leaseTimeout, newAllocator);
+    return new CacheSettings(
+        memoryBytes, fenceCapacity, maxLeaseCount, leaseTimeout, newAllocator, loopCount);
+  }
+
+  public CacheSettings withLoopCount(int count) {
+    return new CacheSettings(
+        memoryBytes, fenceCapacity, maxLeaseCount, leaseTimeout, allocator, count);
   }
 }

@@ -3,6 +3,7 @@ package dev.fencecache.server.cache;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
@@ -84,8 +85,14 @@ final class CacheState {
     return address == EntryStore.NO_ENTRY ? 0 : entries.getEntryBytes(address);
   }
 
-  /** Returns the entry for {@code key} if it is proven through {@code floor}. */
+  /** Returns a copy of the entry for {@code key} if it is proven through {@code floor}. */
   @Nullable Answer readEntry(Key key, long floor) {
+    BorrowedHit hit = findHit(0, key, floor);
+    return hit == null ? null : hit.toMessage().answer();
+  }
+
+  /** Like {@link #readEntry}, as the reply to {@code callId} and without the copy. */
+  @Nullable BorrowedHit findHit(long callId, Key key, long floor) {
     long address = entries.findEntry(key);
     if (address == EntryStore.NO_ENTRY) {
       return null;
@@ -95,7 +102,7 @@ final class CacheState {
       return null;
     }
     entries.recordAccess(address);
-    return entries.readAnswer(address, historyId, validThrough);
+    return entries.borrowHit(address, callId, historyId, validThrough);
   }
 
   /** Offers an authentic answer of this history for storage, and returns whether it was stored. */

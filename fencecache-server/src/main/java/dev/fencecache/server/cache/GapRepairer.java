@@ -62,6 +62,11 @@ final class GapRepairer {
     readSlots.set(slot);
   }
 
+  /** Returns whether {@link #recordRead} would change nothing. */
+  boolean isReadRecorded(int slot) {
+    return readSlots.get(slot);
+  }
+
   void recordDelete() {
     standbyBudget = Math.min(MAX_STANDBY_BUDGET, standbyBudget + STANDBY_READS_PER_DELETE);
   }

@@ -2,6 +2,7 @@ package dev.fencecache.server.cache.entries;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
 import java.lang.foreign.MemorySegment;
@@ -95,7 +96,14 @@ public final class EntryStore {
 
   /** Copies the entry into an answer with the given {@code historyId} and {@code validThrough}. */
   public Answer readAnswer(long address, long historyId, long validThrough) {
-    return records.readAnswer(address, historyId, validThrough);
+    return borrowHit(address, 0, historyId, validThrough).toMessage().answer();
+  }
+
+  /**
+   * Like {@link #readAnswer}, with a view of the value that is valid as long as {@code address}.
+   */
+  public BorrowedHit borrowHit(long address, long callId, long historyId, long validThrough) {
+    return records.borrowHit(address, callId, historyId, validThrough);
   }
 
   /** Counts a read of the entry, which protects it from eviction. */

@@ -7,7 +7,9 @@ import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.message.BorrowedHit;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 
 /**
  * The layout of the records in the store's memory. An address is an offset into that memory.
@@ -124,15 +126,15 @@ record Records(MemorySegment memory) {
     return Key.wrap(readBytes(address + KEY_OFFSET, getKeyLength(address)));
   }
 
-  Answer readAnswer(long address, long historyId, long validThrough) {
+  BorrowedHit borrowHit(long address, long callId, long historyId, long validThrough) {
     long version = memory.get(JAVA_LONG_UNALIGNED, address + VERSION_OFFSET);
     long validFrom = memory.get(JAVA_LONG_UNALIGNED, address + VALID_FROM_OFFSET);
     int valueOffset = KEY_OFFSET + getKeyLength(address);
-    byte[] value =
+    ByteBuffer value =
         version == Answer.NO_VERSION
             ? null
-            : readBytes(address + valueOffset, getSize(address) - valueOffset);
-    return new Answer(historyId, value, version, validFrom, validThrough);
+            : memory.asSlice(address + valueOffset, getSize(address) - valueOffset).asByteBuffer();
+    return new BorrowedHit(callId, historyId, version, validFrom, validThrough, value);
   }
 
   private int getKeyLength(long address) {

@@ -1,0 +1,91 @@
+package dev.fencecache.server.cache;
+
+import dev.fencecache.core.message.BorrowedHit;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.server.cache.entries.EntryPrefetcher;
+import java.nio.ByteBuffer;
+import java.util.Queue;
+
+/**
+ * Answers reads from stored entries. Each event loop has its own reader, and several can run at
+ * once: the only shared state that they change is an entry's access count, where a lost update is
+ * harmless.
+ */
+final class HitReader {
+  private final CacheState state;
+  private final GapRepairer repairer;
+  private final PeerRefill refill;
+  private final HotKeySampler sampler;
+  private final EntryPrefetcher prefetcher;
+  private final Counter hitCounter;
+
+  HitReader(NodeContext context, CacheState state, GapRepairer repairer, PeerRefill refill) {
+    this.state = state;
+    this.repairer = repairer;
+    this.refill = refill;
+    sampler = new HotKeySampler(context);
+    prefetcher = state.createPrefetcher();
+    hitCounter = context.getMetrics().getCounter("reads_total", "result", "hit");
+  }
+
+  HotKeySampler getSampler() {
+    return sampler;
+  }
+
+  /** Removes and answers the hits at the head of {@code messages}. */
+  void serveReads(Connection connection, Queue<Message> messages) {
+    if (messages.size() > 1) {
+      prefetchEntries(messages);
+    }
+    int hitCount = 0;
+    while (messages.peek() instanceof CacheMessage.Get get
+        && get.historyId() == state.getHistoryId()
+        && !refill.isPending(get.slot())
+        && repairer.isReadRecorded(get.slot())
+        && connection.isWritable()) {
+      BorrowedHit hit = state.findHit(get.callId(), get.key(), get.floor());
+      if (hit == null) {
+        break;
+      }
+      messages.remove();
+      sampler.recordRead(get.key());
+      hitCount += sendReply(connection, get, hit) ? 1 : 0;
+    }
+    hitCounter.add(hitCount);
+  }
+
+  /** Answers a request that the caller has checked, or returns false if it is a miss. */
+  boolean serveRead(Connection connection, CacheMessage.Get get) {
+    sampler.recordRead(get.key());
+    BorrowedHit hit = state.findHit(get.callId(), get.key(), get.floor());
+    if (hit != null && sendReply(connection, get, hit)) {
+      hitCounter.increment();
+    }
+    return hit != null;
+  }
+
+  /** Returns whether the reply has the value. */
+  private static boolean sendReply(Connection connection, CacheMessage.Get get, BorrowedHit hit) {
+    ByteBuffer value = hit.value();
+    if (value != null && value.remaining() > get.maxValueBytes()) {
+      connection.send(new CacheMessage.LargeValue(get.callId()));
+      return false;
+    }
+    connection.sendHit(hit);
+    return true;
+  }
+
+  private void prefetchEntries(Queue<Message> messages) {
+    for (Message message : messages) {
+      if (!(message instanceof CacheMessage.Get get)) {
+        break;
+      }
+      prefetcher.addKey(get.key());
+    }
+    prefetcher.loadEntries();
+  }
+}

@@ -1,0 +1,122 @@
+package dev.fencecache.transport;
+
+import io.netty.channel.IoEvent;
+import io.netty.channel.IoHandle;
+import io.netty.channel.IoHandler;
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoEvent;
+import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.FileDescriptor;
+import java.io.IOException;
+import java.util.IdentityHashMap;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Wraps Netty's epoll handler so that a connection can take a socket's read events itself, which
+ * skips the channel's allocator and pipeline. All other events still reach the channel.
+ */
+final class DirectReadIoHandler implements IoHandler {
+  private static final int READABLE = EpollIoOps.EPOLLIN.value();
+
+  private final IoHandler delegate;
+  private final IdentityHashMap<FileDescriptor, Handle> handles = new IdentityHashMap<>();
+
+  DirectReadIoHandler(IoHandler delegate) {
+    this.delegate = delegate;
+  }
+
+  /**
+   * Calls {@code reader} whenever the registered socket has unread bytes. If it returns false, the
+   * channel handles the event.
+   */
+  void setReader(FileDescriptor descriptor, BooleanSupplier reader) {
+    Handle handle = handles.get(descriptor);
+    if (handle != null) {
+      handle.reader = reader;
+    }
+  }
+
+  @Override
+  public IoRegistration register(IoHandle channelHandle) throws Exception {
+    var handle = new Handle((EpollIoHandle) channelHandle);
+    IoRegistration registration = delegate.register(handle);
+    handles.put(handle.fd(), handle);
+    return registration;
+  }
+
+  @Override
+  public void initialize() {
+    delegate.initialize();
+  }
+
+  @Override
+  public int run(IoHandlerContext context) {
+    return delegate.run(context);
+  }
+
+  @Override
+  public void prepareToDestroy() {
+    delegate.prepareToDestroy();
+  }
+
+  @Override
+  public void destroy() {
+    delegate.destroy();
+  }
+
+  @Override
+  public void wakeup() {
+    delegate.wakeup();
+  }
+
+  @Override
+  public boolean isCompatible(Class<? extends IoHandle> handleType) {
+    return delegate.isCompatible(handleType);
+  }
+
+  private final class Handle implements EpollIoHandle {
+    private final EpollIoHandle channelHandle;
+    private @Nullable BooleanSupplier reader;
+
+    Handle(EpollIoHandle channelHandle) {
+      this.channelHandle = channelHandle;
+    }
+
+    @Override
+    public void handle(IoRegistration registration, IoEvent event) {
+      if (reader == null
+          || ((EpollIoEvent) event).ops().value() != READABLE
+          || !reader.getAsBoolean()) {
+        channelHandle.handle(registration, event);
+      }
+    }
+
+    @Override
+    public FileDescriptor fd() {
+      return channelHandle.fd();
+    }
+
+    @Override
+    public void registered() {
+      channelHandle.registered();
+    }
+
+    @Override
+    public void unregistered() {
+      handles.remove(fd());
+      channelHandle.unregistered();
+    }
+
+    @Override
+    public void close() throws IOException {
+      try {
+        channelHandle.close();
+      } catch (Exception e) {
+        throw new IOException("cannot close descriptor=" + fd(), e);
+      }
+    }
+  }
+}

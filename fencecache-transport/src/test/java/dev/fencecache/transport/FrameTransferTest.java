@@ -1,0 +1,98 @@
+package dev.fencecache.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.Signature;
+import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.message.BorrowedHit;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.Permission;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Frames of every size, on connections that share an event loop's buffers. */
+@Timeout(120)
+class FrameTransferTest {
+  private static final int CONNECTION_COUNT = 3;
+  private static final int VALUE_COUNT = 300;
+  private static final TransportSettings SETTINGS =
+      TransportSettings.createDefault()
+          .withAccessPolicy(AccessPolicy.NONE.withGrant(AccessPolicy.ANONYMOUS, Permission.READ));
+
+  private final ByteBuffer storage = ByteBuffer.allocateDirect(Limits.MAX_VALUE_BYTES);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void echoesEveryByteFromStorageThatIsOverwrittenAfterEachReply(boolean domainSockets)
+      throws Exception {
+    try (var server = new NettyRuntime("cache-1", SETTINGS);
+        var client = new NettyRuntime("client-1", SETTINGS)) {
+      var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+      var member =
+          new Member(
+              "cache-1", Role.CACHE, "localhost", server.listen(address, this::echoFill).getPort());
+      if (domainSockets) {
+        client.enableDomainSockets();
+      }
+      var replyQueues = new ArrayList<BlockingQueue<Message>>();
+      for (int seed = 0; seed < CONNECTION_COUNT; seed++) {
+        replyQueues.add(sendFills(client, member, createValues(seed)));
+      }
+
+      for (int seed = 0; seed < CONNECTION_COUNT; seed++) {
+        for (byte[] expected : createValues(seed)) {
+          var hit = (CacheMessage.Hit) replyQueues.get(seed).take();
+          assertThat(Arrays.mismatch(hit.answer().value(), expected)).isEqualTo(-1);
+          assertThat(hit)
+              .isEqualTo(new CacheMessage.Hit(1, new Answer(2, hit.answer().value(), 3, 4, 5)));
+        }
+      }
+    }
+  }
+
+  private void echoFill(Connection connection, Message message) {
+    storage.clear().put(((CacheMessage.Fill) message).answer().answer().value()).flip();
+    connection.sendHit(new BorrowedHit(1, 2, 3, 4, 5, storage));
+  }
+
+  private static BlockingQueue<Message> sendFills(
+      NettyRuntime client, Member member, List<byte[]> values) {
+    var replies = new LinkedBlockingQueue<Message>();
+    client.execute(
+        () -> {
+          Connection connection = client.connect(member, (source, reply) -> replies.add(reply));
+          for (byte[] value : values) {
+            var answer = new SignedAnswer(new Answer(1, value, 1, 1, 1), new Signature(0, 0));
+            connection.send(new CacheMessage.Fill(Key.of("key"), 0, answer));
+          }
+        });
+    return replies;
+  }
+
+  private static List<byte[]> createValues(long seed) {
+    var random = new Random(seed);
+    var values = new ArrayList<byte[]>(List.of(new byte[0], new byte[Limits.MAX_VALUE_BYTES]));
+    while (values.size() < VALUE_COUNT) {
+      values.add(new byte[random.nextInt(Limits.MAX_VALUE_BYTES >> random.nextInt(20))]);
+    }
+    values.forEach(random::nextBytes);
+    return values;
+  }
+}
