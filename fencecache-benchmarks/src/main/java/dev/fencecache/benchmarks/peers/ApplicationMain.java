@@ -20,7 +20,7 @@ import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSample
  * An application process that reads and writes Zipf-distributed rows as fast as it can. For each
  * duration in milliseconds on standard input, it runs that long and prints a {@link Counts}.
  */
-public final class ApplicationMain {
+public final class ApplicationMain<R> {
   private static final double ZIPF_EXPONENT = 0.99;
   private static final double WRITES_PER_READ = 0.015;
   private static final int MAX_READS_IN_FLIGHT = 128;
@@ -28,13 +28,13 @@ public final class ApplicationMain {
   private static final int TRACE_IDS_PER_ROW = 16;
   private static final int READS_PER_CLOCK_CHECK = 64;
 
-  record Counts(long readCount, long localHitCount) {}
+  record Counts(long readCount, long localHitCount, long databaseReadCount, long localEntryCount) {}
 
   private final Dataset rows;
-  private final RowClient client;
+  private final RowClient<R> client;
   private final int[] trace;
 
-  private ApplicationMain(Dataset rows, RowClient client) {
+  private ApplicationMain(Dataset rows, RowClient<R> client) {
     this.rows = rows;
     this.client = client;
     int rowCount = rows.getRowCount();
@@ -63,27 +63,31 @@ public final class ApplicationMain {
 
   private static void serveRuns(
       ClientLibrary library, String address, Dataset rows, int localEntryCount) throws IOException {
-    var application =
-        new ApplicationMain(
-            rows,
-            switch (library) {
-              case FENCECACHE ->
-                  new FenceCacheRowClient(Deployment.load(Path.of(address)), rows, localEntryCount);
-              case LETTUCE, LETTUCE_BATCHING ->
-                  new LettuceRowClient(
-                      Integer.parseInt(address),
-                      rows,
-                      localEntryCount,
-                      library == ClientLibrary.LETTUCE_BATCHING);
-              case JEDIS -> new JedisRowClient(Integer.parseInt(address), rows);
-            });
+    RowClient<?> client =
+        switch (library) {
+          case FENCECACHE ->
+              new FenceCacheRowClient(Deployment.load(Path.of(address)), rows, localEntryCount);
+          case LETTUCE, LETTUCE_BATCHING ->
+              new LettuceRowClient(
+                  Integer.parseInt(address),
+                  localEntryCount,
+                  library == ClientLibrary.LETTUCE_BATCHING);
+          case JEDIS -> new JedisRowClient(Integer.parseInt(address));
+        };
+    var application = new ApplicationMain<>(rows, client);
     int threadCount = library == ClientLibrary.JEDIS ? JedisRowClient.THREAD_COUNT : 1;
     var input = new BufferedReader(new InputStreamReader(System.in, US_ASCII));
     for (String line; (line = input.readLine()) != null; ) {
       Duration duration = Duration.ofMillis(Long.parseLong(line));
-      long previousHitCount = application.client.getLocalHitCount();
+      long previousHitCount = client.getLocalHitCount();
+      long previousDatabaseReadCount = client.getDatabaseReadCount();
       long readCount = LoadThreads.sumResults(threadCount, () -> application.runLoad(duration));
-      var counts = new Counts(readCount, application.client.getLocalHitCount() - previousHitCount);
+      var counts =
+          new Counts(
+              readCount,
+              client.getLocalHitCount() - previousHitCount,
+              client.getDatabaseReadCount() - previousDatabaseReadCount,
+              client.getLocalEntryCount());
       System.out.println(new String(Json.formatCompact(counts), US_ASCII));
     }
   }
@@ -91,11 +95,12 @@ public final class ApplicationMain {
   private long runLoad(Duration duration) {
     var reads = new InFlightWindow(MAX_READS_IN_FLIGHT);
     var writes = new InFlightWindow(MAX_WRITES_IN_FLIGHT);
-    long firstIndex = ThreadLocalRandom.current().nextInt(trace.length);
+    int traceIndex = ThreadLocalRandom.current().nextInt(trace.length);
     long readCount = 0;
     long startNanos = System.nanoTime();
     do {
-      startCalls(trace[(int) ((firstIndex + readCount) % trace.length)], reads, writes);
+      traceIndex = traceIndex + 1 < trace.length ? traceIndex + 1 : 0;
+      startCalls(trace[traceIndex], reads, writes);
     } while (++readCount % READS_PER_CLOCK_CHECK != 0
         || System.nanoTime() - startNanos < duration.toNanos());
     reads.waitUntilEmpty();
@@ -104,11 +109,15 @@ public final class ApplicationMain {
   }
 
   private void startCalls(int readId, InFlightWindow reads, InFlightWindow writes) {
-    reads.startCall(() -> client.readRow(readId));
+    reads.waitForCapacity();
+    reads.addCall(
+        client.readRow(rows.formatKey(readId)),
+        result -> rows.checkValue(readId, client.getValue(result)));
     ThreadLocalRandom random = ThreadLocalRandom.current();
     if (random.nextDouble() < WRITES_PER_READ) {
       int id = trace[random.nextInt(trace.length)];
-      writes.startCall(() -> client.writeRow(id, rows.createValue(id, random.nextLong())));
+      writes.startCall(
+          () -> client.writeRow(rows.formatKey(id), rows.createValue(id, random.nextLong())));
     }
   }
 }

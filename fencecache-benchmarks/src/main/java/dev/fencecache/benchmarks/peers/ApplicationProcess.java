@@ -13,9 +13,13 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 
 /** Controls an {@link ApplicationMain} on the client CPUs. Each library has a JVM of its own. */
 final class ApplicationProcess implements AutoCloseable {
+  /** Invalidations are delivered after their commits return, and must be charged too. */
+  private static final Duration DRAIN_DELAY = Duration.ofMillis(100);
+
   private final ClientLibrary library;
   private final CpuLayout layout;
   private final Process process;
@@ -59,6 +63,7 @@ final class ApplicationProcess implements AutoCloseable {
           var serverMeter = new CpuMeter(servers);
           var databaseMeter = new CpuMeter(database);
           ApplicationMain.Counts counts = runLoad(duration);
+          LockSupport.parkNanos(DRAIN_DELAY.toNanos());
           double readCount = (double) counts.readCount();
           double clientMicros = clientMeter.readNonzeroMicros() / readCount;
           double serverMicros = serverMeter.readMicros() / readCount;
@@ -73,6 +78,10 @@ final class ApplicationProcess implements AutoCloseable {
                   databaseMeter.readMicros() / readCount,
                   "local_share",
                   (double) counts.localHitCount() / readCount,
+                  "local_entries",
+                  (double) counts.localEntryCount(),
+                  "database_reads",
+                  (double) counts.databaseReadCount(),
                   "reads_per_s",
                   readCount * 1e3 / (double) duration.toMillis()));
         });

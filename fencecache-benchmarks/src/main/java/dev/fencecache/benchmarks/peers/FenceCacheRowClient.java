@@ -3,20 +3,25 @@ package dev.fencecache.benchmarks.peers;
 import dev.fencecache.benchmarks.harness.BenchmarkCluster;
 import dev.fencecache.benchmarks.harness.Dataset;
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.ReadResult;
+import dev.fencecache.core.metrics.MetricId;
 import dev.fencecache.launcher.config.Deployment;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The fencecache Java client. */
-final class FenceCacheRowClient implements RowClient {
+final class FenceCacheRowClient implements RowClient<ReadResult> {
   /** What the near cache charges per entry beyond its key and value, with its tables. */
   private static final int NEAR_ENTRY_OVERHEAD_BYTES = 160;
 
-  private final Dataset rows;
   private final FenceCacheClient reader;
   private final FenceCacheClient writer;
 
   FenceCacheRowClient(Deployment deployment, Dataset rows, long localEntryCount) {
-    this.rows = rows;
+
     reader =
         BenchmarkCluster.connectClient(
             deployment, localEntryCount * (rows.getRowBytes(0) + NEAR_ENTRY_OVERHEAD_BYTES));
@@ -24,19 +29,35 @@ final class FenceCacheRowClient implements RowClient {
   }
 
   @Override
-  public CompletableFuture<?> readRow(int id) {
-    return reader
-        .getAsync(rows.formatKey(id))
-        .thenAccept(result -> rows.checkValue(id, result.getValueBuffer()));
+  public CompletableFuture<ReadResult> readRow(String key) {
+    return reader.getAsync(key);
   }
 
   @Override
-  public CompletableFuture<?> writeRow(int id, byte[] value) {
-    return writer.commitValueAsync(rows.formatKey(id), value);
+  public @Nullable ByteBuffer getValue(ReadResult result) {
+    return result.getValueBuffer();
+  }
+
+  @Override
+  public CompletableFuture<?> writeRow(String key, byte[] value) {
+    return writer.commitValueAsync(key, value);
   }
 
   @Override
   public long getLocalHitCount() {
     return reader.getStatistics().nearCacheHitCount();
+  }
+
+  @Override
+  public long getLocalEntryCount() {
+    return (long)
+        Objects.requireNonNull(
+                reader.getMetrics().getGauges().get(new MetricId("near_cache_entries", List.of())))
+            .getAsDouble();
+  }
+
+  @Override
+  public long getDatabaseReadCount() {
+    return reader.getStatistics().databaseReadCount();
   }
 }

@@ -1,25 +1,26 @@
 package dev.fencecache.benchmarks.peers;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.fencecache.benchmarks.harness.BenchmarkCluster;
-import dev.fencecache.benchmarks.harness.Dataset;
 import dev.fencecache.launcher.config.MemberConfig;
 import java.nio.ByteBuffer;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.Jedis;
 
 /** Blocking Jedis with a pool of connections. */
-final class JedisRowClient implements RowClient {
+final class JedisRowClient implements RowClient<byte[]> {
   static final int THREAD_COUNT = 16;
 
-  private final Dataset rows;
   private final Queue<Jedis> pool = new ConcurrentLinkedQueue<>();
 
-  JedisRowClient(int port, Dataset rows) {
-    this.rows = rows;
+  JedisRowClient(int port) {
+
     for (int index = 0; index < THREAD_COUNT; index++) {
       pool.add(
           new Jedis(
@@ -33,28 +34,24 @@ final class JedisRowClient implements RowClient {
   }
 
   @Override
-  public CompletableFuture<?> readRow(int id) {
-    return runCommand(
-        jedis -> {
-          byte[] value = jedis.get(rows.encodeKey(id));
-          rows.checkValue(id, value == null ? null : ByteBuffer.wrap(value));
-        });
+  public CompletableFuture<byte[]> readRow(String key) {
+    return runCommand(jedis -> jedis.get(key.getBytes(US_ASCII)));
   }
 
   @Override
-  public CompletableFuture<?> writeRow(int id, byte[] value) {
-    return runCommand(jedis -> jedis.set(rows.encodeKey(id), value));
+  public @Nullable ByteBuffer getValue(byte @Nullable [] result) {
+    return result == null ? null : ByteBuffer.wrap(result);
   }
 
   @Override
-  public long getLocalHitCount() {
-    return 0;
+  public CompletableFuture<?> writeRow(String key, byte[] value) {
+    return runCommand(jedis -> jedis.set(key.getBytes(US_ASCII), value));
   }
 
-  private CompletableFuture<?> runCommand(Consumer<Jedis> command) {
+  private <T> CompletableFuture<T> runCommand(Function<Jedis, T> command) {
     Jedis jedis = pool.remove();
-    command.accept(jedis);
+    T result = command.apply(jedis);
     pool.add(jedis);
-    return CompletableFuture.completedFuture(true);
+    return CompletableFuture.completedFuture(result);
   }
 }

@@ -2,7 +2,6 @@ package dev.fencecache.benchmarks.peers;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.fencecache.benchmarks.harness.Dataset;
 import dev.fencecache.launcher.config.MemberConfig;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
@@ -22,8 +21,8 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** Asynchronous Lettuce, optionally with a Caffeine cache that server-side tracking invalidates. */
-final class LettuceRowClient implements RowClient {
-  private final Dataset rows;
+final class LettuceRowClient implements RowClient<byte[]> {
+
   private final StatefulRedisConnection<String, byte[]> reader;
   private final StatefulRedisConnection<String, byte[]> writer;
   private final @Nullable AsyncCache<String, byte[]> localCache;
@@ -33,8 +32,8 @@ final class LettuceRowClient implements RowClient {
    * With {@code batching}, commands issued together share a system call; by default each has its
    * own.
    */
-  LettuceRowClient(int port, Dataset rows, long localEntryCount, boolean batching) {
-    this.rows = rows;
+  LettuceRowClient(int port, long localEntryCount, boolean batching) {
+
     ClientResources.Builder resources = ClientResources.builder();
     if (batching) {
       resources.nettyCustomizer(
@@ -58,8 +57,7 @@ final class LettuceRowClient implements RowClient {
   }
 
   @Override
-  public CompletableFuture<?> readRow(int id) {
-    String key = rows.formatKey(id);
+  public CompletableFuture<byte[]> readRow(String key) {
     CompletableFuture<byte[]> future = localCache == null ? null : localCache.getIfPresent(key);
     if (future != null) {
       localHitCount.increment();
@@ -68,18 +66,27 @@ final class LettuceRowClient implements RowClient {
     } else {
       future = reader.async().get(key).toCompletableFuture();
     }
-    return future.thenAccept(
-        value -> rows.checkValue(id, value == null ? null : ByteBuffer.wrap(value)));
+    return future;
   }
 
   @Override
-  public CompletableFuture<?> writeRow(int id, byte[] value) {
-    return writer.async().set(rows.formatKey(id), value).toCompletableFuture();
+  public @Nullable ByteBuffer getValue(byte @Nullable [] result) {
+    return result == null ? null : ByteBuffer.wrap(result);
+  }
+
+  @Override
+  public CompletableFuture<?> writeRow(String key, byte[] value) {
+    return writer.async().set(key, value).toCompletableFuture();
   }
 
   @Override
   public long getLocalHitCount() {
     return localHitCount.sum();
+  }
+
+  @Override
+  public long getLocalEntryCount() {
+    return localCache == null ? 0 : localCache.asMap().size();
   }
 
   private static AsyncCache<String, byte[]> createTrackedCache(

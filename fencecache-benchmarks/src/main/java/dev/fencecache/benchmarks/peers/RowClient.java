@@ -1,15 +1,36 @@
 package dev.fencecache.benchmarks.peers;
 
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** A client library under test. Thread-safe. */
-interface RowClient {
-  /** Reads the row and verifies its value. A blocking library returns a completed future. */
-  CompletableFuture<?> readRow(int id);
+/**
+ * A client library under test. Thread-safe.
+ *
+ * @param <R> the library's result of a read
+ */
+interface RowClient<R> {
+  /** Starts a read. A blocking library returns a completed future. */
+  CompletableFuture<R> readRow(String key);
+
+  /** Returns a view of the result's value, or null if there is no such row. */
+  @Nullable ByteBuffer getValue(R result);
 
   /** Writes through a second client, as another application server would. */
-  CompletableFuture<?> writeRow(int id, byte[] value);
+  CompletableFuture<?> writeRow(String key, byte[] value);
 
   /** Returns how many reads were answered within the process. */
-  long getLocalHitCount();
+  default long getLocalHitCount() {
+    return 0;
+  }
+
+  /** Returns how many rows the process holds. */
+  default long getLocalEntryCount() {
+    return 0;
+  }
+
+  /** Returns how many reads the database answered. */
+  default long getDatabaseReadCount() {
+    return 0;
+  }
 }
