@@ -7,16 +7,21 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs the deadlines of all requests on one timer. Entries form an intrusive binary heap, so
- * scheduling allocates nothing, and cancelling leaves the timer alone. Confined to the event loop.
+ * Runs the deadlines of all requests on one timer. Most entries are cancelled before the timer next
+ * fires, so they wait in an unsorted list, and only the rest move to a binary heap. Both are
+ * intrusive: scheduling allocates nothing, and cancelling leaves the timer alone. Confined to the
+ * event loop.
  */
 final class DeadlineQueue {
-  private static final int NOT_SCHEDULED = -1;
+  private static final int NOT_IN_HEAP = -1;
 
   /** An object with at most one pending deadline. */
   abstract static class Entry {
     private long dueAtNanos;
-    private int heapIndex = NOT_SCHEDULED;
+    private int heapIndex = NOT_IN_HEAP;
+    // The links of the unsorted list.
+    private @Nullable Entry newer;
+    private @Nullable Entry older;
 
     abstract void onDeadline();
   }
@@ -24,6 +29,8 @@ final class DeadlineQueue {
   private final NodeContext context;
   private final List<Entry> heap = new ArrayList<>();
   private final Runnable expiryTask = this::runDueEntries;
+  private @Nullable Entry newest;
+  // Invariant: outside runDueEntries, the timer is due no later than any entry.
   private @Nullable Timer timer;
   private long timerDueAtNanos;
 
@@ -33,33 +40,62 @@ final class DeadlineQueue {
 
   /** Sets or replaces the deadline of {@code entry}. */
   void schedule(Entry entry, long dueAtNanos) {
+    cancel(entry);
     entry.dueAtNanos = dueAtNanos;
-    if (entry.heapIndex == NOT_SCHEDULED) {
-      entry.heapIndex = heap.size();
-      heap.add(entry);
+    entry.older = newest;
+    if (newest != null) {
+      newest.newer = entry;
     }
-    restoreOrder(entry, entry.heapIndex);
-    armTimer();
+    newest = entry;
+    armTimer(dueAtNanos);
   }
 
   void cancel(Entry entry) {
-    int index = entry.heapIndex;
-    if (index == NOT_SCHEDULED) {
-      return;
+    if (entry.heapIndex != NOT_IN_HEAP) {
+      removeFromHeap(entry);
+    } else if (entry.newer != null || entry.equals(newest)) {
+      removeFromList(entry);
     }
-    entry.heapIndex = NOT_SCHEDULED;
+  }
+
+  List<Entry> listEntries() {
+    moveListToHeap();
+    return List.copyOf(heap);
+  }
+
+  private void removeFromList(Entry entry) {
+    if (entry.newer == null) {
+      newest = entry.older;
+    } else {
+      entry.newer.older = entry.older;
+    }
+    if (entry.older != null) {
+      entry.older.newer = entry.newer;
+    }
+    entry.newer = null;
+    entry.older = null;
+  }
+
+  private void removeFromHeap(Entry entry) {
+    int index = entry.heapIndex;
+    entry.heapIndex = NOT_IN_HEAP;
     Entry last = heap.remove(heap.size() - 1);
     if (index < heap.size()) {
       restoreOrder(last, index);
     }
   }
 
-  List<Entry> listEntries() {
-    return List.copyOf(heap);
+  private void moveListToHeap() {
+    for (Entry entry = newest; entry != null; entry = newest) {
+      removeFromList(entry);
+      heap.add(entry);
+      restoreOrder(entry, heap.size() - 1);
+    }
   }
 
   private void runDueEntries() {
     long nowNanos = context.getClock().readNanos();
+    moveListToHeap();
     try {
       while (!heap.isEmpty() && heap.get(0).dueAtNanos - nowNanos <= 0) {
         Entry entry = heap.get(0);
@@ -71,18 +107,21 @@ final class DeadlineQueue {
         timer.cancel();
         timer = null;
       }
-      armTimer();
+      moveListToHeap();
+      if (!heap.isEmpty()) {
+        armTimer(heap.get(0).dueAtNanos);
+      }
     }
   }
 
-  private void armTimer() {
-    if (heap.isEmpty() || (timer != null && timerDueAtNanos - heap.get(0).dueAtNanos <= 0)) {
+  private void armTimer(long dueAtNanos) {
+    if (timer != null && timerDueAtNanos - dueAtNanos <= 0) {
       return;
     }
     if (timer != null) {
       timer.cancel();
     }
-    timerDueAtNanos = heap.get(0).dueAtNanos;
+    timerDueAtNanos = dueAtNanos;
     timer =
         context.schedule(Math.max(0, timerDueAtNanos - context.getClock().readNanos()), expiryTask);
   }

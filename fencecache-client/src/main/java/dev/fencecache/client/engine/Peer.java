@@ -9,9 +9,6 @@ import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 
 /** The connection to one node, with the calls in progress on it. Confined to the event loop. */
 final class Peer implements ConnectionHandler {
@@ -27,8 +24,7 @@ final class Peer implements ConnectionHandler {
   private final PeerLink link;
   private final PeerHealth health;
   private final DeferredMessages deferredMessages;
-  private final Map<Long, Call> calls = new HashMap<>();
-  private long nextCallId = 1;
+  private final CallTable calls = new CallTable();
   private long repliedAtNanos;
   private long backoffEndNanos;
 
@@ -49,7 +45,7 @@ final class Peer implements ConnectionHandler {
 
   /** Returns whether a call can be sent. */
   boolean isConnected() {
-    return connected && calls.size() < MAX_CALL_COUNT;
+    return connected && calls.getCallCount() < MAX_CALL_COUNT;
   }
 
   /** Returns whether a call can be expected to get a prompt reply. */
@@ -101,18 +97,16 @@ final class Peer implements ConnectionHandler {
   }
 
   void sendCall(Call call) {
-    call.callId = nextCallId++;
+
     call.sentAtNanos = clock.readNanos();
-    calls.put(call.callId, call);
+    calls.addCall(call);
     deadlines.schedule(call, call.sentAtNanos + latency.getSlowNanos());
     sendMessage(call.createRequest());
   }
 
   /** Ends every call in progress with {@link Call#onLoss}. */
   private void abandonCalls(String cause) {
-    List<Call> abandoned = List.copyOf(calls.values());
-    calls.clear();
-    for (Call call : abandoned) {
+    for (Call call : calls.removeAllCalls()) {
       deadlines.cancel(call);
       call.onLoss("node=" + member.id() + " " + cause);
     }
@@ -135,7 +129,7 @@ final class Peer implements ConnectionHandler {
       deadlines.schedule(call, clock.readNanos() + delayNanos);
       return;
     }
-    calls.remove(call.callId);
+    calls.removeCall(call.callId);
     if (link.isOpen() && repliedAtNanos - call.sentAtNanos < 0) {
       // After a partition, a new connection works long before TCP retransmits on the old one.
       connected = false;
@@ -154,7 +148,7 @@ final class Peer implements ConnectionHandler {
 
   @Override
   public void onMessage(Connection connection, Message message) {
-    Call call = calls.remove(message.callId());
+    Call call = calls.removeCall(message.callId());
     if (call == null) {
       return;
     }
