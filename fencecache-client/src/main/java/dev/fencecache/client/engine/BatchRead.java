@@ -41,11 +41,17 @@ final class BatchRead {
   }
 
   void start() {
+    long wallMillis = engine.clock.readWallMillis();
     for (int index = 0; index < outcomes.length; index++) {
-      ReadOutcome outcome =
-          engine.readNearCache(session, keys.get(index), requirement, startedAtNanos);
-      if (outcome != null) {
-        outcomes[index] = outcome;
+      Key key = keys.get(index);
+      Answer answer = engine.findNearAnswer(key, requirement, startedAtNanos);
+      long ageNanos =
+          answer == null
+              ? FreshnessRule.REJECTED
+              : engine.acceptNearAnswer(
+                  session, key, answer, requirement, startedAtNanos, wallMillis);
+      if (ageNanos != FreshnessRule.REJECTED) {
+        outcomes[index] = new ReadOutcome(answer, ageNanos, null);
       }
     }
     runRound();
@@ -53,9 +59,11 @@ final class BatchRead {
 
   /** Reads the keys that have no valid outcome, or delivers the outcomes if there is none. */
   private void runRound() {
+    long nowNanos = engine.clock.readNanos();
+    long nowWallMillis = engine.clock.readWallMillis();
     Operation reads = null;
     for (int index = 0; index < outcomes.length; index++) {
-      if (outcomes[index] == null || !tryRenewOutcome(index)) {
+      if (outcomes[index] == null || !tryRenewOutcome(index, nowNanos, nowWallMillis)) {
         var read =
             new ReadOperation(
                 engine, session, keys.get(index), requirement, startedAtNanos, new Element(index));
@@ -71,12 +79,12 @@ final class BatchRead {
     }
   }
 
-  private boolean tryRenewOutcome(int index) {
+  private boolean tryRenewOutcome(int index, long nowNanos, long nowWallMillis) {
     Answer answer = outcomes[index].answer();
     if (answer == null) {
       return true;
     }
-    long ageNanos = engine.rule.recheckStaleness(answer);
+    long ageNanos = engine.rule.recheckStaleness(answer, nowNanos, nowWallMillis);
     if (ageNanos == FreshnessRule.REJECTED) {
       engine.context.getMetrics().getCounter("expired_batch_answers_total").increment();
       return false;

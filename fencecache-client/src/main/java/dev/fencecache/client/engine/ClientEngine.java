@@ -94,21 +94,32 @@ public final class ClientEngine {
   public void read(
       SessionState session, Key key, ReadRequirement requirement, ReadCallback callback) {
     long nowNanos = components.clock.readNanos();
-    ReadOutcome outcome = components.readNearCache(session, key, requirement, nowNanos);
-    if (outcome != null && outcome.answer() != null) {
-      callback.onAnswer(outcome.answer(), outcome.ageNanos());
-    } else {
-      components.readQueue.submit(
-          new ReadOperation(components, session, key, requirement, nowNanos, callback));
+    Answer answer = components.findNearAnswer(key, requirement, nowNanos);
+    if (answer != null) {
+      long ageNanos =
+          components.acceptNearAnswer(
+              session, key, answer, requirement, nowNanos, components.clock.readWallMillis());
+      if (ageNanos != FreshnessRule.REJECTED) {
+        callback.onAnswer(answer, ageNanos);
+        return;
+      }
     }
+    components.readQueue.submit(
+        new ReadOperation(components, session, key, requirement, nowNanos, callback));
   }
 
   /** Returns a near-cache answer that passes the freshness rule, or null. Calls no other node. */
   public @Nullable Answer readNearCache(
       SessionState session, Key key, ReadRequirement requirement) {
-    ReadOutcome outcome =
-        components.readNearCache(session, key, requirement, components.clock.readNanos());
-    return outcome == null ? null : outcome.answer();
+    long nowNanos = components.clock.readNanos();
+    Answer answer = components.findNearAnswer(key, requirement, nowNanos);
+    if (answer == null) {
+      return null;
+    }
+    long ageNanos =
+        components.acceptNearAnswer(
+            session, key, answer, requirement, nowNanos, components.clock.readWallMillis());
+    return ageNanos == FreshnessRule.REJECTED ? null : answer;
   }
 
   /** Speeds up the near-cache reads of {@code keys} that follow. Call it on the event loop. */
@@ -164,7 +175,8 @@ public final class ClientEngine {
    * negative number if it no longer meets the staleness floor.
    */
   public long recheckStaleness(Answer answer) {
-    return components.rule.recheckStaleness(answer);
+    return components.rule.recheckStaleness(
+        answer, components.clock.readNanos(), components.clock.readWallMillis());
   }
 
   private void updateView(ClusterView view) {

@@ -26,6 +26,8 @@ final class DeadlineQueue {
     abstract void onDeadline();
   }
 
+  final BatchClock clock;
+
   private final NodeContext context;
   private final List<Entry> heap = new ArrayList<>();
   private final Runnable expiryTask = this::runDueEntries;
@@ -36,6 +38,7 @@ final class DeadlineQueue {
 
   DeadlineQueue(NodeContext context) {
     this.context = context;
+    this.clock = new BatchClock(context.getClock());
   }
 
   /** Sets or replaces the deadline of {@code entry}. */

@@ -2,7 +2,6 @@ package dev.fencecache.client.engine;
 
 import dev.fencecache.core.link.PeerLink;
 import dev.fencecache.core.message.Message;
-import dev.fencecache.core.runtime.Clock;
 import java.time.Duration;
 import java.util.ArrayDeque;
 
@@ -14,13 +13,12 @@ final class DeferredMessages extends DeadlineQueue.Entry {
   private static final long MAX_DELAY_NANOS = Duration.ofMillis(40).toNanos();
   private static final int MAX_MESSAGE_COUNT = 64;
 
-  private final Clock clock;
   private final DeadlineQueue deadlines;
   private final PeerLink link;
   private final ArrayDeque<Message> messages = new ArrayDeque<>();
 
-  DeferredMessages(Clock clock, DeadlineQueue deadlines, PeerLink link) {
-    this.clock = clock;
+  DeferredMessages(DeadlineQueue deadlines, PeerLink link) {
+
     this.deadlines = deadlines;
     this.link = link;
   }
@@ -28,7 +26,7 @@ final class DeferredMessages extends DeadlineQueue.Entry {
   void addMessage(Message message) {
     messages.add(message);
     if (messages.size() == 1) {
-      deadlines.schedule(this, clock.readNanos() + MAX_DELAY_NANOS);
+      deadlines.schedule(this, deadlines.clock.readNanos() + MAX_DELAY_NANOS);
     } else if (messages.size() == MAX_MESSAGE_COUNT) {
       sendMessages();
     }

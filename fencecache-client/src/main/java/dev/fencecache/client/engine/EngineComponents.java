@@ -39,23 +39,30 @@ final class EngineComponents {
     cacheUpdater = new CacheUpdater(clock, router);
     nearHitReporter = new NearHitReporter(context, router, counters.nearCacheHits);
     readQueue =
-        new SubmissionQueue(context, "max_pending_read_count", settings.maxPendingReadCount());
+        new SubmissionQueue(
+            context, deadlines.clock, "max_pending_read_count", settings.maxPendingReadCount());
     commitQueue =
-        new SubmissionQueue(context, "max_pending_commit_bytes", settings.maxPendingCommitBytes());
+        new SubmissionQueue(
+            context, deadlines.clock, "max_pending_commit_bytes", settings.maxPendingCommitBytes());
   }
 
-  /** Returns the near cache's answer if it passes the freshness rule. Thread-safe. */
-  @Nullable ReadOutcome readNearCache(
-      SessionState session, Key key, ReadRequirement requirement, long nowNanos) {
-    Answer answer = requirement.primaryOnly() ? null : nearCache.findCurrentAnswer(key, nowNanos);
-    long ageNanos =
-        answer == null
-            ? FreshnessRule.REJECTED
-            : rule.accept(session, key, answer, requirement, null);
-    if (ageNanos == FreshnessRule.REJECTED) {
-      return null;
+  /** Returns the near cache's answer, which has not passed the freshness rule yet. Thread-safe. */
+  @Nullable Answer findNearAnswer(Key key, ReadRequirement requirement, long nowNanos) {
+    return requirement.primaryOnly() ? null : nearCache.findCurrentAnswer(key, nowNanos);
+  }
+
+  /** Applies {@link FreshnessRule#accept} to a near answer, and counts the hit. Thread-safe. */
+  long acceptNearAnswer(
+      SessionState session,
+      Key key,
+      Answer answer,
+      ReadRequirement requirement,
+      long nowNanos,
+      long nowWallMillis) {
+    long ageNanos = rule.accept(session, key, answer, requirement, null, nowNanos, nowWallMillis);
+    if (ageNanos != FreshnessRule.REJECTED) {
+      nearHitReporter.recordHit(key);
     }
-    nearHitReporter.recordHit(key);
-    return new ReadOutcome(answer, ageNanos, null);
+    return ageNanos;
   }
 }

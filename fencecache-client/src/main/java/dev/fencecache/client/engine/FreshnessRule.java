@@ -37,9 +37,22 @@ final class FreshnessRule {
       Answer answer,
       ReadRequirement requirement,
       @Nullable LogPosition ownProbe) {
+    return accept(
+        session, key, answer, requirement, ownProbe, clock.readNanos(), clock.readWallMillis());
+  }
+
+  /** The same check, at a time that the caller has just read, within the call being answered. */
+  long accept(
+      SessionState session,
+      Key key,
+      Answer answer,
+      ReadRequirement requirement,
+      @Nullable LogPosition ownProbe,
+      long nowNanos,
+      long nowWallMillis) {
     ProbeWindow window = prober.getWindow();
     LogPosition minimum = requirement.minimum();
-    long ageNanos = computeSampleAgeNanos(window, answer);
+    long ageNanos = computeSampleAgeNanos(window, answer, nowNanos, nowWallMillis);
     // The strict comparison keeps the clock out of a read with a staleness of zero.
     boolean fresh =
         ageNanos < requirement.getMaxSampleAgeNanos()
@@ -57,14 +70,17 @@ final class FreshnessRule {
    * Returns the present proven age of an answer that was accepted earlier, or {@link #REJECTED} if
    * it no longer meets the staleness floor.
    */
-  long recheckStaleness(Answer answer) {
-    long ageNanos = computeSampleAgeNanos(prober.getWindow(), answer);
+  long recheckStaleness(Answer answer, long nowNanos, long nowWallMillis) {
+    long ageNanos = computeSampleAgeNanos(prober.getWindow(), answer, nowNanos, nowWallMillis);
     return ageNanos < ProbeWindow.MAX_SAMPLE_AGE_NANOS ? addClockError(ageNanos) : REJECTED;
   }
 
-  private long computeSampleAgeNanos(ProbeWindow window, Answer answer) {
+  private static long computeSampleAgeNanos(
+      ProbeWindow window, Answer answer, long nowNanos, long nowWallMillis) {
+    // The window can hold a sample that was sent after the clocks were read.
+
     return answer.historyId() == window.historyId
-        ? window.computeAgeNanos(answer.validThrough(), clock.readNanos(), clock.readWallMillis())
+        ? Math.max(0, window.computeAgeNanos(answer.validThrough(), nowNanos, nowWallMillis))
         : ProbeWindow.UNKNOWN_AGE;
   }
 

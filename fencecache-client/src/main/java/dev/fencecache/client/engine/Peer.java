@@ -4,7 +4,6 @@ import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.link.PeerLink;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
-import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
@@ -18,7 +17,7 @@ final class Peer implements ConnectionHandler {
 
   final Member member;
 
-  private final Clock clock;
+  private final BatchClock clock;
   private final DeadlineQueue deadlines;
   private final LatencyEstimator latency;
   private final PeerLink link;
@@ -34,13 +33,13 @@ final class Peer implements ConnectionHandler {
   Peer(NodeContext context, DeadlineQueue deadlines, LatencyEstimator latency, Member member) {
     this.member = member;
     this.latency = latency;
-    this.clock = context.getClock();
+    this.clock = deadlines.clock;
     this.deadlines = deadlines;
     this.repliedAtNanos = clock.readNanos();
     this.backoffEndNanos = repliedAtNanos;
     this.health = new PeerHealth(context, deadlines, this);
     this.link = new PeerLink(context, member, this);
-    this.deferredMessages = new DeferredMessages(clock, deadlines, link);
+    this.deferredMessages = new DeferredMessages(deadlines, link);
   }
 
   /** Returns whether a call can be sent. */

@@ -128,8 +128,9 @@ final class ReadOperation extends Operation {
       return ownProbe.position();
     }
     long maxAgeNanos = requirement.getMaxSampleAgeNanos();
+    BatchClock clock = engine.deadlines.clock;
     return window.findFloor(
-        maxAgeNanos - maxAgeNanos / 16, engine.clock.readNanos(), engine.clock.readWallMillis());
+        maxAgeNanos - maxAgeNanos / 16, clock.readNanos(), clock.readWallMillis());
   }
 
   private void limitWaitDuringOutage() {

@@ -68,7 +68,12 @@ public final class SessionState {
   }
 
   long getFloor(Key key) {
-    long stamp = lock.readLock();
+    long stamp = lock.tryOptimisticRead();
+    long floor = floors.getFloor(key.getHash());
+    if (lock.validate(stamp)) {
+      return floor;
+    }
+    stamp = lock.readLock();
     try {
       return floors.getFloor(key.getHash());
     } finally {

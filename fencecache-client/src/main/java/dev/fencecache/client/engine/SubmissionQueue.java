@@ -23,17 +23,20 @@ final class SubmissionQueue {
   private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
 
   private final NodeContext context;
+  private final BatchClock clock;
   private final String limitName;
   private final long maxWeight;
   private final AtomicLong pendingWeight = new AtomicLong();
   private final AtomicReference<@Nullable Operation> newest = new AtomicReference<>();
   private final Runnable takeTask = this::takeOperations;
+  private final Runnable startTask = this::startOperations;
   private final ArrayDeque<Operation> backlog = new ArrayDeque<>();
   private volatile boolean saturated;
   private volatile boolean closed;
 
-  SubmissionQueue(NodeContext context, String limitName, long maxWeight) {
+  SubmissionQueue(NodeContext context, BatchClock clock, String limitName, long maxWeight) {
     this.context = context;
+    this.clock = clock;
     this.limitName = limitName;
     this.maxWeight = maxWeight;
   }
@@ -122,18 +125,21 @@ final class SubmissionQueue {
    * that started them all would take so long per round trip that none finished in time.
    */
   private void startChunk() {
-    for (int count = 0; count < CHUNK_SIZE && !backlog.isEmpty(); count++) {
-      backlog.remove().start();
-    }
+    clock.runBatch(startTask);
     boolean overdue =
         !backlog.isEmpty()
-            && context.getClock().readNanos() - backlog.element().startedAtNanos
-                > MAX_BACKLOG_NANOS;
+            && clock.readNanos() - backlog.element().startedAtNanos > MAX_BACKLOG_NANOS;
     if (saturated != overdue) {
       saturated = overdue;
     }
     if (!backlog.isEmpty()) {
       context.schedule(0, this::startChunk);
+    }
+  }
+
+  private void startOperations() {
+    for (int count = 0; count < CHUNK_SIZE && !backlog.isEmpty(); count++) {
+      backlog.remove().start();
     }
   }
 
