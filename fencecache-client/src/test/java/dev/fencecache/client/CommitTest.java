@@ -106,6 +106,24 @@ class CommitTest {
   }
 
   @Test
+  void doesNotResendAfterDatabaseMayHaveForgottenRequestId() {
+    FenceCacheClient longTimeoutClient =
+        cluster.startClient(FenceCacheClient.builder().timeout(Duration.ofMinutes(2)));
+    cluster.getPrimary().replyFilter = reply -> null;
+    var future = longTimeoutClient.commitValueAsync("a", VALUE);
+    cluster.advanceMillis(10);
+    cluster.getPrimary().process.kill();
+    cluster.advanceMillis(80_000);
+    cluster.database.forgetRequestIds();
+    cluster.primaryId = "primary-2";
+
+    Throwable error = cluster.awaitFailure(future);
+
+    assertThat(cluster.database.outbox).hasSize(1);
+    assertThat(error).isInstanceOf(CommitOutcomeUnknownException.class);
+  }
+
+  @Test
   void keepsOutcomeUnknownWhenRetryIsRefused() {
     FakeNode primary = cluster.getPrimary();
     primary.refuseRequests(

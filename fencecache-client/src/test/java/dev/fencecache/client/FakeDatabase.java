@@ -65,6 +65,10 @@ final class FakeDatabase {
     return new Answer(historyId, value, value == null ? 0 : validFrom, validFrom, atPosition);
   }
 
+  void forgetRequestIds() {
+    receipts.clear();
+  }
+
   void restoreEmptyBackup() {
     historyId++;
     position = 1;

@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class CommitOperation extends Operation {
   private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
   private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** Well within the time for which a database remembers a request id. */
+  private static final long MAX_RESEND_AGE_NANOS = Duration.ofSeconds(30).toNanos();
+
   private static final int OVERHEAD_BYTES = 1024;
 
   private final Transaction transaction;
@@ -31,6 +35,7 @@ final class CommitOperation extends Operation {
 
   // Attempts that were sent and have not been refused, so that each may still commit.
   private int unresolvedAttemptCount;
+  private long firstUnresolvedAtNanos;
 
   // A reply from another history, held until a probe has shown which history is current.
   private OriginMessage.@Nullable CommitReply unconfirmedReply;
@@ -76,6 +81,13 @@ final class CommitOperation extends Operation {
       } else {
         failWithHistoryChange(window);
       }
+      return;
+    }
+    long nowNanos = engine.clock.readNanos();
+    if (unresolvedAttemptCount == 0) {
+      firstUnresolvedAtNanos = nowNanos;
+    } else if (nowNanos - firstUnresolvedAtNanos > MAX_RESEND_AGE_NANOS) {
+      fail(createAbortError("the database may forget the request id before another attempt"));
       return;
     }
     Peer primary = engine.router.findPrimary();
