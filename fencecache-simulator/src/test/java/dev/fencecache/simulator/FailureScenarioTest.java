@@ -181,10 +181,7 @@ class FailureScenarioTest {
         scenario.faults.crashProcesses(scenario.cluster.getNodeIds(Role.RELAY));
     long readCount = scenario.getDatabaseReadCount();
 
-    for (int second = 0; second < 12; second++) {
-      scenario.writer.commitWrites(Scenario.createWrites(Key.of("other"), "v" + second), _ -> {});
-      assertThat(scenario.readRepeatedly(scenario.reader, 1)).containsOnly("v1");
-    }
+    readWhileOtherKeyIsWritten(scenario, 12);
     assertThat(scenario.getDatabaseReadCount()).isEqualTo(readCount);
 
     restartRelays.run();
@@ -192,6 +189,23 @@ class FailureScenarioTest {
     long pollCount = scenario.getCount("cache polled_heartbeats_total");
     assertServedFromCache(scenario, "v1");
     assertThat(scenario.getCount("cache polled_heartbeats_total")).isEqualTo(pollCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void nodeThatRestartsWhileEveryRelayIsDownServesFromCache(boolean outboxTruncated) {
+    Scenario scenario = startWithCachedValue(DatabaseKind.STORE);
+    scenario.faults.crashProcesses(scenario.cluster.getNodeIds(Role.RELAY));
+    if (outboxTruncated) {
+      scenario.cluster.getBackend().truncateLog();
+    }
+    scenario.faults.crashProcesses(List.of("cache-1")).run();
+    readWhileOtherKeyIsWritten(scenario, 12);
+
+    long readCount = scenario.getDatabaseReadCount();
+    readWhileOtherKeyIsWritten(scenario, 12);
+
+    assertThat(scenario.getDatabaseReadCount()).isEqualTo(readCount);
   }
 
   @Test
@@ -304,6 +318,13 @@ class FailureScenarioTest {
     long readCount = scenario.getDatabaseReadCount();
     assertThat(scenario.readRepeatedly(scenario.reader, 6)).containsOnly(expected);
     assertThat(scenario.getDatabaseReadCount()).isEqualTo(readCount);
+  }
+
+  private static void readWhileOtherKeyIsWritten(Scenario scenario, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      scenario.writer.commitWrites(Scenario.createWrites(Key.of("other"), "v" + second), _ -> {});
+      assertThat(scenario.readRepeatedly(scenario.reader, 1)).containsOnly("v1");
+    }
   }
 
   private static void setFailingReads(Scenario scenario, boolean failing) {

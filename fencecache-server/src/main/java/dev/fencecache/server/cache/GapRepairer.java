@@ -2,6 +2,7 @@ package dev.fencecache.server.cache;
 
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotCounts;
@@ -116,19 +117,26 @@ final class GapRepairer {
     }
     SlotSequence sequence = state.getSequence(slot);
     long missingCount = sequence.countMissing(gap.writeCount());
-    if (missingCount == 0) {
+    if (state.getAppliedPosition(slot) == CacheState.NO_STREAM) {
+      abandonGap(gap);
+    } else if (missingCount == 0) {
       state.advanceStream(slot, gap.position());
     } else if (!readSlots.get(slot) && !previouslyReadSlots.get(slot)) {
       if (missingCount <= standbyBudget) {
         standbyBudget -= (double) readFirstGap(gap, sequence);
       }
     } else if (missingCount > Math.max(MIN_ABANDONED_GAP_SIZE, state.getEntryCount(slot))) {
-      countRepair("abandoned", 1);
-      state.ensureStreamReaches(slot, gap.position());
-      sequence.markCompleteThrough(gap.writeCount());
+      abandonGap(gap);
     } else {
       readFirstGap(gap, sequence);
     }
+  }
+
+  /** Starts a new stream at the gap's position, which needs none of the missing records. */
+  private void abandonGap(Gap gap) {
+    countRepair("abandoned", 1);
+    state.ensureStreamReaches(gap.slot(), gap.position());
+    state.getSequence(gap.slot()).markCompleteThrough(gap.writeCount());
   }
 
   /** Requests the first missing records and returns their number. */
@@ -162,6 +170,9 @@ final class GapRepairer {
   private void handleFailure(Gap gap, RequestError error) {
     countRepair("failed", 1);
     repairingSlots.clear(gap.slot());
+    if (error.code() == ErrorCode.TRUNCATED) {
+      abandonGap(gap);
+    }
     locator.reportError(error);
     unvisitedCount = 0;
     long delayMillis = Math.max(MIN_RETRY_DELAY_MILLIS, error.retryAfterMillis());
