@@ -36,6 +36,7 @@ final class CommitService {
   private final Database database;
   private final Signer signer;
   private final RequestGate gate;
+  private final Runnable viewWriteListener;
   private final long maxPendingBytes;
   private final Metrics metrics;
   private final Counter committedCounter;
@@ -46,10 +47,12 @@ final class CommitService {
       Database database,
       Signer signer,
       RequestGate gate,
+      Runnable viewWriteListener,
       OriginSettings settings) {
     this.database = database;
     this.signer = signer;
     this.gate = gate;
+    this.viewWriteListener = viewWriteListener;
     this.maxPendingBytes = settings.maxPendingCommitBytes();
     this.metrics = context.getMetrics();
     this.committedCounter = metrics.getCounter("commits_total", "outcome", "committed");
@@ -105,6 +108,7 @@ final class CommitService {
         Callback.of(
             receipt -> {
               committedCounter.increment();
+              notifyIfViewWritten(request);
               sendReply.accept(signReceipt(request, receipt));
             },
             error -> {
@@ -112,6 +116,15 @@ final class CommitService {
               metrics.getCounter("commits_total", "outcome", outcome).increment();
               sendReply.accept(new ControlMessage.Failure(request.callId(), error));
             }));
+  }
+
+  /** The outbox feed reports this write only if a relay reads it, and as late as that happens. */
+  private void notifyIfViewWritten(CommitRequest request) {
+    for (Write write : request.transaction().writes()) {
+      if (write.key().equals(ClusterView.ROW_KEY)) {
+        viewWriteListener.run();
+      }
+    }
   }
 
   private CommitReply signReceipt(CommitRequest request, Receipt receipt) {

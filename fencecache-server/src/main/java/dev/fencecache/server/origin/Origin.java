@@ -57,8 +57,9 @@ public final class Origin implements ConnectionHandler {
     this.reads =
         new ReadService(
             database, signer, gate, this::probeDatabase, floorWaiter, admission, settings);
-    this.commits = new CommitService(context, database, signer, gate, settings);
     this.viewPublisher = new ViewPublisher(context, database, gate, admission, control);
+    this.commits =
+        new CommitService(context, database, signer, gate, viewPublisher::loadView, settings);
     this.subscriptions = new SubscriptionTable(context);
     this.feed =
         new OutboxFeed(

@@ -231,6 +231,19 @@ class OriginTest {
   }
 
   @Test
+  void publishesMemberListWhileNoRelayReadsTheOutbox() {
+    var newView = new ClusterView(1, cluster.view.members(), 2, List.of("stock:"));
+
+    primary.send(
+        createCommit(
+            new Write(
+                ClusterView.ROW_KEY, ClusterViewCodec.encodeView(newView), Write.ANY_VERSION)));
+    cluster.runMillis(500);
+
+    assertThat(cluster.origins.values()).extracting(Origin::getView).containsOnly(newView);
+  }
+
+  @Test
   void drainAnswersAcceptedRequestsAndRefusesNewOnes() {
     cluster.databases.get("primary-1").setLatency(() -> 50_000_000);
     primary.send(createCommit(new Write(KEY, null, Write.ANY_VERSION)));
