@@ -172,6 +172,41 @@ class NearCacheTest {
     assertThat(client.getAsync("a")).isNotDone();
   }
 
+  @Test
+  void staysUnsubscribedWhileWritesOutnumberReads() {
+    startSteadyReads();
+
+    writeOtherKey(5000, 40);
+
+    assertThat(cluster.listReceived(StreamMessage.Subscribe.class)).hasSize(1);
+  }
+
+  @Test
+  void skipsLargeBacklogWithoutExtendingEntriesAcrossIt() {
+    startSteadyReads();
+    writeOtherKey(1000, 1);
+    cluster.readText(client, "a");
+    cluster.getNode("relay-1").maxPosition = cluster.database.position;
+    cluster.database.putRow("a", "new");
+
+    writeOtherKey(1000, 6);
+    cluster.getNode("relay-1").maxPosition = Long.MAX_VALUE;
+    cluster.advanceMillis(1000);
+
+    assertThat(cluster.listReceived(StreamMessage.Subscribe.class))
+        .extracting(request -> request.slots().size() > 0)
+        .containsExactly(true, false, true);
+    assertThat(cluster.readText(client, "a")).isEqualTo("new");
+  }
+
+  private void writeOtherKey(int writesPerSecond, int seconds) {
+    for (int step = 0; step < seconds * 10; step++) {
+      IntStream.range(0, writesPerSecond / 10)
+          .forEach(index -> cluster.database.putRow("other", "value"));
+      cluster.advanceMillis(100);
+    }
+  }
+
   /** Reads another key often enough for the client to follow the stream. */
   private void startSteadyReads() {
     var futures = new ArrayList<CompletableFuture<ReadResult>>();

@@ -24,6 +24,11 @@ final class NearCacheFeed {
   /** A subscription's wake-ups cost as much per check as this many records. */
   private static final int FIXED_COST = 200;
 
+  // A backlog that is this old and this large is skipped. It would arrive all at once when the
+  // pipeline recovers, and delay the reads on the event loop.
+  private static final long MAX_BACKLOG_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int MAX_BACKLOG_RECORD_COUNT = 4096;
+
   private final EngineComponents engine;
   private final NearCacheSettings settings;
   private @Nullable Timer timer;
@@ -32,6 +37,12 @@ final class NearCacheFeed {
   private long previousReadCount;
   private long recordCredit;
   private int remainingPauseCount;
+  private long previousPosition;
+  // What the latest subscription to all slots has delivered.
+  private long receivedRecordCount;
+  private long receivedPositionCount;
+  // The subscriber has no slots, and only shows when the relays have caught up.
+  private boolean skippingBacklog;
 
   NearCacheFeed(EngineComponents engine, NearCacheSettings settings) {
     this.engine = engine;
@@ -57,7 +68,8 @@ final class NearCacheFeed {
     unsubscribe();
   }
 
-  private void checkSubscription() {
+  /** Without a stream, charges the records that one would have delivered. */
+  private void updateCredit() {
     ClientCounters counters = engine.counters;
     long readCount =
         counters.nearCacheHits.getCount()
@@ -65,35 +77,76 @@ final class NearCacheFeed {
             + counters.databaseReads.getCount();
     long earnedCredit = (readCount - previousReadCount) * settings.maxRecordsPerRead() - FIXED_COST;
     previousReadCount = readCount;
+    ProbeWindow window = engine.prober.getWindow();
+    if (subscriber == null || skippingBacklog) {
+      // The limit keeps a past bulk transaction from preventing all later subscriptions.
+      earnedCredit -=
+          (long)
+              ((double) Math.max(0, window.getNewestPosition() - previousPosition)
+                  * Math.min(1, estimateRecordsPerPosition()));
+    }
+    previousPosition = window.getNewestPosition();
     long savedCredit = Math.max(0, recordCredit);
     recordCredit =
         Math.min(
             savedCredit + earnedCredit,
             Math.max(savedCredit, earnedCredit * MAX_SAVED_CHECK_COUNT));
+  }
+
+  private void checkSubscription() {
+    updateCredit();
     ProbeWindow window = engine.prober.getWindow();
     if (recordCredit <= 0 || window.historyId != subscribedHistoryId) {
       unsubscribe();
     }
     if (remainingPauseCount > 0) {
       remainingPauseCount--;
-    } else if (subscriber == null && recordCredit > 0) {
-      subscribe(
-          new LogPosition(
-              window.historyId, Math.max(window.openingPosition, window.getNewestPosition())));
+    } else if (subscriber != null) {
+      checkBacklog(window, subscriber.getPosition());
+    } else if (recordCredit > 0) {
+      startStream(window);
     }
   }
 
-  private void subscribe(LogPosition start) {
+  private void checkBacklog(ProbeWindow window, long position) {
+    long lagNanos = window.estimateLagNanos(position, engine.clock.readNanos());
+    double recordCount =
+        (double) (window.getNewestPosition() - position) * estimateRecordsPerPosition();
+    if (skippingBacklog) {
+      if (lagNanos < CHECK_INTERVAL_NANOS) {
+        startStream(window);
+      }
+    } else if (lagNanos > MAX_BACKLOG_NANOS && recordCount > MAX_BACKLOG_RECORD_COUNT) {
+      subscribe(new LogPosition(window.historyId, position), SlotSet.of());
+    }
+  }
+
+  private double estimateRecordsPerPosition() {
+    return (double) receivedRecordCount / (double) Math.max(1, receivedPositionCount);
+  }
+
+  private void startStream(ProbeWindow window) {
+    var start =
+        new LogPosition(
+            window.historyId, Math.max(window.openingPosition, window.getNewestPosition()));
+    subscribe(start, SlotSet.ALL);
     engine.context.getMetrics().getCounter("near_cache_subscriptions_total").increment();
-    subscribedHistoryId = start.historyId();
     engine.nearCache.startStream(start);
+    receivedRecordCount = 0;
+    receivedPositionCount = 0;
+  }
+
+  private void subscribe(LogPosition start, SlotSet slots) {
+    unsubscribe();
+    subscribedHistoryId = start.historyId();
+    skippingBacklog = slots.size() == 0;
     subscriber =
         new StreamSubscriber(
             engine.context,
             engine.router.getView().getMembers(Role.RELAY),
             start,
-            SlotSet.ALL,
-            new Listener());
+            slots,
+            skippingBacklog ? new ProgressListener() : new RecordListener());
   }
 
   private void unsubscribe() {
@@ -104,22 +157,13 @@ final class NearCacheFeed {
     }
   }
 
-  private final class Listener implements StreamListener {
+  /** Ignores batches, which prove nothing about the slots that they omit. */
+  private class ProgressListener implements StreamListener {
     @Override
-    public void onStreamStart(long position) {
-      engine.nearCache.startStream(new LogPosition(subscribedHistoryId, position));
-    }
+    public void onStreamStart(long position) {}
 
     @Override
-    public void onBatch(OutboxBatch batch) {
-      engine.nearCache.applyBatch(batch);
-      recordCredit -= batch.records().size();
-      if (recordCredit < 0) {
-        remainingPauseCount =
-            engine.context.getRandom().nextInt(MIN_PAUSE_CHECK_COUNT, 3 * MIN_PAUSE_CHECK_COUNT);
-        unsubscribe();
-      }
-    }
+    public void onBatch(OutboxBatch batch) {}
 
     @Override
     public void onHistoryMismatch() {
@@ -129,6 +173,26 @@ final class NearCacheFeed {
     @Override
     public boolean needsSlotCounts() {
       return false;
+    }
+  }
+
+  private final class RecordListener extends ProgressListener {
+    @Override
+    public void onStreamStart(long position) {
+      engine.nearCache.startStream(new LogPosition(subscribedHistoryId, position));
+    }
+
+    @Override
+    public void onBatch(OutboxBatch batch) {
+      engine.nearCache.applyBatch(batch);
+      receivedRecordCount += batch.records().size();
+      receivedPositionCount += batch.completeThrough() - batch.after();
+      recordCredit -= batch.records().size();
+      if (recordCredit < 0) {
+        remainingPauseCount =
+            engine.context.getRandom().nextInt(MIN_PAUSE_CHECK_COUNT, 3 * MIN_PAUSE_CHECK_COUNT);
+        unsubscribe();
+      }
     }
   }
 }
