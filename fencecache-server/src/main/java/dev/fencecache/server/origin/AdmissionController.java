@@ -31,6 +31,7 @@ final class AdmissionController {
   private static final long MIN_TIMER_NANOS = Duration.ofMillis(1).toNanos();
   private static final long MAX_TIMER_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MAX_RETRY_MILLIS = 1000;
+  private static final double GAP_REPAIR_SHARE = 0.3;
 
   /** Work that costs database reads. */
   interface Task {
@@ -43,6 +44,7 @@ final class AdmissionController {
 
   private final NodeContext context;
   private final TokenBucket bucket;
+  private final TokenBucket gapRepairBucket;
   private final double nanosPerRead;
   private final long maxQueueWaitNanos;
   private final int maxChunkSize;
@@ -54,6 +56,7 @@ final class AdmissionController {
     double burst = Math.max(1, settings.readsPerSecond() * BURST_SECONDS);
     this.context = context;
     this.bucket = new TokenBucket(context.getClock(), rate, burst);
+    this.gapRepairBucket = new TokenBucket(context.getClock(), rate * GAP_REPAIR_SHARE, burst);
     this.nanosPerRead = 1e9 / rate;
     this.maxQueueWaitNanos = settings.maxQueueWait().toNanos();
     this.maxChunkSize = (int) Math.max(1, burst / 4);
@@ -95,6 +98,17 @@ final class AdmissionController {
     if (queuedReadCount == 0) {
       admitQueuedTasks();
     }
+  }
+
+  /**
+   * One record can restore the proof of every entry in its slot, so gap repairs precede misses.
+   * Many nodes can start them at once, so those beyond a share of the capacity yield to misses
+   * instead.
+   */
+  void submitGapRepair(Task task, int recordCount) {
+    ReadPriority priority =
+        gapRepairBucket.tryAcquire(recordCount) ? ReadPriority.HIGH : ReadPriority.BACKGROUND;
+    submitTask(task, recordCount, priority, Long.MAX_VALUE);
   }
 
   private boolean tryAcquire(WaitQueue queue, int readCount) {

@@ -14,7 +14,6 @@ import dev.fencecache.core.link.ProbeSource;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
-import dev.fencecache.core.message.OriginMessage.ReadPriority;
 import dev.fencecache.core.message.OriginMessage.ReadRequest;
 import dev.fencecache.core.message.OriginMessage.SlotRecordsRequest;
 import dev.fencecache.core.runtime.Connection;
@@ -22,6 +21,8 @@ import dev.fencecache.core.signing.Signer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the requests that cost database reads. Confined to the event loop. */
@@ -29,6 +30,11 @@ final class ReadService {
   private static final int MAX_WAIT_MILLIS = 5000;
   private static final int MAX_SLOT_RECORD_COUNT = 10_000;
   private static final long MAX_REPLY_BYTES = Limits.MAX_TRANSACTION_BYTES;
+
+  /** Beyond this, a connection that is not writable has its reads refused. */
+  private static final long MAX_EXCESS_REPLY_BYTES = 4L << 20;
+
+  private static final int REPLY_BYTES_PER_RESULT = 256;
   private static final RequestError BACKLOG_ERROR =
       new RequestError(
           ErrorCode.OVERLOADED, "too many reads or unsent replies are pending", 25, null, null);
@@ -40,6 +46,8 @@ final class ReadService {
   private final FloorWaiter floorWaiter;
   private final AdmissionController admission;
   private final int maxPendingReadCount;
+  // The bytes of the replies sent to each connection since it was last seen writable.
+  private final Map<Connection, Long> excessReplyBytes = new WeakHashMap<>();
   private int pendingReadCount;
 
   ReadService(
@@ -83,9 +91,8 @@ final class ReadService {
     if (error != null) {
       gate.refuseRequest(connection, request.callId(), error);
     } else {
-      // One record can restore the proof of every entry in its slot.
       var read = new SlotRecordRead(connection, request, (int) recordCount);
-      admission.submitTask(read, (int) recordCount, ReadPriority.HIGH, Long.MAX_VALUE);
+      admission.submitGapRepair(read, (int) recordCount);
     }
   }
 
@@ -101,10 +108,24 @@ final class ReadService {
     if (error == null) {
       error = gate.checkHistory(historyId);
     }
-    if (error == null && (pendingReadCount >= maxPendingReadCount || !connection.isWritable())) {
+    if (error == null && (pendingReadCount >= maxPendingReadCount || hasReplyBacklog(connection))) {
       error = BACKLOG_ERROR;
     }
     return error;
+  }
+
+  /** One large value makes a connection briefly unwritable, which is no reason to refuse. */
+  private boolean hasReplyBacklog(Connection connection) {
+    if (connection.isWritable()) {
+      excessReplyBytes.remove(connection);
+      return false;
+    }
+    return excessReplyBytes.getOrDefault(connection, 0L) > MAX_EXCESS_REPLY_BYTES;
+  }
+
+  private static long estimateReplyBytes(@Nullable Object result) {
+    byte[] value = result instanceof Answer answer ? answer.value() : null;
+    return REPLY_BYTES_PER_RESULT + (value == null ? 0L : value.length);
   }
 
   /** A request that reads in admitted chunks, which can complete in any order, and replies once. */
@@ -158,6 +179,10 @@ final class ReadService {
       if (!finished && completedCount == readCount) {
         List<T> results = new ArrayList<>(readCount);
         chunks.forEach(results::addAll);
+        if (!connection.isWritable()) {
+          long byteCount = results.stream().mapToLong(ReadService::estimateReplyBytes).sum();
+          excessReplyBytes.merge(connection, byteCount, Long::sum);
+        }
         connection.send(createReply(results));
         finishRequest();
       }

@@ -182,6 +182,40 @@ class OriginTest {
   }
 
   @Test
+  void servesMissesWhileGapRepairsExceedTheCapacity() {
+    cluster.commitRow("product:1");
+    long historyId = cluster.group.getHead().historyId();
+    RecordingPeer cacheNode = cluster.connectPeer("primary-1");
+
+    for (int step = 0; step < 1000; step++) {
+      for (int index = 0; index < 4; index++) {
+        cacheNode.send(
+            new OriginMessage.SlotRecordsRequest(nextCallId++, historyId, KEY.getSlot(), 0, 1));
+      }
+      primary.send(createRead(0, ReadPriority.NORMAL, 100));
+      cluster.runMillis(2);
+    }
+
+    assertThat(primary.getErrorCodes()).isEmpty();
+    assertThat(cacheNode.getMessages(OriginMessage.SlotRecordsReply.class)).hasSizeGreaterThan(900);
+  }
+
+  @Test
+  void refusesReadsOfUnwritableConnectionOnlyAfterSeveralLargeReplies() {
+    cluster.group.commitWrites(List.of(new Write(KEY, new byte[1_000_000], Write.ANY_VERSION)));
+    var connection = new ApplicationConnection();
+    connection.writable = false;
+
+    for (int index = 0; index < 8; index++) {
+      cluster.origins.get("primary-1").onMessage(connection, createRead(1, ReadPriority.NORMAL, 0));
+      cluster.runMillis(5);
+    }
+
+    assertThat(cluster.getCount("primary-1", "refusals_total", "reason", "overloaded"))
+        .isEqualTo(3);
+  }
+
+  @Test
   void requiresPermissionsForReservedKeysAndSubscriptions() {
     var connection = new ApplicationConnection();
     Origin origin = cluster.origins.get("primary-1");
@@ -277,16 +311,19 @@ class OriginTest {
 
   /** A connection whose credential permits only reads and commits. */
   private static final class ApplicationConnection implements Connection {
+    private boolean writable = true;
     private final List<ErrorCode> errorCodes = new ArrayList<>();
 
     @Override
     public void send(Message message) {
-      errorCodes.add(((ControlMessage.Failure) message).error().code());
+      if (message instanceof ControlMessage.Failure failure) {
+        errorCodes.add(failure.error().code());
+      }
     }
 
     @Override
     public boolean isWritable() {
-      return true;
+      return writable;
     }
 
     @Override
