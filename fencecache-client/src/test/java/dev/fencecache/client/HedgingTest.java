@@ -2,6 +2,7 @@ package dev.fencecache.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.RequestError;
@@ -54,6 +55,31 @@ class HedgingTest {
     }
   }
 
+  @Test
+  void usesSpareCapacityOfPrimaryWhileEveryReplicaIsSlow() {
+    cluster.listNodes(Role.REPLICA).forEach(replica -> replica.replyDelay = Duration.ofMillis(40));
+    for (int index = 0; index < 500; index++) {
+      assertThat(cluster.measureLatency(client.getAsync("key:" + index))).isLessThan(DEADLINE);
+      cluster.advanceMillis(10);
+    }
+
+    refusePrimaryReads();
+
+    assertThat(cluster.measureLatency(client.getAsync("a"))).isLessThan(Duration.ofMillis(50));
+  }
+
+  @Test
+  void refusesPromptlyWhileAReadIsPendingAtAPausedReplica() {
+    cluster.listNodes(Role.REPLICA).forEach(replica -> replica.process.pause());
+    refusePrimaryReads();
+
+    var future = client.getAsync("a");
+    cluster.advanceMillis(200);
+
+    assertThat(future).isDone();
+    assertThat(cluster.awaitFailure(future)).isInstanceOf(OverloadedException.class);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 10, 30})
   void hedgesRarelyButStillEffectivelyOnSlowNetwork(int roundTripMillis) {
@@ -101,6 +127,13 @@ class HedgingTest {
         .refuseRequests(CacheMessage.Get.class, RequestError.of(ErrorCode.OVERLOADED, "full"));
 
     assertThat(cluster.measureLatency(client.getAsync("a"))).isGreaterThan(Duration.ofMillis(20));
+  }
+
+  private void refusePrimaryReads() {
+    cluster
+        .getPrimary()
+        .refuseRequests(
+            OriginMessage.ReadRequest.class, RequestError.of(ErrorCode.OVERLOADED, "at capacity"));
   }
 
   private void readRepeatedly(int readCount) {

@@ -175,6 +175,7 @@ final class SimulatedConnection implements Connection {
   }
 
   private long drawDelayNanos() {
-    return network.getLinkBehavior().drawDelayNanos(process.getNodeId(), peerId);
+    return network.getLinkBehavior().drawDelayNanos(process.getNodeId(), peerId)
+        + process.getFaults().sendDelayMillis() * 1_000_000;
   }
 }

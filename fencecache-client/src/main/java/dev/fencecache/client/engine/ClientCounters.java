@@ -8,6 +8,7 @@ public final class ClientCounters {
   public final Counter nearCacheHits;
   public final Counter cacheHits;
   public final Counter databaseReads;
+  public final Counter returnedOriginAnswers;
   public final Counter failedReads;
   public final Counter bypassReads;
   public final Counter coalescedBypassReads;
@@ -23,6 +24,7 @@ public final class ClientCounters {
     nearCacheHits = metrics.getCounter("reads_total", "result", "near_hit");
     cacheHits = metrics.getCounter("reads_total", "result", "hit");
     databaseReads = metrics.getCounter("reads_total", "result", "miss");
+    returnedOriginAnswers = metrics.getCounter("returned_origin_answers_total");
     failedReads = metrics.getCounter("reads_total", "result", "error");
     bypassReads = metrics.getCounter("bypass_reads_total");
     coalescedBypassReads = metrics.getCounter("coalesced_bypass_reads_total");

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class OriginRead extends DeadlineQueue.Entry {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MAX_REPLICA_ATTEMPT_COUNT = 3;
   private static final int REPLICA_WAIT_MILLIS = 2;
   private static final int PRIMARY_WAIT_MILLIS = 100;
@@ -46,7 +47,10 @@ abstract class OriginRead extends DeadlineQueue.Entry {
   private boolean withProbe;
   private boolean primaryRequired;
   private boolean primaryTried;
+  private boolean primaryRefused;
+  private boolean substituteTried;
   private @Nullable RequestError overloadError;
+  private long startedAtNanos;
   private int pendingCallCount;
   private boolean finished;
 
@@ -67,7 +71,8 @@ abstract class OriginRead extends DeadlineQueue.Entry {
   abstract void onFailure(RequestError error);
 
   final void start() {
-    engine.deadlines.schedule(this, engine.clock.readNanos() + TIMEOUT_NANOS);
+    startedAtNanos = engine.clock.readNanos();
+    engine.deadlines.schedule(this, startedAtNanos + CHECK_INTERVAL_NANOS);
     continueAfter(RequestError.of(ErrorCode.UNAVAILABLE, "no suitable origin is reachable"));
   }
 
@@ -80,7 +85,17 @@ abstract class OriginRead extends DeadlineQueue.Entry {
 
   @Override
   final void onDeadline() {
-    fail(RequestError.of(ErrorCode.UNAVAILABLE, "no origin replied"));
+    long nowNanos = engine.clock.readNanos();
+    if (nowNanos - startedAtNanos >= TIMEOUT_NANOS) {
+      fail(RequestError.of(ErrorCode.UNAVAILABLE, "no origin replied"));
+    } else if (primaryRefused
+        && overloadError != null
+        && triedReplicas.stream().noneMatch(replica -> replica.peer.isReachable())) {
+      // A refusal does not wait for replicas that do not even answer pings.
+      fail(overloadError);
+    } else {
+      engine.deadlines.schedule(this, nowNanos + CHECK_INTERVAL_NANOS);
+    }
   }
 
   private void continueAfter(RequestError error) {
@@ -93,35 +108,52 @@ abstract class OriginRead extends DeadlineQueue.Entry {
     if (finished || primaryTried) {
       return false;
     }
-    ReplicaState replica = primaryRequired ? null : selectReplica();
-    Peer origin = replica == null ? engine.router.findPrimary() : replica.peer;
+    return (!primaryRequired && tryCallReplicaOrSubstitute()) || tryCallPrimary();
+  }
+
+  /**
+   * If every replica is slow, the primary substitutes for them with its spare capacity. It cannot
+   * take their whole load, so the reads that it refuses go to a slow replica.
+   */
+  private boolean tryCallReplicaOrSubstitute() {
+    ReplicaState replica =
+        triedReplicas.size() < MAX_REPLICA_ATTEMPT_COUNT ? drawReplica(Peer::isResponsive) : null;
     if (replica == null) {
-      primaryTried = true;
-    } else {
-      triedReplicas.add(replica);
+      replica = drawReplica(Peer::isReachable);
+      if (replica == null || !triedReplicas.isEmpty()) {
+        return false;
+      }
+      Peer primary = substituteTried ? null : engine.router.findPrimary();
+      substituteTried = true;
+      if (primary != null && primary.isResponsive()) {
+        sendCall(new SubstituteCall(primary));
+        return true;
+      }
     }
-    if (origin == null) {
-      return false;
-    }
-    if (replica == null
-        && priority != ReadPriority.HIGH
-        && origin.isInBackoff(engine.clock.readNanos())) {
-      engine.counters.backoffRefusals.increment();
-      overloadError = BACKOFF_ERROR;
-      return false;
-    }
-    pendingCallCount++;
-    origin.sendCall(new ReadCall(origin, replica));
+    triedReplicas.add(replica);
+    sendCall(new ReadCall(replica.peer, replica));
     return true;
   }
 
-  private @Nullable ReplicaState selectReplica() {
-    if (triedReplicas.size() >= MAX_REPLICA_ATTEMPT_COUNT) {
-      return null;
+  private boolean tryCallPrimary() {
+    primaryTried = true;
+    Peer primary = engine.router.findPrimary();
+    if (primary == null) {
+      return false;
     }
-    ReplicaState replica = drawReplica(Peer::isResponsive);
-    // If all replicas are slow, the primary cannot take their load.
-    return replica == null && triedReplicas.isEmpty() ? drawReplica(Peer::isReachable) : replica;
+    if (priority != ReadPriority.HIGH && primary.isInBackoff(engine.clock.readNanos())) {
+      engine.counters.backoffRefusals.increment();
+      overloadError = BACKOFF_ERROR;
+      primaryRefused = true;
+      return false;
+    }
+    sendCall(new ReadCall(primary, null));
+    return true;
+  }
+
+  private void sendCall(ReadCall call) {
+    pendingCallCount++;
+    call.peer.sendCall(call);
   }
 
   /** Returns a random one of the untried replicas that are likely to meet the floor. */
@@ -158,7 +190,7 @@ abstract class OriginRead extends DeadlineQueue.Entry {
     return answer.historyId() == floor.historyId() && answer.validThrough() >= floor.position();
   }
 
-  private final class ReadCall extends Call {
+  private class ReadCall extends Call {
     private final @Nullable ReplicaState replica;
     private final Prober.@Nullable Ticket ticket = withProbe ? engine.prober.issueTicket() : null;
 
@@ -192,7 +224,12 @@ abstract class OriginRead extends DeadlineQueue.Entry {
       }
       recordPosition(signed.answer().validThrough());
       if (tryFinish()) {
+        long returnedCount = engine.counters.databaseReads.getCount();
         onAnswer(signed, reply.probe());
+        // An answer that several callers share counts once.
+        if (engine.counters.databaseReads.getCount() > returnedCount) {
+          engine.counters.returnedOriginAnswers.increment();
+        }
       }
     }
 
@@ -207,6 +244,7 @@ abstract class OriginRead extends DeadlineQueue.Entry {
             TimeUnit.MILLISECONDS.toNanos(Math.min(error.retryAfterMillis(), MAX_BACKOFF_MILLIS)));
       }
       if (replica == null) {
+        primaryRefused = true;
         engine.router.reportPrimaryError(error);
       } else if (error.code() == ErrorCode.BEHIND) {
         primaryRequired = true;
@@ -241,6 +279,39 @@ abstract class OriginRead extends DeadlineQueue.Entry {
         long lagNanos = engine.prober.getWindow().estimateLagNanos(position, nowNanos);
         replica.recordPosition(position, lagNanos, nowNanos);
       }
+    }
+  }
+
+  /** A read at the primary that a slow replica could also serve. */
+  private final class SubstituteCall extends ReadCall {
+    SubstituteCall(Peer primary) {
+      super(primary, null);
+    }
+
+    @Override
+    Message createRequest() {
+      return new OriginMessage.ReadRequest(
+          callId, List.of(key), floor, ReadPriority.BACKGROUND, REPLICA_WAIT_MILLIS, false);
+    }
+
+    @Override
+    void onReply(Message message) {
+      // If the primary is no faster, the replicas thereby stop counting as slow.
+      engine.router.getReplicaLatency().recordLatency(engine.clock.readNanos() - sentAtNanos);
+      super.onReply(message);
+    }
+
+    @Override
+    void onError(RequestError error) {
+      pendingCallCount--;
+      engine.router.reportPrimaryError(error);
+      continueAfter(error);
+    }
+
+    @Override
+    boolean onSlow() {
+      trySendNextCall();
+      return true;
     }
   }
 }

@@ -131,6 +131,10 @@ final class Router {
     return rank == NO_RANK ? findRank(nodes, view.copyCount(), excludedRanks, IS_RESPONSIVE) : rank;
   }
 
+  LatencyEstimator getReplicaLatency() {
+    return replicaLatency;
+  }
+
   List<ReplicaState> getReplicas() {
     return replicas;
   }
