@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Turns one process's cumulative samples into increases, across restarts. Not thread-safe. */
@@ -125,15 +126,20 @@ final class ProcessTracker {
         role,
         Math.rint(1000 * cpuSeconds / intervalSeconds) / 1000,
         Double::sum);
+    ToDoubleFunction<String> rate =
+        name -> Math.rint((getMetric(sample, name) - getMetric(base, name)) / intervalSeconds);
     boolean primary =
         role.equals(MemberConfig.formatRole(Role.PRIMARY_GROUP))
             || getMetric(sample, "is_primary") == 1;
     totals.mergeValue(
         ResourceStatistics.DATABASE_READS,
         primary ? ResourceStatistics.PRIMARY : ResourceStatistics.REPLICAS,
-        Math.rint(
-            (getMetric(sample, "database_reads_total") - getMetric(base, "database_reads_total"))
-                / intervalSeconds),
+        rate.applyAsDouble("database_reads_total"),
+        Double::sum);
+    totals.mergeValue(
+        ResourceStatistics.DATABASE_READS,
+        ResourceStatistics.RETURNED,
+        rate.applyAsDouble("returned_origin_answers_total"),
         Double::sum);
     sample
         .metrics()

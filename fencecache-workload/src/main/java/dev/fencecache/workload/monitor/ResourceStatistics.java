@@ -25,6 +25,7 @@ public record ResourceStatistics(
   public static final String PRIMARY = "primary";
 
   public static final String REPLICAS = "replicas";
+  public static final String RETURNED = "returned";
 
   /** Who had applied a position: a cache node's invalidation stream, or a replica. */
   public enum LagKind {

@@ -54,6 +54,7 @@ public record PhaseReport(
     double maxReplicaLagMs,
     @JsonProperty("primary_reads_per_s_peak") double primaryReadsPerSecondPeak,
     long overCapacityReadCount,
+    @Nullable Double usefulCapacityShare,
     @JsonProperty("database_reads_per_1000_keys") double databaseReadsPer1000Keys,
     double cpuUsPerKey,
     Map<String, Double> cpuUsPerKeyByRole,
@@ -132,6 +133,8 @@ public record PhaseReport(
         findMax(seconds, SecondReport::replicaLagMs),
         findMax(seconds, SecondReport::primaryReadsPerS),
         Math.round(counters.sumMetric("over_capacity_reads_total")),
+        CapacityUsage.computeUsefulShare(
+            seconds.stream().map(SecondReport::toCapacityUsage).toList()),
         1000 * counters.sumMetric("database_reads_total") * perKey,
         1e6
             * resources.cpuSeconds().values().stream().mapToDouble(Double::doubleValue).sum()

@@ -28,6 +28,8 @@ public record SecondReport(
     double replicaLagMs,
     double primaryReadsPerS,
     double replicaReadsPerS,
+    double returnedDatabaseReadsPerS,
+    double reachableReadsPerS,
     Map<String, Double> cpuCores,
     Map<String, Double> residentMib,
     Map<String, Double> diskMib) {
@@ -55,9 +57,16 @@ public record SecondReport(
         computeLagMillis(resources, LagKind.REPLICA, results.timeline()),
         totals.getValue(ResourceStatistics.DATABASE_READS, ResourceStatistics.PRIMARY),
         totals.getValue(ResourceStatistics.DATABASE_READS, ResourceStatistics.REPLICAS),
+        totals.getValue(ResourceStatistics.DATABASE_READS, ResourceStatistics.RETURNED),
+        CapacityUsage.computeReachableCapacity(
+            results.workload(), phase.startMicros() + secondInPhase * 1_000_000L + 500_000),
         scaleValues(totals.getGroup(ResourceStatistics.CPU_CORES), 1),
         totals.getGroup(ResourceStatistics.RESIDENT_MIB),
         totals.getGroup(ResourceStatistics.DISK_MIB));
+  }
+
+  CapacityUsage toCapacityUsage() {
+    return new CapacityUsage(errors.keySet(), returnedDatabaseReadsPerS, reachableReadsPerS);
   }
 
   /** Returns each value times {@code factor}, rounded to three decimals. */

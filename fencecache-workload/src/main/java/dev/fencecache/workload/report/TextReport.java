@@ -104,6 +104,19 @@ public final class TextReport {
 
   static List<String> listDetails(RunReport report) {
     var details = new ArrayList<>(report.verdict().violationExamples());
+    for (PhaseReport phase : report.phases()) {
+      Double usefulShare = phase.usefulCapacityShare();
+      if (usefulShare != null && !phase.warmup()) {
+        details.add(
+            String.format(
+                Locale.ROOT,
+                "%s: refusals took %.0f ms at p99; meanwhile %.1f%% of the reachable database"
+                    + " capacity yielded returned answers",
+                phase.name(),
+                phase.errorLatencyMs().p99(),
+                100 * usefulShare));
+      }
+    }
     report.problems().forEach(problem -> details.add("problem: " + problem));
     report.warnings().forEach(warning -> details.add("warning: " + warning));
     if (report.verdict().databaseLostWriteCount() > 0) {
