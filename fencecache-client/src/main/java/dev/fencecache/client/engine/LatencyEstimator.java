@@ -25,9 +25,13 @@ final class LatencyEstimator {
 
   void recordLatency(long latencyNanos) {
     estimateNanos =
-        (double) latencyNanos > estimateNanos
+        isInTail(latencyNanos)
             ? Math.min(MAX_ESTIMATE_NANOS, estimateNanos * INCREASE_FACTOR)
             : Math.max(MIN_ESTIMATE_NANOS, estimateNanos * DECREASE_FACTOR);
+  }
+
+  boolean isInTail(long latencyNanos) {
+    return (double) latencyNanos > estimateNanos;
   }
 
   long getSlowNanos() {

@@ -16,6 +16,7 @@ final class Peer implements ConnectionHandler {
   private static final int MAX_CALL_COUNT = 131_072;
 
   final Member member;
+  final CongestionEstimator congestion = new CongestionEstimator();
 
   private final BatchClock clock;
   private final DeadlineQueue deadlines;
@@ -155,6 +156,7 @@ final class Peer implements ConnectionHandler {
     repliedAtNanos = clock.readNanos();
     // Pings go mostly to slow peers, which must not raise the threshold that excludes them.
     if (!(message instanceof ControlMessage.Pong)) {
+      congestion.recordReply(latency.isInTail(repliedAtNanos - call.sentAtNanos));
       latency.recordLatency(repliedAtNanos - call.sentAtNanos);
     }
     if (message instanceof ControlMessage.Failure failure) {

@@ -117,11 +117,12 @@ final class Router {
    */
   int selectRank(Peer[] nodes, int excludedRanks) {
     int rank = findResponsiveCopy(nodes, excludedRanks);
-    if (rank == NO_RANK) {
-      // Later nodes are cold, so a brief stall of every copy must not send their load to the
-      // database.
-      rank = findRank(nodes, view.getTrackingCount(), excludedRanks, IS_WORTH_AWAITING);
+    if (rank != NO_RANK) {
+      return avoidCongestion(nodes, rank, excludedRanks);
     }
+    // Later nodes are cold, so a brief stall of every copy must not send their load to the
+    // database.
+    rank = findRank(nodes, view.getTrackingCount(), excludedRanks, IS_WORTH_AWAITING);
     return rank == NO_RANK ? findRank(nodes, nodes.length, excludedRanks, IS_REACHABLE) : rank;
   }
 
@@ -154,6 +155,20 @@ final class Router {
 
   void reportPrimaryError(RequestError error) {
     locator.reportError(error);
+  }
+
+  /** Returns {@code rank}, or at random another copy's if that node is less congested. */
+  private int avoidCongestion(Peer[] nodes, int rank, int excludedRanks) {
+    double share = nodes[rank].congestion.getDivertedShare();
+    if (share == 0) {
+      return rank;
+    }
+    int otherRank = findRank(nodes, view.copyCount(), excludedRanks | (1 << rank), Peer::isWarm);
+    return otherRank != NO_RANK
+            && context.getRandom().nextDouble()
+                < share - nodes[otherRank].congestion.getDivertedShare()
+        ? otherRank
+        : rank;
   }
 
   private static int findRank(
