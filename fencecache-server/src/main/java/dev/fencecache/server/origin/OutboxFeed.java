@@ -8,6 +8,7 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.Database;
+import dev.fencecache.core.database.DatabaseState;
 import dev.fencecache.core.message.StreamMessage;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
@@ -16,6 +17,7 @@ import dev.fencecache.server.stream.Subscription;
 import dev.fencecache.server.stream.SubscriptionTable;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the primary's outbox to relays and auditors. Each subscription has its own cursor and
@@ -58,7 +60,7 @@ final class OutboxFeed {
     Permission permission = request.audit() ? Permission.ADMIN : Permission.NODE;
     RequestError error =
         connection.hasPermission(permission)
-            ? gate.checkPrimary()
+            ? checkSource(request)
             : RequestError.of(
                 ErrorCode.PERMISSION_DENIED, "this subscription requires permission=" + permission);
     Callback<LogPosition> starter =
@@ -72,6 +74,12 @@ final class OutboxFeed {
     } else {
       database.findReplayPosition(StreamMessage.REPLAY_AGE, starter);
     }
+  }
+
+  /** Followers serve audits too, which keeps many auditors' load off the primary. */
+  private @Nullable RequestError checkSource(StreamMessage.Subscribe request) {
+    boolean follower = database.getState().mode() == DatabaseState.Mode.FOLLOWER;
+    return request.audit() && follower ? null : gate.checkPrimary();
   }
 
   /** Ends every subscription, because positions of the previous history no longer apply. */

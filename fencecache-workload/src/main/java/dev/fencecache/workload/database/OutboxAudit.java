@@ -24,22 +24,27 @@ import dev.fencecache.workload.log.RunClock;
 import dev.fencecache.workload.traffic.KeyFormat;
 import dev.fencecache.workload.traffic.Table;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The runner's own copy of the outbox: an unthrottled subscription that follows the primary and
- * logs when each record arrives. Its state is confined to the event loop.
+ * logs when each record arrives. Many machines' audits would overload the primary, so they can read
+ * from its followers, and leave one that falls behind. Its state is confined to the event loop.
  */
 public final class OutboxAudit {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
 
   private final NettyRuntime runtime;
+  private final List<Member> preferredSources;
   private final Table table;
   private final RunClock clock;
   private final LogFileWriter log;
   private final PrimaryLocator locator;
   private @Nullable PeerLink link;
+  private long probedPosition;
   private long callId;
   private boolean subscribed;
   private boolean advanced;
@@ -47,15 +52,21 @@ public final class OutboxAudit {
   private volatile LogPosition position;
   private volatile boolean gapFree = true;
 
-  /** Starts to log the records after {@code startPosition}. */
+  /**
+   * Starts to log the records after {@code startPosition}.
+   *
+   * @param preferredSources the origins to read from while they are not the primary
+   */
   public OutboxAudit(
       NettyRuntime runtime,
       ClusterView view,
+      List<Member> preferredSources,
       Table table,
       RunClock clock,
       LogFileWriter log,
       LogPosition startPosition) {
     this.runtime = runtime;
+    this.preferredSources = preferredSources;
     this.table = table;
     this.clock = clock;
     this.log = log;
@@ -68,7 +79,7 @@ public final class OutboxAudit {
             position.position(),
             new int[0],
             new long[0]));
-    this.locator = runtime.call(() -> new PrimaryLocator(runtime, view, this::connectToPrimary));
+    this.locator = runtime.call(() -> new PrimaryLocator(runtime, view, this::selectSource));
     runtime.execute(this::checkSubscription);
   }
 
@@ -101,6 +112,9 @@ public final class OutboxAudit {
     if (!advanced) {
       locator.searchPrimary();
     }
+    if (!preferredSources.isEmpty()) {
+      replaceLaggingSource();
+    }
     advanced = false;
     if (!subscribed) {
       sendSubscription();
@@ -108,11 +122,29 @@ public final class OutboxAudit {
     runtime.schedule(CHECK_INTERVAL.toNanos(), this::checkSubscription);
   }
 
-  private void connectToPrimary(Member primary) {
+  private void replaceLaggingSource() {
+    Member primary = locator.getPrimary();
+    if (position.position() < probedPosition && primary != null) {
+      selectSource(primary);
+    } else {
+      locator.probe(Callback.of(probe -> probedPosition = probe.position(), _ -> {}));
+    }
+  }
+
+  /** Connects to a preferred source other than the current one, or else to {@code primary}. */
+  private void selectSource(Member primary) {
+    var candidates = new ArrayList<>(preferredSources);
+    candidates.remove(primary);
     if (link != null) {
+      candidates.remove(link.getMember());
       link.close();
     }
-    link = new PeerLink(runtime, primary, new BatchHandler());
+    Member source =
+        candidates.isEmpty()
+            ? primary
+            : candidates.get(runtime.getRandom().nextInt(candidates.size()));
+    probedPosition = 0;
+    link = new PeerLink(runtime, source, new BatchHandler());
   }
 
   private void sendSubscription() {

@@ -1,6 +1,7 @@
 package dev.fencecache.workload.run;
 
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.ClusterDirectory;
@@ -9,6 +10,7 @@ import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.workload.check.CheckSettings;
 import dev.fencecache.workload.database.DatabaseClient;
+import dev.fencecache.workload.database.DatabaseKind;
 import dev.fencecache.workload.database.FinalStateReader;
 import dev.fencecache.workload.database.OutboxAudit;
 import dev.fencecache.workload.format.Workload;
@@ -34,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class LoadGroup implements AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
   private static final Duration FINISH_TIMEOUT = Duration.ofSeconds(60);
+  private static final int MAX_PRIMARY_AUDIT_COUNT = 2;
 
   private final RunPlan plan;
   private final Workload workload;
@@ -69,10 +72,14 @@ final class LoadGroup implements AutoCloseable {
   }
 
   void startLoad(RunClock clock) {
+    boolean usesFollowers =
+        plan.options().database() == DatabaseKind.BUILTIN
+            && workload.topology().clientCount() > MAX_PRIMARY_AUDIT_COUNT * clientIndexes.size();
     audit =
         new OutboxAudit(
             runtime,
             view,
+            usesFollowers ? view.getMembers(Role.PRIMARY_GROUP) : List.of(),
             new Table(workload),
             clock,
             auditLog,
