@@ -29,11 +29,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Obtains probes from other nodes, on connections that carry nothing else. A probe goes to the node
  * that answered last; after a failure or a short silence it also goes to one more tier of
- * candidates per round, and the first reply wins. Calls are batched. Confined to the event loop.
+ * candidates per round, and the first reply wins. A relay that answers a ping is probably waiting
+ * for a slow primary, so it gets about a second before the primary is asked as well. Calls are
+ * batched. Confined to the event loop.
  */
 public final class FailoverProber implements ProbeSource {
   private static final long ROUND_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MAX_ROUND_COUNT = 35;
+  private static final int MIN_RELAY_ROUND_COUNT = 10;
+  private static final int MAX_RELAY_ROUND_COUNT = 16;
   private static final long RESEND_NANOS = Duration.ofMillis(400).toNanos();
   private static final long RECONNECT_NANOS = Duration.ofSeconds(4).toNanos();
   private static final long IDLE_LINK_NANOS = Duration.ofSeconds(30).toNanos();
@@ -43,6 +47,7 @@ public final class FailoverProber implements ProbeSource {
   private final List<Role> tierRoles;
   private final Consumer<Member> responderListener;
   private final ProbeBatcher batcher;
+  private final int relayRoundCount;
   private final Map<Member, Candidate> candidates = new LinkedHashMap<>();
   // Invariant: a reply completes a caller only if its callId is at least the caller's firstCallId,
   // that is, only if its request was sent after the caller arrived.
@@ -51,10 +56,11 @@ public final class FailoverProber implements ProbeSource {
   private @Nullable Member preferredMember;
   private @Nullable Timer roundTimer;
   private int activeTierCount;
+  private boolean relayAnsweredPing;
   private long roundCount;
   private long nextCallId = 1;
 
-  private record Caller(long firstCallId, long lastRound, Callback<LogPosition> callback) {}
+  private record Caller(long firstCallId, long firstRound, Callback<LogPosition> callback) {}
 
   /**
    * Creates a prober that opens no connection before its first probe.
@@ -75,6 +81,8 @@ public final class FailoverProber implements ProbeSource {
     this.tierRoles = List.copyOf(tierRoles);
     this.responderListener = responderListener;
     this.batcher = new ProbeBatcher(context, this::startProbe);
+    this.relayRoundCount =
+        context.getRandom().nextInt(MIN_RELAY_ROUND_COUNT, MAX_RELAY_ROUND_COUNT);
     updateView(view);
   }
 
@@ -135,7 +143,7 @@ public final class FailoverProber implements ProbeSource {
           RequestError.of(ErrorCode.UNAVAILABLE, "no member to probe among roles=" + tierRoles));
       return;
     }
-    callers.add(new Caller(nextCallId, roundCount + MAX_ROUND_COUNT, callback));
+    callers.add(new Caller(nextCallId, roundCount, callback));
     getCandidate(member).sendRequest();
     if (member.role() != Role.RELAY && tiers.get(0).get(0).role() == Role.RELAY) {
       // Detects the recovery of a relay, which then takes this prober's load off the primary.
@@ -143,6 +151,7 @@ public final class FailoverProber implements ProbeSource {
     }
     if (roundTimer == null) {
       activeTierCount = 0;
+      relayAnsweredPing = false;
       roundTimer = context.scheduleRepeating(ROUND_NANOS, this::runRound);
     }
   }
@@ -151,13 +160,21 @@ public final class FailoverProber implements ProbeSource {
     roundCount++;
     askNextTier();
     failCallers(
-        caller -> caller.lastRound() <= roundCount,
+        caller -> roundCount - caller.firstRound() >= MAX_ROUND_COUNT,
         "no member answered a probe among roles=" + tierRoles);
   }
 
   private void askNextTier() {
     context.getMetrics().getCounter("probe_failover_rounds_total").increment();
-    activeTierCount = Math.min(tiers.size(), activeTierCount + 1);
+    if (activeTierCount == 0) {
+      tiers.stream()
+          .flatMap(List::stream)
+          .filter(member -> member.role() == Role.RELAY)
+          .forEach(relay -> getCandidate(relay).link.send(new ControlMessage.Ping(nextCallId++)));
+    }
+    boolean awaitsRelay =
+        relayAnsweredPing && roundCount - callers.getFirst().firstRound() < relayRoundCount;
+    activeTierCount = Math.min(tiers.size(), awaitsRelay ? 1 : activeTierCount + 1);
     for (List<Member> tier : tiers.subList(0, activeTierCount)) {
       tier.forEach(member -> getCandidate(member).sendRequestIfIdle());
     }
@@ -255,6 +272,10 @@ public final class FailoverProber implements ProbeSource {
 
     @Override
     public void onMessage(Connection connection, Message message) {
+      if (message instanceof ControlMessage.Pong) {
+        relayAnsweredPing = true;
+        return;
+      }
       awaitingReply = false;
       if (message instanceof ControlMessage.ProbeReply reply) {
         handleReply(this, reply);

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Every call completes, by a timeout if need be. Confined to the event loop.
  */
 public final class ProbeBatcher implements ProbeSource {
-  private static final long MIN_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  private static final Duration DEFAULT_MIN_INTERVAL = Duration.ofMillis(2);
   // An upstream probe that is slower than this no longer delays the next batch.
   private static final long MAX_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
@@ -27,6 +27,7 @@ public final class ProbeBatcher implements ProbeSource {
 
   private final NodeContext context;
   private final ProbeSource upstream;
+  private final long minIntervalNanos;
   // Invariant: a caller is in a sent batch only if it arrived before that batch's probe was sent.
   // An earlier probe could miss a write that was committed before the caller's request.
   private final Deque<SentBatch> sentBatches = new ArrayDeque<>();
@@ -38,9 +39,15 @@ public final class ProbeBatcher implements ProbeSource {
   private record SentBatch(long index, List<Callback<LogPosition>> callers, Timer timeout) {}
 
   public ProbeBatcher(NodeContext context, ProbeSource upstream) {
+    this(context, upstream, DEFAULT_MIN_INTERVAL);
+  }
+
+  /** Creates a batcher that sends at most one upstream probe per {@code minInterval}. */
+  public ProbeBatcher(NodeContext context, ProbeSource upstream, Duration minInterval) {
     this.context = context;
     this.upstream = upstream;
-    this.sentAtNanos = context.getClock().readNanos() - MIN_INTERVAL_NANOS;
+    this.minIntervalNanos = minInterval.toNanos();
+    this.sentAtNanos = context.getClock().readNanos() - minIntervalNanos;
   }
 
   @Override
@@ -64,7 +71,7 @@ public final class ProbeBatcher implements ProbeSource {
     if (unsentCallers.isEmpty()) {
       return;
     }
-    long intervalNanos = sentBatches.isEmpty() ? MIN_INTERVAL_NANOS : MAX_INTERVAL_NANOS;
+    long intervalNanos = sentBatches.isEmpty() ? minIntervalNanos : MAX_INTERVAL_NANOS;
     long delayNanos = sentAtNanos + intervalNanos - context.getClock().readNanos();
     if (delayNanos > 0) {
       sendTimer = context.schedule(delayNanos, this::sendBatch);

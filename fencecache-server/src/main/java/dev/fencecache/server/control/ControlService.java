@@ -63,13 +63,7 @@ public final class ControlService {
     long callId = message.callId();
     switch (message) {
       case ControlMessage.Ping _ -> connection.send(new ControlMessage.Pong(callId));
-      case ControlMessage.ProbeRequest _ -> {
-        probeRequestCounter.increment();
-        probeSource.probe(
-            Callback.of(
-                position -> connection.send(new ControlMessage.ProbeReply(callId, position)),
-                error -> connection.send(new ControlMessage.Failure(callId, error))));
-      }
+      case ControlMessage.ProbeRequest _ -> serveProbe(connection, callId, probeSource);
       case ControlMessage.WatchView(long knownVersion) -> {
         watcherVersions.put(connection, knownVersion);
         sendViewIfNewer(connection, knownVersion);
@@ -82,6 +76,15 @@ public final class ControlService {
         }
       }
     }
+  }
+
+  /** Answers the probe request {@code callId} from {@code source}, which must batch. */
+  public void serveProbe(Connection connection, long callId, ProbeSource source) {
+    probeRequestCounter.increment();
+    source.probe(
+        Callback.of(
+            position -> connection.send(new ControlMessage.ProbeReply(callId, position)),
+            error -> connection.send(new ControlMessage.Failure(callId, error))));
   }
 
   /** Releases the state of a closed connection. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
@@ -12,8 +13,10 @@ import dev.fencecache.core.data.SlotCounts;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.link.HistoryTracker;
 import dev.fencecache.core.link.PrimaryLocator;
+import dev.fencecache.core.link.ProbeBatcher;
 import dev.fencecache.core.link.StreamListener;
 import dev.fencecache.core.link.StreamSubscriber;
+import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.StreamMessage;
 import dev.fencecache.core.metrics.Metrics;
@@ -24,6 +27,7 @@ import dev.fencecache.server.control.ControlService;
 import dev.fencecache.server.control.FreshnessMonitor;
 import dev.fencecache.server.stream.Subscription;
 import dev.fencecache.server.stream.SubscriptionTable;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +40,14 @@ public final class Relay implements ConnectionHandler {
 
   private static final double MAX_READY_LAG_SECONDS = 2;
 
+  // Cache nodes probe to monitor themselves. Long batches keep the primary's load independent of
+  // their number.
+  private static final Duration CACHE_NODE_PROBE_INTERVAL = Duration.ofMillis(60);
+
   private final NodeContext context;
   private final RelaySettings settings;
   private final PrimaryLocator locator;
+  private final ProbeBatcher cacheNodeProbes;
   private final HistoryTracker history;
   private final ControlService control;
   private final SubscriptionTable subscriptions;
@@ -54,6 +63,7 @@ public final class Relay implements ConnectionHandler {
     this.context = context;
     this.settings = settings;
     this.locator = new PrimaryLocator(context, view, this::followPrimary);
+    this.cacheNodeProbes = new ProbeBatcher(context, locator, CACHE_NODE_PROBE_INTERVAL);
     this.history = new HistoryTracker(context, locator, probe -> startHistory(probe.historyId()));
     this.control = new ControlService(context, view, locator);
     this.subscriptions = new SubscriptionTable(context);
@@ -92,6 +102,8 @@ public final class Relay implements ConnectionHandler {
       case StreamMessage.Subscribe request -> addSubscription(connection, request);
       case StreamMessage.Unsubscribe request ->
           subscriptions.removeSubscription(connection, request.callId());
+      case ControlMessage.ProbeRequest request when isCacheNode(connection) ->
+          control.serveProbe(connection, request.callId(), cacheNodeProbes);
       default -> control.handleMessage(connection, message);
     }
   }
@@ -127,6 +139,13 @@ public final class Relay implements ConnectionHandler {
     } else {
       fanOut.serveSubscription(subscription);
     }
+  }
+
+  private boolean isCacheNode(Connection connection) {
+    return getView()
+        .findMember(connection.getPeerId())
+        .filter(member -> member.role() == Role.CACHE)
+        .isPresent();
   }
 
   private boolean hasReached(LogPosition position) {

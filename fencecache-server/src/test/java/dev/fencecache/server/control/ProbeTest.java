@@ -93,6 +93,34 @@ class ProbeTest {
     assertThat(cluster.getCount("client-1", "probe_failover_rounds_total")).isEqualTo(roundCount);
   }
 
+  @Test
+  void probersDoNotFloodASlowPrimary() {
+    cluster.startRelays();
+    long requestCount = cluster.getCount("primary-1", "probe_requests_total");
+    SimulatedProcess primary = cluster.network.findProcess("primary-1");
+
+    primary.pause();
+    IntStream.range(0, 500).forEach(index -> createProber().probe(recorder));
+    cluster.runMillis(900);
+    primary.resume();
+    cluster.runMillis(50);
+
+    assertThat(outcomes).hasSize(500).containsOnly(0L);
+    assertThat(cluster.getCount("primary-1", "probe_requests_total") - requestCount).isLessThan(30);
+  }
+
+  @Test
+  void proberReachesThePrimaryWhenRelaysAreCutOffFromIt() {
+    cluster.startRelays();
+    cluster.blockPeer("relay-1", "primary-1");
+    cluster.blockPeer("relay-2", "primary-1");
+
+    createProber().probe(recorder);
+    cluster.runMillis(1600);
+
+    assertThat(outcomes).containsExactly(0L);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"primary-3", "replica-1"})
   void locatorFindsSuccessorOfFrozenPrimary(String successorId) {
