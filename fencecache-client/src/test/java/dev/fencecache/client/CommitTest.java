@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitTest {
@@ -156,6 +157,24 @@ class CommitTest {
 
     assertThat(cluster.awaitFailure(client.commitDeleteAsync("a")))
         .isInstanceOf(RequestRejectedException.class);
+    assertThat(cluster.listReceived(OriginMessage.CommitRequest.class)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PERMISSION_DENIED", "INVALID_REQUEST"})
+  void reportsCodeOfRejectedCommitWithoutRetrying(ErrorCode code) {
+    cluster
+        .getPrimary()
+        .refuseRequests(OriginMessage.CommitRequest.class, RequestError.of(code, "the cause"));
+
+    assertThat(cluster.awaitFailure(client.commitValueAsync("a", VALUE)))
+        .hasMessageContaining("the cause")
+        .isInstanceOfSatisfying(
+            RequestRejectedException.class,
+            error -> {
+              assertThat(error.getCode()).isEqualTo(code);
+              assertThat(error.isRetrySafe()).isFalse();
+            });
     assertThat(cluster.listReceived(OriginMessage.CommitRequest.class)).hasSize(1);
   }
 

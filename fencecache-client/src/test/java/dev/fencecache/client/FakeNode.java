@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -33,6 +34,7 @@ final class FakeNode implements ConnectionHandler {
 
   final SimulatedProcess process;
   final List<Message> receivedMessages = new ArrayList<>();
+  final IdentityHashMap<Message, Connection> connectionsByMessage = new IdentityHashMap<>();
   final Map<Key, Answer> entries = new HashMap<>();
 
   /** Returns the error with which to refuse a request, or null to serve it. */
@@ -67,6 +69,7 @@ final class FakeNode implements ConnectionHandler {
   @Override
   public void onMessage(Connection connection, Message message) {
     receivedMessages.add(message);
+    connectionsByMessage.put(message, connection);
     if (message instanceof StreamMessage.Subscribe subscribe) {
       sendBatches(connection, subscribe.callId(), subscribe.after().position());
     }
@@ -160,6 +163,9 @@ final class FakeNode implements ConnectionHandler {
           entry != null
               && (ignoresFloors
                   || (entry.historyId() == get.historyId() && entry.validThrough() >= get.floor()));
+      if (usable && entry.value() != null && entry.value().length > get.maxValueBytes()) {
+        return new CacheMessage.LargeValue(get.callId());
+      }
       return usable
           ? new CacheMessage.Hit(get.callId(), entry)
           : new CacheMessage.LeaseGrant(get.callId(), get.callId(), get.floor(), get.floor());

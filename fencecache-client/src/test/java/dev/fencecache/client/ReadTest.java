@@ -16,6 +16,7 @@ import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.simulatedruntime.SimulatedProcess;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -227,6 +228,33 @@ class ReadTest {
         .isInstanceOf(OverloadedException.class);
     futures.forEach(cluster::awaitResult);
     assertThat(cluster.readText(client, "a")).isEqualTo("old");
+  }
+
+  @Test
+  void readsBinaryKeysAsynchronouslyInOrderWithAnOutcomeForEach() {
+    byte[] firstKey = {(byte) 0xFF, 0};
+    byte[] secondKey = {(byte) 0xFE, 0};
+    cluster.awaitResult(client.commitValueAsync(firstKey, new byte[] {1}));
+    cluster.awaitResult(client.commitValueAsync(secondKey, new byte[] {2}));
+    cluster
+        .getPrimary()
+        .refuseRequests(
+            OriginMessage.ReadRequest.class, RequestError.of(ErrorCode.OVERLOADED, "at capacity"));
+
+    var future =
+        client.getAllBinaryAsync(
+            List.of(
+                secondKey, "stock:1".getBytes(StandardCharsets.UTF_8), new byte[] {0}, firstKey),
+            ReadOptions.defaults());
+    // The call has copied its keys.
+    firstKey[0] = 0;
+    List<KeyResult> results = cluster.awaitResult(future);
+
+    assertThat(results).hasSize(4);
+    assertThat(results.get(0).getResult().getValue()).containsExactly(2);
+    assertThat(results.get(1).getError()).isInstanceOf(OverloadedException.class);
+    assertThat(results.get(2).getResult().isPresent()).isFalse();
+    assertThat(results.get(3).getResult().getValue()).containsExactly(1);
   }
 
   @Test

@@ -10,15 +10,12 @@ import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.runtime.Clock;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps every copy of a key up to date with this client's commits and fills. Confined to the event
  * loop.
  */
 final class CacheUpdater {
-  /** A larger value would delay the urgent message that it shares a write with. */
-  private static final int MAX_DEFERRED_VALUE_BYTES = 32 * 1024;
 
   /** Beyond this rate the serving node, too, gets its message with the next read. */
   private static final int MAX_URGENT_WRITES_PER_SECOND = 200;
@@ -45,16 +42,14 @@ final class CacheUpdater {
 
   /** Offers the fill that {@code filledNode} received to the key's other copies. */
   void copyFill(Key key, SignedAnswer answer, Peer filledNode) {
+    var fill = new CacheMessage.Fill(key, CacheMessage.NO_LEASE, answer);
     int remainingCopyCount = router.getView().copyCount();
     for (Peer node : router.getPreferenceList(key)) {
       if (node.isConnected()
           && remainingCopyCount-- > 0
           && !node.equals(filledNode)
-          && node.isWritable()) {
-        sendMessage(
-            node,
-            new CacheMessage.Fill(key, CacheMessage.NO_LEASE, answer),
-            isLarge(answer.answer().value()));
+          && node.canSend(fill)) {
+        node.deferMessage(fill);
       }
     }
   }
@@ -85,8 +80,8 @@ final class CacheUpdater {
       }
       boolean urgent = serving && urgentWrites.tryAcquire(1);
       boolean keepsValue = remainingCopyCount-- > 0 || serving;
-      if (replace != null && keepsValue && node.isWritable()) {
-        sendMessage(node, replace, urgent || isLarge(write.value()));
+      if (replace != null && keepsValue && node.canSend(replace)) {
+        sendMessage(node, replace, urgent);
       } else if (keepsValue || rank < router.getView().getTrackingCount()) {
         sendMessage(node, delete, urgent);
       }
@@ -99,9 +94,5 @@ final class CacheUpdater {
     } else {
       node.deferMessage(message);
     }
-  }
-
-  private static boolean isLarge(byte @Nullable [] value) {
-    return value != null && value.length > MAX_DEFERRED_VALUE_BYTES;
   }
 }

@@ -15,6 +15,7 @@ abstract class Call extends DeadlineQueue.Entry {
   long callId;
   long sentAtNanos;
   boolean slow;
+  boolean large;
 
   Call(Peer peer) {
     this.peer = peer;

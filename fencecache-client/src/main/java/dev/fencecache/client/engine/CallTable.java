@@ -3,6 +3,7 @@ package dev.fencecache.client.engine;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,12 +45,12 @@ final class CallTable {
     return call;
   }
 
-  /** Removes and returns all calls, oldest first. */
-  List<Call> removeAllCalls() {
+  /** Removes and returns the calls that meet {@code condition}, oldest first. */
+  List<Call> removeCalls(Predicate<Call> condition) {
     List<Call> removed = listCalls();
+    removed.removeIf(condition.negate());
     removed.sort(Comparator.comparingLong(call -> call.callId));
-    calls = new Call[MIN_CAPACITY];
-    callCount = 0;
+    removed.forEach(call -> removeCall(call.callId));
     return removed;
   }
 

@@ -19,6 +19,7 @@ final class EngineComponents {
   final Router router;
   final Revalidator revalidator = new Revalidator();
   final BypassReads bypassReads = new BypassReads();
+  final LargeKeys largeKeys = new LargeKeys();
   final HedgeBudget hedgeBudget;
   final CacheUpdater cacheUpdater;
   final SubmissionQueue readQueue;

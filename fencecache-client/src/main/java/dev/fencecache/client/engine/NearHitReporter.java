@@ -17,9 +17,10 @@ record NearHitReporter(NodeContext context, Router router, Counter hitCounter) {
   }
 
   private void sendSample(Key key) {
+    var sample = new CacheMessage.ReadSample(key);
     for (Peer node : router.getPreferenceList(key)) {
-      if (node.isConnected() && node.isWritable()) {
-        node.deferMessage(new CacheMessage.ReadSample(key));
+      if (node.isConnected() && node.canSend(sample)) {
+        node.deferMessage(sample);
         return;
       }
     }

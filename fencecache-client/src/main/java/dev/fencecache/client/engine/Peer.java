@@ -8,6 +8,7 @@ import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
+import java.util.function.Predicate;
 
 /** The connection to one node, with the calls in progress on it. Confined to the event loop. */
 final class Peer implements ConnectionHandler {
@@ -21,7 +22,9 @@ final class Peer implements ConnectionHandler {
   private final BatchClock clock;
   private final DeadlineQueue deadlines;
   private final LatencyEstimator latency;
+  private final LatencyEstimator largeLatency;
   private final PeerLink link;
+  private final LargeValueLink largeLink;
   private final PeerHealth health;
   private final DeferredMessages deferredMessages;
   private final CallTable calls = new CallTable();
@@ -34,12 +37,14 @@ final class Peer implements ConnectionHandler {
   Peer(NodeContext context, DeadlineQueue deadlines, LatencyEstimator latency, Member member) {
     this.member = member;
     this.latency = latency;
+    this.largeLatency = new LatencyEstimator(Duration.ofNanos(latency.getSlowNanos()));
     this.clock = deadlines.clock;
     this.deadlines = deadlines;
     this.repliedAtNanos = clock.readNanos();
     this.backoffEndNanos = repliedAtNanos;
     this.health = new PeerHealth(context, deadlines, this);
     this.link = new PeerLink(context, member, this);
+    this.largeLink = new LargeValueLink(context, this, link);
     this.deferredMessages = new DeferredMessages(deadlines, link);
   }
 
@@ -82,31 +87,54 @@ final class Peer implements ConnectionHandler {
     return nowNanos - backoffEndNanos < 0;
   }
 
-  boolean isWritable() {
-    return link.isWritable();
+  /** Returns whether the connection that would carry {@code message} is keeping up. */
+  boolean canSend(Message message) {
+    return LargeValueLink.hasLargeValue(message) ? largeLink.isWritable() : link.isWritable();
   }
 
   void sendMessage(Message message) {
-    deferredMessages.sendMessages();
-    link.send(message);
+    if (LargeValueLink.hasLargeValue(message)) {
+      largeLink.sendMessage(message);
+    } else {
+      deferredMessages.sendMessages();
+      link.send(message);
+    }
   }
 
-  /** Sends {@code message} ahead of the next urgent one, or after a short delay. */
+  /** Sends a small {@code message} ahead of the next urgent one, or after a short delay. */
   void deferMessage(Message message) {
-    deferredMessages.addMessage(message);
+    if (LargeValueLink.hasLargeValue(message)) {
+      largeLink.sendMessage(message);
+    } else {
+      deferredMessages.addMessage(message);
+    }
   }
 
   void sendCall(Call call) {
-
-    call.sentAtNanos = clock.readNanos();
-    calls.addCall(call);
-    deadlines.schedule(call, call.sentAtNanos + latency.getSlowNanos());
+    registerCall(call, latency.getSlowNanos());
     sendMessage(call.createRequest());
   }
 
-  /** Ends every call in progress with {@link Call#onLoss}. */
-  private void abandonCalls(String cause) {
-    for (Call call : calls.removeAllCalls()) {
+  /** Sends a call whose reply is expected to have a large value. */
+  void sendLargeCall(Call call) {
+    call.large = true;
+    registerCall(call, largeLatency.getSlowNanos());
+    largeLink.sendMessage(call.createRequest());
+  }
+
+  void abandonLargeCalls() {
+    abandonCalls(call -> call.large, "closed the connection for large values");
+  }
+
+  private void registerCall(Call call, long delayNanos) {
+    call.sentAtNanos = clock.readNanos();
+    calls.addCall(call);
+    deadlines.schedule(call, call.sentAtNanos + delayNanos);
+  }
+
+  /** Ends the calls that meet {@code condition} with {@link Call#onLoss}. */
+  private void abandonCalls(Predicate<Call> condition, String cause) {
+    for (Call call : calls.removeCalls(condition)) {
       deadlines.cancel(call);
       call.onLoss("node=" + member.id() + " " + cause);
     }
@@ -116,7 +144,8 @@ final class Peer implements ConnectionHandler {
     connected = false;
     deferredMessages.sendMessages();
     link.close();
-    abandonCalls("is no longer used");
+    largeLink.close();
+    abandonCalls(call -> true, "is no longer used");
   }
 
   void handleDeadline(Call call) {
@@ -130,6 +159,9 @@ final class Peer implements ConnectionHandler {
       return;
     }
     calls.removeCall(call.callId);
+    if (call.large) {
+      largeLink.closeIfSilentSince(call.sentAtNanos);
+    }
     if (link.isOpen() && repliedAtNanos - call.sentAtNanos < 0) {
       // After a partition, a new connection works long before TCP retransmits on the old one.
       connected = false;
@@ -148,16 +180,21 @@ final class Peer implements ConnectionHandler {
 
   @Override
   public void onMessage(Connection connection, Message message) {
+    repliedAtNanos = clock.readNanos();
+    handleReply(message, repliedAtNanos);
+  }
+
+  void handleReply(Message message, long nowNanos) {
     Call call = calls.removeCall(message.callId());
     if (call == null) {
       return;
     }
     deadlines.cancel(call);
-    repliedAtNanos = clock.readNanos();
     // Pings go mostly to slow peers, which must not raise the threshold that excludes them.
     if (!(message instanceof ControlMessage.Pong)) {
-      congestion.recordReply(latency.isInTail(repliedAtNanos - call.sentAtNanos));
-      latency.recordLatency(repliedAtNanos - call.sentAtNanos);
+      LatencyEstimator estimator = call.large ? largeLatency : latency;
+      congestion.recordReply(estimator.isInTail(nowNanos - call.sentAtNanos));
+      estimator.recordLatency(nowNanos - call.sentAtNanos);
     }
     if (message instanceof ControlMessage.Failure failure) {
       call.onError(failure.error());
@@ -169,6 +206,7 @@ final class Peer implements ConnectionHandler {
   @Override
   public void onClose(Connection connection) {
     connected = false;
-    abandonCalls("is disconnected");
+    largeLink.close();
+    abandonCalls(call -> true, "is disconnected");
   }
 }

@@ -5,6 +5,7 @@ import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SignedAnswer;
@@ -99,7 +100,12 @@ final class ReadOperation extends Operation {
       if (sentAttemptCount++ == 0) {
         engine.hedgeBudget.recordRead();
       }
-      cacheNode.sendCall(new GetCall(cacheNode, floor, priority));
+      var call = new GetCall(cacheNode, floor, priority);
+      if (engine.largeKeys.containsKey(key)) {
+        cacheNode.sendLargeCall(call);
+      } else {
+        cacheNode.sendCall(call);
+      }
     } else if (!directReadPending && !tryFallBackOnNearCache()) {
       directReadPending = true;
       engine.bypassReads.readKey(
@@ -248,14 +254,23 @@ final class ReadOperation extends Operation {
 
     @Override
     Message createRequest() {
-      return new CacheMessage.Get(callId, key, floor.historyId(), floor.position());
+      int maxValueBytes = large ? Limits.MAX_VALUE_BYTES : LargeValueLink.MAX_SMALL_VALUE_BYTES;
+      return new CacheMessage.Get(callId, key, floor.historyId(), floor.position(), maxValueBytes);
     }
 
     @Override
     void onReply(Message reply) {
       if (reply instanceof CacheMessage.Hit hit) {
         pendingAttemptCount--;
+        if (large && !LargeValueLink.isLarge(hit.answer())) {
+          engine.largeKeys.removeKey(key);
+        }
         offerAnswer(hit.answer(), peer);
+      } else if (reply instanceof CacheMessage.LargeValue && !large) {
+        engine.largeKeys.addKey(key);
+        if (!isFinished()) {
+          peer.sendLargeCall(new GetCall(peer, floor, priority));
+        }
       } else if (reply instanceof CacheMessage.LeaseGrant grant) {
         if (isBypass(grant)) {
           engine.counters.bypassReads.increment();
