@@ -166,7 +166,7 @@ public final class ClientEngine {
    * fails, so an answer that is delivered at once should not be checked again.
    */
   public boolean recheck(SessionState session, Key key, Answer answer) {
-    return components.rule.accept(session, key, answer, ReadRequirement.DEFAULT, null)
+    return components.rule.accept(session, key, answer, ReadRequirement.DEFAULT, null, null)
         != FreshnessRule.REJECTED;
   }
 

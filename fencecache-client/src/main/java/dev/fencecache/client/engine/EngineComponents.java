@@ -60,7 +60,8 @@ final class EngineComponents {
       ReadRequirement requirement,
       long nowNanos,
       long nowWallMillis) {
-    long ageNanos = rule.accept(session, key, answer, requirement, null, nowNanos, nowWallMillis);
+    long ageNanos =
+        rule.accept(session, key, answer, requirement, null, null, nowNanos, nowWallMillis);
     if (ageNanos != FreshnessRule.REJECTED) {
       nearHitReporter.recordHit(key);
     }

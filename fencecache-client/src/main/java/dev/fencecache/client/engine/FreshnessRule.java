@@ -30,15 +30,24 @@ final class FreshnessRule {
    * {@link #REJECTED}.
    *
    * @param ownProbe the result of a probe sent after the call began, if there is one
+   * @param earlierFloor at or after a session floor that the key had after the call began
    */
   long accept(
       SessionState session,
       Key key,
       Answer answer,
       ReadRequirement requirement,
-      @Nullable LogPosition ownProbe) {
+      @Nullable LogPosition ownProbe,
+      @Nullable LogPosition earlierFloor) {
     return accept(
-        session, key, answer, requirement, ownProbe, clock.readNanos(), clock.readWallMillis());
+        session,
+        key,
+        answer,
+        requirement,
+        ownProbe,
+        earlierFloor,
+        clock.readNanos(),
+        clock.readWallMillis());
   }
 
   /** The same check, at a time that the caller has just read, within the call being answered. */
@@ -48,6 +57,7 @@ final class FreshnessRule {
       Answer answer,
       ReadRequirement requirement,
       @Nullable LogPosition ownProbe,
+      @Nullable LogPosition earlierFloor,
       long nowNanos,
       long nowWallMillis) {
     ProbeWindow window = prober.getWindow();
@@ -61,7 +71,8 @@ final class FreshnessRule {
                 && ageNanos < ProbeWindow.MAX_SAMPLE_AGE_NANOS);
     return fresh
             && (minimum == null || isProvenThrough(answer, minimum))
-            && session.tryAccept(key, answer, window)
+            && session.tryAccept(
+                key, answer, window, earlierFloor != null && isProvenThrough(answer, earlierFloor))
         ? addClockError(ageNanos)
         : REJECTED;
   }

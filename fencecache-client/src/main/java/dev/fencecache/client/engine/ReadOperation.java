@@ -41,6 +41,10 @@ final class ReadOperation extends Operation {
 
   // Bit i is set once the node at rank i of the preference list has been asked.
   private int triedRanks;
+
+  // The floor of the first attempt. A session that edits or reads the key faster than it is filled
+  // would otherwise reject every answer.
+  private @Nullable LogPosition firstFloor;
   private int rejectionCount;
   private boolean directReadPending;
 
@@ -93,6 +97,9 @@ final class ReadOperation extends Operation {
       return;
     }
     var floor = new LogPosition(window.historyId, Math.max(stalenessFloor, sessionFloor));
+    if (firstFloor == null) {
+      firstFloor = floor;
+    }
     ReadPriority priority = sessionFloor > stalenessFloor ? ReadPriority.HIGH : ReadPriority.NORMAL;
     Peer cacheNode = takeNextCacheNode();
     if (cacheNode != null) {
@@ -170,7 +177,7 @@ final class ReadOperation extends Operation {
     if (isFinished()) {
       return;
     }
-    long ageNanos = engine.rule.accept(session, key, answer, requirement, ownProbe);
+    long ageNanos = engine.rule.accept(session, key, answer, requirement, ownProbe, firstFloor);
     if (ageNanos != FreshnessRule.REJECTED && tryFinish()) {
       if (cacheNode == null) {
         engine.counters.databaseReads.increment();
@@ -201,7 +208,7 @@ final class ReadOperation extends Operation {
     if (answer == null) {
       return false;
     }
-    long ageNanos = engine.rule.accept(session, key, answer, requirement, ownProbe);
+    long ageNanos = engine.rule.accept(session, key, answer, requirement, ownProbe, firstFloor);
     if (ageNanos == FreshnessRule.REJECTED || !tryFinish()) {
       return false;
     }

@@ -42,17 +42,20 @@ public final class SessionState {
   /**
    * Returns whether {@code answer} meets the key's floor, and if so raises the floor to the
    * answer's {@code validFrom}, atomically.
+   *
+   * @param meetsEarlierFloor whether the answer meets a floor that the key had after the call
+   *     began. Later rises come from overlapping calls, which are not ordered
    */
-  boolean tryAccept(Key key, Answer answer, ProbeWindow window) {
+  boolean tryAccept(Key key, Answer answer, ProbeWindow window, boolean meetsEarlierFloor) {
     long stamp = lock.tryOptimisticRead();
     long floor = floors.getFloor(key.getHash());
-    boolean acceptable = isAcceptable(answer, floor);
+    boolean acceptable = isAcceptable(answer, floor, meetsEarlierFloor);
     if (lock.validate(stamp) && (!acceptable || answer.validFrom() <= floor)) {
       return acceptable;
     }
     stamp = lock.writeLock();
     try {
-      acceptable = isAcceptable(answer, floors.getFloor(key.getHash()));
+      acceptable = isAcceptable(answer, floors.getFloor(key.getHash()), meetsEarlierFloor);
       if (acceptable) {
         floors.raiseFloor(key.getHash(), answer.validFrom(), window.getOldestPosition());
       }
@@ -147,8 +150,8 @@ public final class SessionState {
     }
   }
 
-  private boolean isAcceptable(Answer answer, long floor) {
-    return answer.validThrough() >= floor
+  private boolean isAcceptable(Answer answer, long floor, boolean meetsEarlierFloor) {
+    return (answer.validThrough() >= floor || meetsEarlierFloor)
         && answer.historyId() == historyId
         && unverifiedFloor == null;
   }
