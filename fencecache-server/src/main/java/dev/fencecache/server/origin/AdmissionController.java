@@ -23,10 +23,13 @@ final class AdmissionController {
   private static final double RATE_SHARE = 0.99;
   private static final double BURST_SECONDS = 0.08;
 
-  // A queue that has not emptied for this long is no longer absorbing a burst. Waiting in it adds
+  // A queue that has been needed for this long is no longer absorbing a burst. Waiting in it adds
   // latency without adding throughput, so the permitted wait shrinks.
   private static final long STANDING_QUEUE_NANOS = Duration.ofMillis(250).toNanos();
   private static final long STANDING_QUEUE_WAIT_NANOS = Duration.ofMillis(4).toNanos();
+  // Clients that back off let the queue empty briefly, which does not end an overload.
+  private static final long OVERLOAD_END_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final long NEXT_CHUNK_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
   private static final long MIN_TIMER_NANOS = Duration.ofMillis(1).toNanos();
   private static final long MAX_TIMER_NANOS = Duration.ofMillis(10).toNanos();
@@ -80,12 +83,13 @@ final class AdmissionController {
       return;
     }
     long nowNanos = context.getClock().readNanos();
-    if (queue.entries.isEmpty()) {
-      queue.nonEmptySinceNanos = nowNanos;
+    if (queue.entries.isEmpty() && nowNanos - queue.contendedAtNanos > OVERLOAD_END_NANOS) {
+      queue.contendedSinceNanos = nowNanos;
     }
+    queue.contendedAtNanos = nowNanos;
     long waitLimitNanos = Math.min(maxWaitNanos, maxQueueWaitNanos);
     long expectedWaitNanos = bucket.computeWaitNanos(queue.reserve + (double) queuedReadCount);
-    boolean standing = nowNanos - queue.nonEmptySinceNanos > STANDING_QUEUE_NANOS;
+    boolean standing = nowNanos - queue.contendedSinceNanos > STANDING_QUEUE_NANOS;
     if (expectedWaitNanos > waitLimitNanos
         || (standing && expectedWaitNanos > STANDING_QUEUE_WAIT_NANOS)) {
       task.onRefused(createRefusal(queue, expectedWaitNanos));
@@ -175,13 +179,15 @@ final class AdmissionController {
         null);
   }
 
-  private static final class WaitQueue {
+  private final class WaitQueue {
     private final Deque<Entry> entries = new ArrayDeque<>();
     // The number of tokens that this priority must leave in the bucket.
     private final double reserve;
     private final long minRetryMillis;
     private long readCount;
-    private long nonEmptySinceNanos;
+    // When the latest and the first request of an overload found no token.
+    private long contendedAtNanos = context.getClock().readNanos();
+    private long contendedSinceNanos = contendedAtNanos;
 
     WaitQueue(double reserve, long minRetryMillis) {
       this.reserve = reserve;
