@@ -15,15 +15,32 @@ final class LatencyEstimator {
   private static final double MIN_ESTIMATE_NANOS = 1e5;
   private static final double MAX_ESTIMATE_NANOS = 4e8;
 
+  // At high call rates only every nth latency is used, or the estimate would forget a burst of slow
+  // calls before the next. Sampling by time instead would count a whole burst as one call.
+  private static final long SAMPLE_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long RATE_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
   private final long minSlowNanos;
   private double estimateNanos;
+  private int samplingStride = 1;
+  private int latencyCount;
+  private long countedSinceNanos;
 
   LatencyEstimator(Duration minSlowLatency) {
     minSlowNanos = minSlowLatency.toNanos();
     estimateNanos = (double) minSlowNanos / SLOW_FACTOR;
   }
 
-  void recordLatency(long latencyNanos) {
+  void recordLatency(long latencyNanos, long nowNanos) {
+    if (++latencyCount % samplingStride != 0) {
+      return;
+    }
+    long elapsedNanos = Math.abs(nowNanos - countedSinceNanos);
+    if (elapsedNanos > RATE_INTERVAL_NANOS) {
+      samplingStride = 1 + (int) (latencyCount * SAMPLE_INTERVAL_NANOS / elapsedNanos);
+      latencyCount = 0;
+      countedSinceNanos = nowNanos;
+    }
     estimateNanos =
         isInTail(latencyNanos)
             ? Math.min(MAX_ESTIMATE_NANOS, estimateNanos * INCREASE_FACTOR)

@@ -68,13 +68,16 @@ final class NearCacheFeed {
     unsubscribe();
   }
 
+  private long countReads() {
+    ClientCounters counters = engine.counters;
+    return counters.nearCacheHits.getCount()
+        + counters.cacheHits.getCount()
+        + counters.databaseReads.getCount();
+  }
+
   /** Without a stream, charges the records that one would have delivered. */
   private void updateCredit() {
-    ClientCounters counters = engine.counters;
-    long readCount =
-        counters.nearCacheHits.getCount()
-            + counters.cacheHits.getCount()
-            + counters.databaseReads.getCount();
+    long readCount = countReads();
     long earnedCredit = (readCount - previousReadCount) * settings.maxRecordsPerRead() - FIXED_COST;
     previousReadCount = readCount;
     ProbeWindow window = engine.prober.getWindow();
@@ -86,7 +89,7 @@ final class NearCacheFeed {
                   * Math.min(1, estimateRecordsPerPosition()));
     }
     previousPosition = window.getNewestPosition();
-    long savedCredit = Math.max(0, recordCredit);
+    long savedCredit = subscriber == null ? Math.max(0, recordCredit) : recordCredit;
     recordCredit =
         Math.min(
             savedCredit + earnedCredit,
@@ -188,7 +191,7 @@ final class NearCacheFeed {
       receivedRecordCount += batch.records().size();
       receivedPositionCount += batch.completeThrough() - batch.after();
       recordCredit -= batch.records().size();
-      if (recordCredit < 0) {
+      if (recordCredit + (countReads() - previousReadCount) * settings.maxRecordsPerRead() < 0) {
         remainingPauseCount =
             engine.context.getRandom().nextInt(MIN_PAUSE_CHECK_COUNT, 3 * MIN_PAUSE_CHECK_COUNT);
         unsubscribe();

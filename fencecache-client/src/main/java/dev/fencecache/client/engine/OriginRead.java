@@ -201,7 +201,11 @@ abstract class OriginRead extends DeadlineQueue.Entry {
 
     @Override
     Message createRequest() {
-      int maxWaitMillis = replica == null ? PRIMARY_WAIT_MILLIS : REPLICA_WAIT_MILLIS;
+      // Readers can be waiting on the lease of a background read, so it must not queue.
+      int maxWaitMillis =
+          replica == null && priority != ReadPriority.BACKGROUND
+              ? PRIMARY_WAIT_MILLIS
+              : REPLICA_WAIT_MILLIS;
       return new OriginMessage.ReadRequest(
           callId, List.of(key), floor, priority, maxWaitMillis, withProbe);
     }
@@ -296,8 +300,9 @@ abstract class OriginRead extends DeadlineQueue.Entry {
 
     @Override
     void onReply(Message message) {
+      long nowNanos = engine.clock.readNanos();
       // If the primary is no faster, the replicas thereby stop counting as slow.
-      engine.router.getReplicaLatency().recordLatency(engine.clock.readNanos() - sentAtNanos);
+      engine.router.getReplicaLatency().recordLatency(nowNanos - sentAtNanos, nowNanos);
       super.onReply(message);
     }
 

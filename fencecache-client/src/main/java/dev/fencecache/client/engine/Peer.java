@@ -194,7 +194,7 @@ final class Peer implements ConnectionHandler {
     if (!(message instanceof ControlMessage.Pong)) {
       LatencyEstimator estimator = call.large ? largeLatency : latency;
       congestion.recordReply(estimator.isInTail(nowNanos - call.sentAtNanos));
-      estimator.recordLatency(nowNanos - call.sentAtNanos);
+      estimator.recordLatency(nowNanos - call.sentAtNanos, nowNanos);
     }
     if (message instanceof ControlMessage.Failure failure) {
       call.onError(failure.error());
