@@ -72,11 +72,17 @@ groups:
           summary: "{{ $labels.node }} refuses requests with reason={{ $labels.reason }}."
 
       - alert: FenceCacheStoreNearlyFull
-        expr: sum by (node) (fencecache_store_bytes) / max by (node) (jvm_memory_max_bytes{area="heap"}) > 0.6
+        expr: fencecache_store_row_bytes / fencecache_store_row_limit_bytes > 0.85
         for: 5m
         labels: {severity: critical}
         annotations:
-          summary: "The rows of {{ $labels.node }} fill {{ $value | humanizePercentage }} of its heap."
+          summary: "The rows of {{ $labels.node }} fill {{ $value | humanizePercentage }} of their memory limit."
+
+      - alert: FenceCacheSnapshotFailing
+        expr: increase(fencecache_raft_failed_snapshots_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} cannot write a snapshot, so its log keeps growing."
 
       - alert: FenceCacheInternalErrors
         expr: fencecache_internal_errors_total > (fencecache_internal_errors_total offset 10m or 0 * fencecache_ready)

@@ -7,6 +7,7 @@ import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.status.NodeSummary;
 import dev.fencecache.server.admin.KeyStatistics;
@@ -14,11 +15,13 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -128,6 +131,26 @@ class LocalCommandsIT {
       assertThat(hottest.key()).isEqualTo("hot");
       assertThat(client.getStatistics().nearCacheHitCount()).isGreaterThan(100_000);
     }
+  }
+
+  @Test
+  void exportsTheMetricsThatAlertRulesUse() throws IOException {
+    Deployment deployment = cluster.loadDeployment();
+    var exposition = new StringBuilder();
+    for (MemberConfig member : deployment.config().members()) {
+      try (var input = deployment.getAdminUri(member).resolve("/metrics").toURL().openStream()) {
+        exposition.append(new String(input.readAllBytes(), StandardCharsets.UTF_8));
+      }
+    }
+
+    // The excluded metrics exist only in the canary, with TLS, or after an error.
+    List<String> expectedNames =
+        Pattern.compile("fencecache_(?!canary_|certificate_|internal_errors_)\\w+")
+            .matcher(Files.readString(Path.of("../monitoring/alerts.yml")))
+            .results()
+            .map(match -> "\n" + match.group() + "{")
+            .toList();
+    assertThat(exposition).contains(expectedNames);
   }
 
   @Test

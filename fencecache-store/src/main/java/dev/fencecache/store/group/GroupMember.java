@@ -57,6 +57,10 @@ public final class GroupMember extends StoreInstance {
   /** Refuses writes that add data once the rows take {@code byteCount} of memory. */
   public void setMaxRowBytes(long byteCount) {
     maxRowBytes = byteCount;
+    context.getMetrics().registerGauge("store_row_limit_bytes", () -> (double) byteCount);
+    context
+        .getMetrics()
+        .registerGauge("store_row_bytes", () -> (double) getStoreState().estimateRowMemoryBytes());
   }
 
   /** Returns a handler that serves replicas and passes all other messages to {@code next}. */
