@@ -14,7 +14,7 @@ from .record import load_record
 from .recorder import record_run
 from .report import report_record
 
-PARTS = ["store", "postgres", "browser"]
+PARTS = ["store", "postgres", "promotion", "browser"]
 
 
 def main() -> int:
@@ -43,7 +43,7 @@ def main() -> int:
             passed &= check_browser_protection(directory)
         else:
             cluster = Cluster(directory, arguments.settings)
-            passed &= report_record(record_run(cluster, part == "postgres", arguments.phases))
+            passed &= report_record(record_run(cluster, part, arguments.phases))
     return 0 if passed else 1
 
 

@@ -8,7 +8,7 @@ from abc import ABC, abstractmethod
 from collections import deque
 
 from .cluster import DRIVERS, GATEWAYS, Cluster
-from .connections import Connection, JavaConnection
+from .connections import Connection, JavaConnection, expand_body
 from .postgres import Postgres
 from .record import UNCACHED_PREFIX, Call, Record, Write
 
@@ -265,7 +265,7 @@ class SqlActor(Actor):
         if write.body is None:
             return f"DELETE FROM {table} WHERE id = {row_id}"
         return (
-            f"INSERT INTO {table} VALUES ({row_id}, '{write.body}')"
+            f"INSERT INTO {table} VALUES ({row_id}, '{expand_body(write.key, write.body)}')"
             " ON CONFLICT (id) DO UPDATE SET body = excluded.body"
         )
 

@@ -127,8 +127,8 @@ class Cluster:
         prefix = f"fencecache_{name}{{"
         return sum(float(line.split()[-1]) for line in lines if line.startswith(prefix))
 
-    def find_primary(self) -> str:
-        origins = self.list_nodes("primary_group") + self.list_nodes("replica")
+    def find_primary(self, excluded_id: str | None = None) -> str:
+        origins = {*self.list_nodes("primary_group"), *self.list_nodes("replica")} - {excluded_id}
         primaries: list[str] = []
 
         def poll_origins() -> list[str]:

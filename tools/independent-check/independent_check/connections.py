@@ -13,6 +13,8 @@ from .record import Answer, Call, Write
 HOST = "127.0.0.1"
 # Longer than the longest pause.
 SOCKET_TIMEOUT_S = 110
+# Values of about 1 KB, 60 KB and 500 KB.
+BODY_REPETITIONS = {"product:6": 32, "product:7": 2000, "product:8": 16_000}
 JAVA_ERROR_CODES = {
     "CommitOutcomeUnknownException": "INDETERMINATE",
     "FreshnessUnprovenException": "UNAVAILABLE",
@@ -23,9 +25,14 @@ JAVA_ERROR_CODES = {
 }
 
 
+def expand_body(key: str, body: str) -> str:
+    """Repeats `body` for a large key, so that a value mixed from two writes matches neither."""
+    return "~".join([body] * BODY_REPETITIONS.get(key, 1))
+
+
 def encode_value(key: str, body: str) -> str:
     """Returns the row as PostgreSQL's row_to_json prints it."""
-    return f'{{"id":{key.partition(":")[2]},"body":"{body}"}}'
+    return f'{{"id":{key.partition(":")[2]},"body":"{expand_body(key, body)}"}}'
 
 
 def decode_body(key: str, value: bytes | None) -> str | None:
@@ -33,7 +40,7 @@ def decode_body(key: str, value: bytes | None) -> str | None:
     if value is None:
         return None
     text = value.decode(errors="replace")
-    body = text.rpartition(':"')[2][:-2]
+    body = text.rpartition(':"')[2][:-2].partition("~")[0]
     return body if encode_value(key, body) == text else f"malformed value={text}"
 
 

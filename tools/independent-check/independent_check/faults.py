@@ -54,6 +54,7 @@ class FaultInjector:
         if postgres is None:
             return phases | {
                 "wipe_primary": lambda: self.kill_processes([find_primary()], wipe=True),
+                "kill_successor": self.kill_successor_of_paused_primary,
                 "restore_old_disk": self.restore_old_disk,
                 "kill_primary_group": lambda: self.kill_processes(self.members),
             }
@@ -63,6 +64,13 @@ class FaultInjector:
             "crash_postgres": lambda: self.change_history(postgres.crash_primary),
             "promote_standby": lambda: self.change_history(postgres.promote_standby),
             "disable_trigger": lambda: self.disable_trigger(postgres),
+        }
+
+    def list_promotion_phases(self, postgres: Postgres) -> Phases:
+        """These need a cluster of their own, whose standby has not been promoted yet."""
+        return {
+            "no_fault": lambda: time.sleep(3),
+            "promote_and_stop": lambda: self.promote_and_stop_standby(postgres),
         }
 
     def choose_one_per_role(self) -> list[str]:
@@ -90,11 +98,16 @@ class FaultInjector:
             self.cluster.start_driver(driver)
 
     def pause_processes(self, processes: list[str], duration_s: float = FAULT_DURATION_S) -> None:
+        with self.keep_paused(processes):
+            time.sleep(duration_s)
+
+    @contextmanager
+    def keep_paused(self, processes: list[str]) -> Iterator[None]:
         start = time.monotonic()
         try:
             for process in processes:
                 self.cluster.send_signal(process, signal.SIGSTOP)
-            time.sleep(duration_s)
+            yield
         finally:
             for process in processes:
                 self.cluster.send_signal(process, signal.SIGCONT)
@@ -106,6 +119,12 @@ class FaultInjector:
         time.sleep(4)
         self.pause_processes(self.choose_one_per_role(), RETENTION_S + 10)
         self.cluster.accepts_resends = True
+
+    def kill_successor_of_paused_primary(self) -> None:
+        """The next election needs the vote of a member that has just learned that it is deposed."""
+        paused_id = self.cluster.find_primary()
+        self.pause_processes([paused_id])
+        self.kill_processes([self.cluster.find_primary(excluded_id=paused_id)])
 
     def restore_old_disk(self) -> None:
         """Restarts the primary from a copy of its files that lacks the last 3 s of commits."""
@@ -191,6 +210,19 @@ class FaultInjector:
         time.sleep(FAULT_DURATION_S)
         postgres.install_triggers()
         time.sleep(3)
+
+    def promote_and_stop_standby(self, postgres: Postgres) -> None:
+        """No origin sees the promoted server run until it restarts. The old primary never stops."""
+        retained_before, lost_after = postgres.disconnect_standby()
+        with self.keep_paused(self.origins):
+            self.record.history_changes.append(postgres.run_promotion(retained_before, lost_after))
+            postgres.stop_server("standby", "immediate")
+        time.sleep(FAULT_DURATION_S + 3)
+        # A new origin process has no memory of the standby's last answer.
+        self.kill_processes(self.members)
+        time.sleep(FAULT_DURATION_S)
+        postgres.start_server("standby")
+        time.sleep(FAULT_DURATION_S)
 
     def change_history(self, cause_change: Callable[[], HistoryChange]) -> None:
         self.record.history_changes.append(cause_change())

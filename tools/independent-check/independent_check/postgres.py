@@ -90,12 +90,15 @@ class Postgres:
     def stop_servers(self) -> None:
         for name in self.ports:
             if (self.directory / name / "postmaster.pid").exists():
-                self.run_program("pg_ctl", "stop", "-D", name, "-m", "immediate")
+                self.stop_server(name, "immediate")
         shutil.rmtree(self.directory)
+
+    def stop_server(self, name: str, shutdown_mode: str) -> None:
+        self.run_program("pg_ctl", "stop", "-D", name, "-m", shutdown_mode)
 
     def restart_server(self, name: str, shutdown_mode: str) -> float:
         """Returns a time at which the server was down."""
-        self.run_program("pg_ctl", "stop", "-D", name, "-m", shutdown_mode)
+        self.stop_server(name, shutdown_mode)
         stopped_at = time.monotonic()
         self.start_server(name)
         return stopped_at
@@ -106,6 +109,12 @@ class Postgres:
 
     def promote_standby(self) -> HistoryChange:
         """Promotes a standby that lacks the last 2 s of commits. The old primary keeps running."""
+        retained_before, lost_after = self.disconnect_standby()
+        time.sleep(2)
+        return self.run_promotion(retained_before, lost_after)
+
+    def disconnect_standby(self) -> tuple[float, float]:
+        """Returns `retained_before` and `lost_after` for the standby's promotion."""
 
         def wait_for_standby(condition: str) -> None:
             wait_until(lambda: self.run_sql("standby", f"SELECT {condition}") == "t", condition)
@@ -115,8 +124,9 @@ class Postgres:
         wait_for_standby(f"pg_last_wal_receive_lsn() >= '{flushed_lsn}'")
         self.run_sql("standby", "ALTER SYSTEM SET primary_conninfo = ''; SELECT pg_reload_conf()")
         wait_for_standby("count(*) = 0 FROM pg_stat_wal_receiver")
-        lost_after = time.monotonic()
-        time.sleep(2)
+        return retained_before, time.monotonic()
+
+    def run_promotion(self, retained_before: float, lost_after: float) -> HistoryChange:
         start = time.monotonic()
         self.run_sql("standby", "SELECT pg_promote()")
         self.primary = "standby"

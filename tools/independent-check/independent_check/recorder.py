@@ -8,19 +8,19 @@ from contextlib import ExitStack
 
 from .actors import ALL_ENDPOINTS, ALL_KEYS, ClientActor, create_actors
 from .cluster import DRIVERS, Cluster, wait_until
-from .faults import FaultInjector, Phases
+from .faults import FaultInjector
 from .postgres import Postgres
 from .record import Call, Interval, Record, save_record
 
 RECOVERY_TIMEOUT_S = 60
 
 
-def record_run(cluster: Cluster, uses_postgres: bool, phase_names: list[str] | None) -> Record:
+def record_run(cluster: Cluster, part: str, phase_names: list[str] | None) -> Record:
     record = Record()
     with ExitStack() as stack:
         stack.callback(save_record, record, cluster.directory / "record.json")
         postgres, options = None, []
-        if uses_postgres:
+        if part != "store":
             postgres = Postgres()
             stack.callback(postgres.stop_servers)
             options = postgres.start_servers()
@@ -28,7 +28,11 @@ def record_run(cluster: Cluster, uses_postgres: bool, phase_names: list[str] | N
         cluster.start_nodes(*options)
         for driver in DRIVERS:
             cluster.start_driver(driver)
-        phases: Phases = FaultInjector(cluster, record).list_phases(postgres)
+        injector = FaultInjector(cluster, record)
+        if postgres and part == "promotion":
+            phases = injector.list_promotion_phases(postgres)
+        else:
+            phases = injector.list_phases(postgres)
         if unknown_names := set(phase_names or []) - set(phases):
             raise RuntimeError(f"phases={unknown_names} are not among {list(phases)}")
 

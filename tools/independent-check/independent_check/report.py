@@ -1,25 +1,37 @@
 """Prints what a record covers, and its violations."""
 
 from collections import Counter
+from itertools import pairwise
 
 from .checker import Checker
-from .record import Record
+from .record import Interval, Record
 
 MAX_EXAMPLE_COUNT = 3
+
+
+def measure_longest_commit_gap(record: Record, phase: Interval) -> float:
+    """Returns the longest time in `phase` during which the cluster acknowledged no commit."""
+    times = sorted(
+        call.end
+        for call in record.calls
+        if call.is_acknowledged() and call.interface != "sql" and phase.start < call.end < phase.end
+    )
+    return max(end - start for start, end in pairwise([phase.start, *times, phase.end]))
 
 
 def report_record(record: Record) -> bool:
     """Checks the record, and returns whether it has no violation."""
     checker = Checker(record)
     violations = checker.check_record()
-    print(f"{'phase':20}{'answers':>8}{'commits':>8}{'stale':>7}{'max_s':>6}  errors")
+    print(f"{'phase':23}{'answers':>8}{'commits':>8}{'gap_s':>6}{'stale':>7}{'max_s':>6}  errors")
     for phase in record.phases:
         calls = [call for call in record.calls if phase.start <= call.start < phase.end]
         staleness = [checker.staleness_s[call] for call in calls if call in checker.staleness_s]
         errors = Counter(call.error for call in calls if call.error and call.interface != "sql")
         print(
-            f"{phase.name:20}{sum(len(call.answers) for call in calls):8}"
+            f"{phase.name:23}{sum(len(call.answers) for call in calls):8}"
             f"{sum(call.is_acknowledged() for call in calls):8}"
+            f"{measure_longest_commit_gap(record, phase):6.2f}"
             f"{len(staleness):7}{max(staleness, default=0):6.2f}  {dict(errors)}"
         )
     for interface in sorted({call.interface for call in record.calls}):
