@@ -1,0 +1,115 @@
+/*
+ * Probes of a PostgreSQL primary, which is not told when one of its standbys is promoted.
+ *
+ * Property: a probe fails if a promoted standby accepted a write before the probe was called.
+ *
+ * A standby can be promoted, written to, stopped and returned to recovery between any two steps of
+ * a probe. The deployment promotes no standby that the primary lists as excluded, and excludes none
+ * that has been promoted. No step reads a clock.
+ */
+#include "include/choice.pml"
+
+mtype = { UNCHECKED, SIGNAL_SEEN, CONFIRMED, IDLE, CALLED, CHECKING };
+
+typedef Standby {
+  bool running = true;
+  bool has_signal_file = true;
+  bool has_later_timeline; /* Its history file and its control file show this. */
+  bool writable;
+  bool excluded;           /* The row on the primary. */
+  bool skipped;            /* The origin's copy of that row. */
+  mtype evidence = UNCHECKED
+}
+
+Standby standbys[STANDBY_COUNT];
+mtype probe = IDLE;
+
+/* The checker's record. */
+bool has_write, write_precedes_probe;
+
+byte i; /* The argument of the current step. */
+
+#define STANDBY standbys[i]
+#define WAS_PROMOTED (!STANDBY.has_signal_file || STANDBY.has_later_timeline)
+
+#ifdef MUTANT_TIMELINE_IGNORED
+#define IS_ON_PRIMARY_TIMELINE true
+#else
+#define IS_ON_PRIMARY_TIMELINE !STANDBY.has_later_timeline
+#endif
+
+/* PostgreSQL changes both files durably before it accepts a write. */
+inline advance_promotion() {
+  if
+  :: STANDBY.has_signal_file -> STANDBY.has_signal_file = false
+  :: !STANDBY.has_signal_file && !STANDBY.has_later_timeline -> STANDBY.has_later_timeline = true
+  :: !STANDBY.has_signal_file && STANDBY.has_later_timeline -> STANDBY.writable = true
+  fi
+}
+
+inline read_exclusions() {
+  for (i : 0 .. STANDBY_COUNT - 1) {
+    STANDBY.skipped = STANDBY.excluded
+  }
+}
+
+inline call_probe() {
+  probe = CALLED;
+  write_precedes_probe = has_write;
+#ifndef MUTANT_EARLIER_CHECK_REUSED
+  for (i : 0 .. STANDBY_COUNT - 1) {
+    STANDBY.evidence = UNCHECKED
+  }
+#endif
+}
+
+inline check_standby() {
+  if
+  :: STANDBY.running && !STANDBY.writable && IS_ON_PRIMARY_TIMELINE -> STANDBY.evidence = CONFIRMED
+  :: STANDBY.evidence == UNCHECKED && STANDBY.has_signal_file -> STANDBY.evidence = SIGNAL_SEEN
+  :: STANDBY.evidence == SIGNAL_SEEN && IS_ON_PRIMARY_TIMELINE -> STANDBY.evidence = CONFIRMED
+#ifdef MUTANT_REFUSAL_AS_EVIDENCE
+  :: !STANDBY.running -> STANDBY.evidence = CONFIRMED
+#endif
+  :: skip /* The check fails. */
+  fi
+}
+
+inline finish_probe() {
+  for (i : 0 .. STANDBY_COUNT - 1) {
+    if
+    :: !STANDBY.skipped && STANDBY.evidence != CONFIRMED -> probe = IDLE
+    :: else
+    fi
+  }
+  if
+  :: probe == CHECKING -> assert(!write_precedes_probe)
+  :: else
+  fi;
+  probe = IDLE
+}
+
+active proctype deployment() {
+  do
+  :: atomic {
+       choose_value(i, 0, STANDBY_COUNT - 1);
+       if
+       :: STANDBY.running && !STANDBY.excluded -> advance_promotion()
+       :: STANDBY.writable -> has_write = true
+       :: STANDBY.running = !STANDBY.running; STANDBY.writable = false
+       :: !STANDBY.running -> STANDBY.has_signal_file = true /* It will restart in recovery. */
+       :: !WAS_PROMOTED -> STANDBY.excluded = !STANDBY.excluded
+       :: probe == IDLE -> call_probe()
+#ifdef MUTANT_EXCLUSIONS_CACHED
+       :: read_exclusions()
+       :: probe == CALLED -> probe = CHECKING
+#else
+       :: probe == CALLED -> read_exclusions(); probe = CHECKING
+#endif
+       :: check_standby()
+       :: probe == CHECKING -> finish_probe()
+       fi;
+       i = 0
+     }
+  od
+}
