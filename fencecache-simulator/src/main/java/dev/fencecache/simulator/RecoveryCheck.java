@@ -68,12 +68,22 @@ final class RecoveryCheck {
     long head = cluster.getBackend().getHead().position();
     network.runFor(ROUND_INTERVAL);
     return cluster.getView().members().stream()
-        .filter(member -> readPosition(member) < head)
-        .findFirst()
-        .map(
-            member ->
-                "node=%s is at position=%d, behind head=%d"
-                    .formatted(member.id(), readPosition(member), head));
+        .flatMap(member -> findNodeDefect(member, head).stream())
+        .findFirst();
+  }
+
+  private Optional<String> findNodeDefect(Member member, long head) {
+    if (readPosition(member) < head) {
+      return Optional.of(
+          "node=%s is at position=%d, behind head=%d"
+              .formatted(member.id(), readPosition(member), head));
+    }
+    long viewVersion = cluster.getNodeView(member.id()).version();
+    if (viewVersion < cluster.getView().version()) {
+      return Optional.of(
+          "node=%s has the outdated view_version=%d".formatted(member.id(), viewVersion));
+    }
+    return Optional.empty();
   }
 
   /** Commits, then reads repeatedly; every call must succeed, and some read must hit a cache. */

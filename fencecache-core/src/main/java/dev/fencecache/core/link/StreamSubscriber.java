@@ -33,6 +33,7 @@ public final class StreamSubscriber {
   private static final int MIN_SILENCE_CHECK_COUNT = 3;
   private static final int MAX_SILENCE_CHECK_COUNT = 16;
   private static final int STANDBY_QUERY_CHECK_COUNT = 2;
+  private static final int VIEW_WATCH_CHECK_COUNT = 8;
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
   private final NodeContext context;
@@ -54,6 +55,7 @@ public final class StreamSubscriber {
   private int standbyIndex;
   private int standbyCheckCount;
   private int silentCheckCount;
+  private int checkCount;
   private int consecutiveFailureCount;
   private boolean truncated;
   private boolean newStreamAllowed;
@@ -170,6 +172,9 @@ public final class StreamSubscriber {
   private void checkSource() {
     if (subscription == null) {
       return;
+    }
+    if (++checkCount % VIEW_WATCH_CHECK_COUNT == 0) {
+      subscription.link().send(new ControlMessage.WatchView(viewVersion));
     }
     // The timeout grows once every source has failed, so that slow links still get a stream.
     int maxCheckCount =

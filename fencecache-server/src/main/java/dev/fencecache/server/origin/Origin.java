@@ -74,7 +74,7 @@ public final class Origin implements ConnectionHandler {
   public void start() {
     database.setStateListener(this::handleStateChange);
     handleStateChange();
-    viewPublisher.updateWatchedMembers();
+    viewPublisher.start();
     heartbeats.scheduleHeartbeat();
   }
 

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class ViewPublisher implements AdmissionController.Task, ConnectionHandler {
   private static final long RELOAD_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
+  // A watch has no other traffic, so only a renewal reveals that its peer's host has restarted.
+  private static final long WATCH_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
   private final NodeContext context;
   private final Database database;
   private final RequestGate gate;
@@ -51,6 +54,11 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
     this.gate = gate;
     this.admission = admission;
     this.control = control;
+  }
+
+  void start() {
+    updateWatchedMembers();
+    context.scheduleRepeating(WATCH_INTERVAL_NANOS, this::renewWatches);
   }
 
   void loadViewIfWritten(OutboxBatch batch) {
@@ -78,6 +86,14 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
     if (!members.equals(links.stream().map(PeerLink::getMember).toList())) {
       links.forEach(PeerLink::close);
       links = members.stream().map(member -> new PeerLink(context, member, this)).toList();
+    }
+  }
+
+  private void renewWatches() {
+    for (PeerLink link : links) {
+      if (link.isWritable()) {
+        link.send(new ControlMessage.WatchView(control.getView().version()));
+      }
     }
   }
 

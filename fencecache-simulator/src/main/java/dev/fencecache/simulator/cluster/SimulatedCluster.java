@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -45,6 +46,7 @@ public final class SimulatedCluster {
   // Each node restarts with the view that it was first started with, as from a configuration file.
   private final Map<String, ClusterView> configuredViews = new LinkedHashMap<>();
   private final Map<String, SimulatedClient> clients = new TreeMap<>();
+  private final Map<String, Supplier<ClusterView>> viewSuppliers = new HashMap<>();
   private final Map<String, Database> databases = new HashMap<>();
   private final Map<String, Long> endedProcessCounts = new TreeMap<>();
   private ClusterView view;
@@ -111,6 +113,11 @@ public final class SimulatedCluster {
   /** Returns the database instance of the latest incarnation of an origin. */
   public Database getDatabase(String id) {
     return requireNonNull(databases.get(id));
+  }
+
+  /** Returns the view of the latest incarnation of a node. */
+  public ClusterView getNodeView(String id) {
+    return requireNonNull(viewSuppliers.get(id)).get();
   }
 
   public Optional<SimulatedProcess> findProcess(String id) {
@@ -197,16 +204,19 @@ public final class SimulatedCluster {
     if (role == Role.CACHE) {
       var cache = new CacheNode(process, configuredView, signer, plan.cache());
       process.listen(cache);
+      viewSuppliers.put(process.getNodeId(), cache::getView);
       cache.start();
     } else if (role == Role.RELAY) {
       var relay = new Relay(process, configuredView, plan.relay());
       process.listen(relay);
+      viewSuppliers.put(process.getNodeId(), relay::getView);
       relay.start();
     } else {
       DatabaseBackend.Instance instance = backend.openInstance(process, role, configuredView);
       var origin = new Origin(process, configuredView, instance.database(), signer, plan.origin());
       databases.put(process.getNodeId(), instance.database());
       process.listen(instance.handlerWrapper().apply(origin));
+      viewSuppliers.put(process.getNodeId(), origin::getView);
       origin.start();
     }
   }
