@@ -1,5 +1,6 @@
 package dev.fencecache.cli;
 
+import dev.fencecache.cli.bench.BenchCoresCommand;
 import dev.fencecache.cli.bench.BenchOperationsCommand;
 import dev.fencecache.cli.bench.BenchPeersCommand;
 import dev.fencecache.cli.postgres.BenchPostgresCommand;
@@ -13,6 +14,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       BenchPeersCommand.class,
       BenchOperationsCommand.class,
+      BenchCoresCommand.class,
       BenchStoreCommand.class,
       BenchPostgresCommand.class,
       BenchRelayCommand.class,

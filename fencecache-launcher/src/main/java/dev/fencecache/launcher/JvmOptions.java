@@ -25,6 +25,9 @@ public final class JvmOptions {
           "-Dorg.slf4j.simpleLogger.showShortLogName=true",
           "-Dorg.slf4j.simpleLogger.log.org.apache.ratis=warn");
 
+  /** The event loop count of a cache node, whose own JVM is told that it has one processor. */
+  public static final String CACHE_THREADS_PROPERTY = "fencecache.cache.threads";
+
   private JvmOptions() {}
 
   public static List<String> create(ClusterConfig config, Role role) {
@@ -60,6 +63,11 @@ public final class JvmOptions {
         options.add("-XX:TieredStopAtLevel=1");
       }
       options.addAll(AotCache.getOptions(List.copyOf(options), config.tls()));
+      options.add(
+          "-D"
+              + CACHE_THREADS_PROPERTY
+              + "="
+              + config.computeCacheThreads(Runtime.getRuntime().availableProcessors()));
     }
     options.addAll(config.jvmOptions().getOrDefault(role, List.of()));
     return options;

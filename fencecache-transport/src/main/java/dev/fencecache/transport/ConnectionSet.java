@@ -1,8 +1,8 @@
 package dev.fencecache.transport;
 
+import dev.fencecache.core.codec.MessageCodec;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.metrics.Metrics;
-import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -21,13 +21,12 @@ final class ConnectionSet {
   private static final long WARNING_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private final PacedEventLoop eventLoop;
   private final int loopIndex;
-  private final TransportSettings settings;
   private final Metrics metrics;
   private final Set<NettyConnection> connections = new HashSet<>();
   private final ArrayDeque<NettyConnection> flushQueue = new ArrayDeque<>();
 
   private final BufferCache buffers = new BufferCache();
-  private int acceptedCount;
+  private long maxBufferedBytes;
   // The sum of each connection's last measurement; an overestimate, since sockets drain unobserved.
   private long bufferedBytes;
   private long lastWarningNanos = System.nanoTime() - WARNING_INTERVAL_NANOS;
@@ -37,7 +36,7 @@ final class ConnectionSet {
       PacedEventLoop eventLoop, int loopIndex, TransportSettings settings, Metrics metrics) {
     this.eventLoop = eventLoop;
     this.loopIndex = loopIndex;
-    this.settings = settings;
+    this.maxBufferedBytes = settings.maxBufferedBytes();
     this.metrics = metrics;
   }
 
@@ -62,23 +61,9 @@ final class ConnectionSet {
     bufferedBytes += connection.measureBufferGrowth();
   }
 
-  /**
-   * Counts {@code channel} against the connection limit until it closes; returns false at the
-   * limit.
-   */
-  boolean tryAccept(Channel channel) {
-    if (acceptedCount >= settings.maxConnectionCount()) {
-      reportDroppedConnection(
-          "connection_limit",
-          String.valueOf(channel.remoteAddress()),
-          "max_connection_count=" + acceptedCount + " is reached");
-      return false;
-    }
-    if (acceptedCount++ == 0) {
-      metrics.registerGauge("connected_clients", () -> acceptedCount);
-    }
-    channel.closeFuture().addListener(closed -> acceptedCount--);
-    return true;
+  /** Lowers the buffer limit to this loop's share, but not below the largest message. */
+  void divideBufferLimit(int loopCount) {
+    maxBufferedBytes = Math.max(MessageCodec.MAX_MESSAGE_BYTES, maxBufferedBytes / loopCount);
   }
 
   /** Flushes {@code connection} at the end of this event loop iteration. */
@@ -101,16 +86,15 @@ final class ConnectionSet {
    */
   void enforceBufferLimit(NettyConnection changed) {
     bufferedBytes += changed.measureBufferGrowth();
-    if (bufferedBytes <= settings.maxBufferedBytes()) {
+    if (bufferedBytes <= maxBufferedBytes) {
       return;
     }
     for (NettyConnection connection : connections) {
       bufferedBytes += connection.measureBufferGrowth();
     }
-    while (bufferedBytes > settings.maxBufferedBytes()) {
+    while (bufferedBytes > maxBufferedBytes) {
       Collections.max(connections, Comparator.comparingLong(NettyConnection::getMeasuredBytes))
-          .abort(
-              "buffer_limit", "max_buffered_bytes=" + settings.maxBufferedBytes() + " is exceeded");
+          .abort("buffer_limit", "max_buffered_bytes=" + maxBufferedBytes + " is exceeded");
     }
   }
 

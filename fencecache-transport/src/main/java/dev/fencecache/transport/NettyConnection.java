@@ -73,7 +73,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private @Nullable Channel channel;
   private @Nullable DirectSocket socket;
   private State state = State.HANDSHAKE;
-  private String peerId;
+  private volatile String peerId;
   private Set<Permission> permissions = Set.of();
   private int maxFrameBytes = Handshake.MAX_FRAME_BYTES;
   private long measuredBytes;

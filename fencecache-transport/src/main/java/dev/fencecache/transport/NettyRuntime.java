@@ -20,6 +20,8 @@ import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -27,6 +29,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -37,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * and clocks.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Channel failures reach the pipeline's handlers.
-public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
+public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
   private static final int CONNECT_TIMEOUT_MILLIS = 1500;
 
   private final String nodeId;
@@ -49,6 +52,8 @@ public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
   // Name resolution blocks, so it stays off the event loop.
   private final ExecutorService resolver =
       Executors.newFixedThreadPool(2, new DefaultThreadFactory("fencecache-resolver", true));
+  private final AtomicInteger adoptedCount = new AtomicInteger();
+  private volatile List<NettyRuntime> workers = List.of();
   private volatile boolean domainSocketsEnabled;
   private volatile InjectedFaults faults = InjectedFaults.NONE;
 
@@ -72,22 +77,42 @@ public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
   }
 
   /**
-   * Serves the cluster protocol and returns the bound address. Blocks, so call it off the event
-   * loop.
+   * Returns a context that spreads one state machine's connections over {@code loopCount} event
+   * loops: this one, and new ones that share its faults and limits and close with it. Call it once,
+   * off the event loop.
    */
-  public InetSocketAddress listen(InetSocketAddress address, ConnectionHandler handler) {
-    return listen(address, handler, () -> this);
+  public ServerContext createPool(int loopCount) {
+    if (loopCount == 1) {
+      return this;
+    }
+    var loops = new ArrayList<>(List.of(this));
+    while (loops.size() < loopCount) {
+      loops.add(new NettyRuntime(nodeId, settings, metrics, loops.size()));
+    }
+    loops.forEach(loop -> loop.execute(() -> loop.connections.divideBufferLimit(loopCount)));
+    workers = List.copyOf(loops.subList(1, loopCount));
+    setFaults(faults);
+    return new EventLoopPool(loops);
   }
 
-  /** Like the public form, with each connection on the runtime that {@code selector} returns. */
-  InetSocketAddress listen(
-      InetSocketAddress address, ConnectionHandler handler, Supplier<NettyRuntime> selector) {
+  @Override
+  public InetSocketAddress listen(InetSocketAddress address, ConnectionHandler handler) {
+    return bindListeners(address, channel -> adoptChannel(channel, handler));
+  }
+
+  /** Passes each accepted channel within the connection limit to {@code adopter}. */
+  InetSocketAddress bindListeners(InetSocketAddress address, Consumer<Channel> adopter) {
     settings.accessPolicy().checkListenAddress(address);
+    metrics.registerGauge("connected_clients", this::countClients);
     Consumer<Channel> acceptor =
         channel -> {
-          if (connections.tryAccept(channel)) {
-            selector.get().adoptChannel(channel, handler);
+          if (countClients() < settings.maxConnectionCount()) {
+            adopter.accept(channel);
           } else {
+            connections.reportDroppedConnection(
+                "connection_limit",
+                String.valueOf(channel.remoteAddress()),
+                "max_connection_count=" + settings.maxConnectionCount() + " is reached");
             channel.unsafe().closeForcibly();
           }
         };
@@ -100,7 +125,19 @@ public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
     return boundAddress;
   }
 
-  private void adoptChannel(Channel accepted, ConnectionHandler handler) {
+  private int countClients() {
+    return getAdoptedCount() + workers.stream().mapToInt(NettyRuntime::getAdoptedCount).sum();
+  }
+
+  /** Returns how many accepted channels this event loop serves. Thread-safe. */
+  int getAdoptedCount() {
+    return adoptedCount.get();
+  }
+
+  /** Serves an accepted channel on this event loop. Thread-safe. */
+  void adoptChannel(Channel accepted, ConnectionHandler handler) {
+    adoptedCount.incrementAndGet();
+    accepted.closeFuture().addListener(closed -> adoptedCount.decrementAndGet());
     registerChannel(
         accepted,
         channel -> {
@@ -189,7 +226,7 @@ public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
     };
   }
 
-  /** Runs {@code supplier} on the event loop and waits for its result or exception. Thread-safe. */
+  @Override
   public <T> T call(Supplier<T> supplier) {
     return eventLoop.inEventLoop()
         ? supplier.get()
@@ -219,6 +256,7 @@ public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
   public void setFaults(InjectedFaults faults) {
     this.faults = faults;
     execute(connections::requestFlushOfAll);
+    workers.forEach(worker -> worker.setFaults(faults));
   }
 
   /**
@@ -302,6 +340,7 @@ public final class NettyRuntime implements NodeContext, Clock, AutoCloseable {
   /** Flushes and closes all connections and stops the event loop. Thread-safe and idempotent. */
   @Override
   public void close() {
+    workers.forEach(NettyRuntime::close);
     execute(
         () -> {
           eventLoop.shutdownGracefully(0, 2, TimeUnit.SECONDS);

@@ -45,6 +45,10 @@ public final class BenchmarkCluster implements AutoCloseable {
 
   /** Starts a cluster in a temporary directory, which {@link #close} deletes. */
   public BenchmarkCluster(CpuLayout layout, long cacheMemoryBytes, boolean tls) {
+    this(layout, cacheMemoryBytes, tls, 1);
+  }
+
+  public BenchmarkCluster(CpuLayout layout, long cacheMemoryBytes, boolean tls, int cacheThreads) {
     this.layout = layout;
     cluster =
         LocalCluster.create(
@@ -55,6 +59,7 @@ public final class BenchmarkCluster implements AutoCloseable {
                 .primaryReadsPerS(100_000_000)
                 .storeHeap(new ByteSize(Math.max(4L << 30, 2 * cacheMemoryBytes)))
                 .cacheMemory(new ByteSize(cacheMemoryBytes))
+                .cacheThreads(cacheThreads)
                 .tls(tls),
             Lifetime.OWNED);
     // An interrupted benchmark would otherwise leave gigabytes of log behind.

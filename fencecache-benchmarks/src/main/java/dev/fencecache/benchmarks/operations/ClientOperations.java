@@ -69,14 +69,18 @@ record ClientOperations(FenceCacheClient client, Dataset rows) {
               int id = rows.drawUniformId();
               client.commitValue(rows.formatKey(id), drawValue(id));
             }),
-        new Operation(
-            "commit_async",
-            1,
-            computeInFlightCount(1),
-            () -> {
-              int id = rows.drawUniformId();
-              return client.commitValueAsync(rows.formatKey(id), drawValue(id));
-            }));
+        createAsyncCommit());
+  }
+
+  Operation createAsyncCommit() {
+    return new Operation(
+        "commit_async",
+        1,
+        computeInFlightCount(1),
+        () -> {
+          int id = rows.drawUniformId();
+          return client.commitValueAsync(rows.formatKey(id), drawValue(id));
+        });
   }
 
   private int computeInFlightCount(int keyCount) {

@@ -29,6 +29,12 @@ record Operation(
         });
   }
 
+  /** Runs {@link #repeatCalls} on a new thread. */
+  CompletableFuture<Histogram> repeatInBackground(Duration duration) {
+    return CompletableFuture.supplyAsync(
+        () -> repeatCalls(duration, Long.MAX_VALUE), Thread.ofPlatform().daemon()::start);
+  }
+
   /** Returns the latencies, in nanoseconds, of the calls started within {@code duration}. */
   Histogram repeatCalls(Duration duration, long maxCallCount) {
     var latencies = new ConcurrentHistogram(3);

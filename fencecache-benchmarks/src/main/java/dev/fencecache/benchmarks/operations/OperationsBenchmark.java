@@ -11,7 +11,6 @@ import dev.fencecache.core.data.Limits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -20,7 +19,7 @@ import org.HdrHistogram.Histogram;
 /** Times each kind of call at several value sizes, and prints one line per measurement. */
 public final class OperationsBenchmark {
   private static final String HEADER =
-      "operation             bytes cores    keys/s   p50_us   p99_us | cpu_us/key: client    cache  gateway database";
+      "operation             bytes    keys/s   p50_us   p99_us | cpu_us/key: client    cache  gateway database";
   private static final int MAX_ROW_COUNT = 50_000;
   private static final int SMALL_VALUE_BYTES = 100;
   private static final int MIXED_ROW_COUNT = 16;
@@ -28,16 +27,11 @@ public final class OperationsBenchmark {
   /**
    * What to measure.
    *
-   * @param coreCounts the cache node's CPU counts; beyond the first, only for asynchronous reads
    * @param tableBytes the size of the rows of each value size
    * @param duration the length of each measurement
    */
   public record Settings(
-      List<Integer> valueSizes,
-      List<Integer> coreCounts,
-      long tableBytes,
-      boolean tls,
-      Duration duration) {}
+      List<Integer> valueSizes, long tableBytes, boolean tls, Duration duration) {}
 
   private final Settings settings;
   private final BenchmarkCluster cluster;
@@ -76,23 +70,13 @@ public final class OperationsBenchmark {
     int rowCount = Math.clamp(settings.tableBytes() / valueBytes, 1, MAX_ROW_COUNT);
     Dataset rows = commitRows("size", rowCount, valueBytes);
     var operations = new ClientOperations(client, rows);
-    int coreCount = settings.coreCounts().getFirst();
     measureCalls(
         operations.createAsyncGet("get_async_miss", new AtomicInteger()::getAndIncrement),
         valueBytes,
-        coreCount,
         rowCount);
     cluster.readRows(rows);
     operations.listReads().forEach(read -> measureCalls(read, valueBytes));
-    settings.coreCounts().stream()
-        .skip(1)
-        .forEach(
-            count ->
-                measureCalls(
-                    operations.createAsyncGet("get_async", rows::drawUniformId),
-                    valueBytes,
-                    count,
-                    Long.MAX_VALUE));
+
     Dataset hotRows = rows.selectFirstRows(Math.ceilDiv(rowCount, 50));
     try (FenceCacheClient nearClient =
             BenchmarkCluster.connectClient(
@@ -118,10 +102,7 @@ public final class OperationsBenchmark {
       for (boolean sameClient : List.of(false, true)) {
         Operation largeGet =
             new ClientOperations(sameClient ? client : otherClient, largeRows).createGet("get");
-        var background =
-            CompletableFuture.supplyAsync(
-                () -> largeGet.repeatCalls(settings.duration(), Long.MAX_VALUE),
-                Thread.ofPlatform().daemon()::start);
+        var background = largeGet.repeatInBackground(settings.duration());
         measureCalls(
             new ClientOperations(client, smallRows)
                 .createGet(sameClient ? "get_beside_own_1m" : "get_beside_1m"),
@@ -139,15 +120,15 @@ public final class OperationsBenchmark {
   }
 
   private void measureCalls(Operation operation, int valueBytes) {
-    measureCalls(operation, valueBytes, settings.coreCounts().getFirst(), Long.MAX_VALUE);
+    measureCalls(operation, valueBytes, Long.MAX_VALUE);
   }
 
-  private void measureCalls(Operation operation, int valueBytes, int coreCount, long maxCallCount) {
+  private void measureCalls(Operation operation, int valueBytes, long maxCallCount) {
     if (warmup) {
       operation.repeatCalls(settings.duration(), maxCallCount);
       return;
     }
-    cluster.pinNodes(coreCount);
+    cluster.pinNodes(1);
     List<CpuMeter> meters =
         Stream.of(
                 List.of(ProcessHandle.current()),
@@ -163,10 +144,9 @@ public final class OperationsBenchmark {
         new StringBuilder(
             String.format(
                 Locale.ROOT,
-                "%-19s %7d %5d %9.0f %8.1f %8.1f |          ",
+                "%-19s %7d %9.0f %8.1f %8.1f |          ",
                 operation.name(),
                 valueBytes,
-                coreCount,
                 keyCount * 1e9 / (double) (System.nanoTime() - startNanos),
                 (double) latencies.getValueAtPercentile(50) / 1e3,
                 (double) latencies.getValueAtPercentile(99) / 1e3));

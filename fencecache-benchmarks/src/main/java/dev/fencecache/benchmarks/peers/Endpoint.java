@@ -1,6 +1,5 @@
 package dev.fencecache.benchmarks.peers;
 
-import dev.fencecache.benchmarks.harness.CpuLayout;
 import dev.fencecache.benchmarks.harness.Dataset;
 import dev.fencecache.benchmarks.harness.LoadThreads;
 import dev.fencecache.launcher.process.CpuScheduling;
@@ -26,12 +25,12 @@ record Endpoint(String name, ProcessHandle process, int port, WireProtocol proto
    * Reads uniformly drawn rows in batches of {@code depth} per connection, and returns the hit
    * count.
    */
-  long runReadLoad(Dataset rows, int depth, Duration duration, CpuLayout layout) {
-    int threadCount = layout.getClientCpuCount();
+  long runReadLoad(Dataset rows, int depth, Duration duration, BitSet clientCpus) {
+    int threadCount = clientCpus.cardinality();
     return LoadThreads.sumResults(
         threadCount,
         () -> {
-          CpuScheduling.pinCurrentThread(layout.getClientCpus());
+          CpuScheduling.pinCurrentThread(clientCpus);
           List<BatchConnection> connections =
               Stream.generate(() -> new BatchConnection(port, protocol, rows))
                   .limit(CONNECTION_COUNT / threadCount)

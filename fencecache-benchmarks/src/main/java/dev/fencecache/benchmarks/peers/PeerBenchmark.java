@@ -69,7 +69,7 @@ public final class PeerBenchmark {
 
   private Comparison compareSpeed(ComparisonKind kind) {
     cluster.unpinNodes();
-    fillNode();
+    fillNode(cluster, node, rows);
     // A cache node's entries are on huge pages, and a gateway's heap is not.
     boolean hugePages = kind != ComparisonKind.GATEWAY_RESP;
     try (var valkey =
@@ -87,7 +87,7 @@ public final class PeerBenchmark {
   }
 
   /** Repeats the reads because a client that finds the node slow bypasses it without a fill. */
-  private void fillNode() {
+  static void fillNode(BenchmarkCluster cluster, Endpoint node, Dataset rows) {
     for (int passCount = 0;
         node.findCachedIds(rows).cardinality() < rows.getRowCount();
         passCount++) {
@@ -172,7 +172,8 @@ public final class PeerBenchmark {
   private Contender.Run measureHitRate(
       Endpoint endpoint, Dataset readRows, int depth, Duration duration) {
     var meter = new CpuMeter(List.of(endpoint.process()));
-    long hitCount = endpoint.runReadLoad(readRows, depth, duration, settings.layout());
+    long hitCount =
+        endpoint.runReadLoad(readRows, depth, duration, settings.layout().getClientCpus());
     double cpuMicros = meter.readNonzeroMicros();
     return new Contender.Run(
         (double) hitCount * 1e6 / cpuMicros,

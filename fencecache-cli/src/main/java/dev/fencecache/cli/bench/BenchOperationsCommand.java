@@ -24,13 +24,6 @@ public final class BenchOperationsCommand implements Callable<Integer> {
   List<Integer> valueSizes =
       new ArrayList<>(List.of(100, 1024, 100 * 1024, Limits.MAX_VALUE_BYTES));
 
-  @Option(
-      names = "--cores",
-      split = ",",
-      paramLabel = "COUNT",
-      description = "CPU counts of the cache node.")
-  List<Integer> coreCounts = new ArrayList<>(List.of(1, 2, 4, 8));
-
   @Option(names = "--table-size", description = "Total size of the rows of each value size.")
   ByteSize tableSize = ByteSize.ofMebibytes(64);
 
@@ -43,17 +36,11 @@ public final class BenchOperationsCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     valueSizes.forEach(size -> Limits.checkRange("--value-bytes", size, 1, Limits.MAX_VALUE_BYTES));
-    coreCounts.forEach(count -> Limits.checkRange("--cores", count, 1, 1024));
     Limits.checkRange("--table-size", tableSize.byteCount(), 1, 1L << 30);
     Limits.checkRange("--run-ms", runMillis, 10, 600_000);
-    int availableCount = Runtime.getRuntime().availableProcessors();
     OperationsBenchmark.runBenchmark(
         new OperationsBenchmark.Settings(
-            valueSizes,
-            coreCounts.stream().map(count -> Math.min(count, availableCount)).distinct().toList(),
-            tableSize.byteCount(),
-            tls,
-            Duration.ofMillis(runMillis)),
+            valueSizes, tableSize.byteCount(), tls, Duration.ofMillis(runMillis)),
         console.getOut()::println);
     return ExitCode.OK;
   }

@@ -56,6 +56,15 @@ class BenchCommandsIT {
   }
 
   @Test
+  void verifiesEveryHitOfANodeWithTwoEventLoops() {
+    assertThat(
+            CommandResult.runCommand(
+                    "bench", "cores", "--cores=2", "--table-size=1MiB", "--run-ms=100")
+                .assertSuccess())
+        .containsPattern("(?m)^ +[12] +16 +[1-9]");
+  }
+
+  @Test
   void timesEveryInterfaceOverTls() {
     assertThat(
             CommandResult.runCommand(
@@ -63,7 +72,6 @@ class BenchCommandsIT {
                     "operations",
                     "--tls",
                     "--value-bytes=1024",
-                    "--cores=1",
                     "--table-size=1MiB",
                     "--run-ms=20")
                 .assertSuccess())

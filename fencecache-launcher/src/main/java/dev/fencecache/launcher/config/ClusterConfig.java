@@ -11,6 +11,7 @@ import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.server.admin.Json;
 import dev.fencecache.server.cache.entries.EntryStore;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param primaryReadsPerS the primary's read capacity, in rows per second
  * @param replicaReadsPerS the read capacity of each replica
  * @param cacheMemory the memory that each cache node reserves for entries and fences
+ * @param cacheThreads the event loops of each cache node, or 0 for its share of the processors
  * @param storeHeap the maximum heap of each process of the built-in store, which holds every row
  * @param storeMinLog a primary group member takes no snapshot until its log has grown by this much
  * @param authentication whether connections must present a credential
@@ -41,6 +43,7 @@ public record ClusterConfig(
     int primaryReadsPerS,
     int replicaReadsPerS,
     ByteSize cacheMemory,
+    int cacheThreads,
     ByteSize storeHeap,
     ByteSize storeMinLog,
     GatewayConfig gateway,
@@ -51,6 +54,7 @@ public record ClusterConfig(
     @Nullable PostgresConfig postgres,
     List<MemberConfig> members) {
   private static final int FORMAT_VERSION = 1;
+  private static final int MAX_DEFAULT_CACHE_THREADS = 8;
 
   public ClusterConfig {
     Limits.checkRange("format_version", formatVersion, 1, FORMAT_VERSION);
@@ -58,6 +62,7 @@ public record ClusterConfig(
     Limits.checkRange("primary_reads_per_s", primaryReadsPerS, 1, Integer.MAX_VALUE);
     Limits.checkRange("replica_reads_per_s", replicaReadsPerS, 1, Integer.MAX_VALUE);
     Limits.checkRange("cache_memory", cacheMemory.byteCount(), 2048, EntryStore.MAX_MEMORY_BYTES);
+    Limits.checkRange("cache_threads", cacheThreads, 0, 16);
     Limits.checkRange("store_heap", storeHeap.byteCount(), 128L << 20, 1L << 43);
     Limits.checkRange("store_min_log", storeMinLog.byteCount(), 1L << 20, 1L << 43);
     for (String prefix : uncachedPrefixes) {
@@ -112,6 +117,22 @@ public record ClusterConfig(
   /** Returns the rows per second that a database instance with {@code role} may read. */
   public int getReadCapacity(Role role) {
     return role == Role.PRIMARY_GROUP ? primaryReadsPerS : replicaReadsPerS;
+  }
+
+  /** Returns the event loop count of a cache node whose host has {@code processorCount}. */
+  public int computeCacheThreads(int processorCount) {
+    if (cacheThreads > 0) {
+      return cacheThreads;
+    }
+    List<String> hosts = members.stream().map(MemberConfig::host).toList();
+    int nodesPerHost =
+        getMembers(Role.CACHE).stream()
+            .map(MemberConfig::host)
+            .distinct()
+            .mapToInt(host -> Collections.frequency(hosts, host))
+            .max()
+            .orElse(1);
+    return Math.clamp(processorCount / nodesPerHost, 1, MAX_DEFAULT_CACHE_THREADS);
   }
 
   public boolean isLoopbackOnly() {
@@ -189,6 +210,8 @@ public record ClusterConfig(
     @JsonSetter(nulls = Nulls.FAIL)
     private ByteSize cacheMemory = ByteSize.ofMebibytes(256);
 
+    private int cacheThreads;
+
     @JsonSetter(nulls = Nulls.FAIL)
     private ByteSize storeHeap = ByteSize.ofMebibytes(4096);
 
@@ -238,6 +261,11 @@ public record ClusterConfig(
 
     public Builder cacheMemory(ByteSize value) {
       cacheMemory = value;
+      return this;
+    }
+
+    public Builder cacheThreads(int value) {
+      cacheThreads = value;
       return this;
     }
 
@@ -298,6 +326,7 @@ public record ClusterConfig(
           primaryReadsPerS,
           replicaReadsPerS,
           cacheMemory,
+          cacheThreads,
           storeHeap,
           storeMinLog,
           gateway,

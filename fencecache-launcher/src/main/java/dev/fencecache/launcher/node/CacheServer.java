@@ -1,22 +1,25 @@
 package dev.fencecache.launcher.node;
 
 import dev.fencecache.core.signing.Signer;
+import dev.fencecache.launcher.JvmOptions;
 import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.server.admin.KeyStatistics;
 import dev.fencecache.server.admin.Route;
 import dev.fencecache.server.cache.CacheNode;
 import dev.fencecache.server.cache.CacheSettings;
-import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.transport.ServerContext;
 import java.util.List;
 
 /** Runs a cache node. */
 final class CacheServer implements RoleServer {
-  private final NettyRuntime runtime;
+  private final ServerContext runtime;
   private final CacheNode cacheNode;
 
   CacheServer(NodeEnvironment environment) {
-    runtime = environment.runtime();
     ClusterConfig config = environment.getConfig();
+    int loopCount = Integer.getInteger(JvmOptions.CACHE_THREADS_PROPERTY, 1);
+    runtime = environment.runtime().createPool(loopCount);
     Signer signer = environment.createSigner();
     cacheNode =
         runtime.call(
@@ -25,14 +28,15 @@ final class CacheServer implements RoleServer {
                     runtime,
                     config.toView(),
                     signer,
-                    CacheSettings.of(config.cacheMemory().byteCount())));
+                    CacheSettings.of(config.cacheMemory().byteCount()).withLoopCount(loopCount)));
     runtime.execute(cacheNode::start);
-    environment.startListener(cacheNode);
+    MemberConfig member = environment.member();
+    runtime.listen(member.resolveBindAddress(member.port()), cacheNode);
   }
 
   @Override
   public boolean isReady() {
-    return cacheNode.isReady();
+    return runtime.call(cacheNode::isReady);
   }
 
   @Override

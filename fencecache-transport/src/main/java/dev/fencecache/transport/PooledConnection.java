@@ -1,0 +1,124 @@
+package dev.fencecache.transport;
+
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.Permission;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands between a connection and the state machine of an {@link EventLoopPool}. It delivers events
+ * under the lock, and passes calls made on other event loops to the connection's own.
+ */
+final class PooledConnection implements Connection, ConnectionHandler {
+  private final NettyRuntime loop;
+  private final StateLock lock;
+  private final ConnectionHandler handler;
+  private final AtomicInteger queuedCallCount = new AtomicInteger();
+
+  // Written only under the exclusive lock.
+  private @Nullable Connection delegate;
+  private boolean closed;
+
+  PooledConnection(NettyRuntime loop, StateLock lock, ConnectionHandler handler) {
+    this.loop = loop;
+    this.lock = lock;
+    this.handler = handler;
+  }
+
+  void setDelegate(Connection connection) {
+    delegate = connection;
+  }
+
+  @Override
+  public void send(Message message) {
+    Connection target = getDelegate();
+    runInOrder(() -> target.send(message));
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    runInOrder(getDelegate()::close);
+  }
+
+  @Override
+  public boolean isWritable() {
+    return !closed && getDelegate().isWritable();
+  }
+
+  @Override
+  public String getPeerId() {
+    return getDelegate().getPeerId();
+  }
+
+  @Override
+  public boolean hasPermission(Permission permission) {
+    return getDelegate().hasPermission(permission);
+  }
+
+  @Override
+  public void serveReads(int loopIndex, Connection source, Queue<Message> messages) {
+    lock.runShared(
+        () -> {
+          if (!closed) {
+            handler.serveReads(loopIndex, source, messages);
+          }
+        });
+  }
+
+  @Override
+  public void onOpen(Connection source) {
+    deliverEvent(source, () -> handler.onOpen(this));
+  }
+
+  @Override
+  public void onMessage(Connection source, Message message) {
+    deliverEvent(source, () -> handler.onMessage(this, message));
+  }
+
+  @Override
+  public void onWritable(Connection source) {
+    deliverEvent(source, () -> handler.onWritable(this));
+  }
+
+  @Override
+  public void onClose(Connection source) {
+    lock.runExclusively(
+        () -> {
+          delegate = source;
+          closed = true;
+          handler.onClose(this);
+        });
+  }
+
+  private void deliverEvent(Connection source, Runnable event) {
+    lock.runExclusively(
+        () -> {
+          delegate = source;
+          if (!closed) {
+            event.run();
+          }
+        });
+  }
+
+  private Connection getDelegate() {
+    return Objects.requireNonNull(delegate);
+  }
+
+  private void runInOrder(Runnable call) {
+    if (loop.getEventLoop().inEventLoop() && queuedCallCount.get() == 0) {
+      call.run();
+    } else {
+      queuedCallCount.incrementAndGet();
+      loop.execute(
+          () -> {
+            queuedCallCount.decrementAndGet();
+            call.run();
+          });
+    }
+  }
+}
