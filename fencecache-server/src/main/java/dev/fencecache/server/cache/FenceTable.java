@@ -1,13 +1,12 @@
 package dev.fencecache.server.cache;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -24,9 +23,9 @@ final class FenceTable {
   private static final long NO_FENCE = 0;
 
   // A circular queue of (key hash, position); a superseded element has position NO_FENCE.
-  private final MemorySegment queue;
+  private final ByteBuffer queue;
   // A linear-probing table of queue indexes.
-  private final MemorySegment cells;
+  private final ByteBuffer cells;
   private final int capacity;
   private final int cellCount;
   private final long[] fenceFloors = new long[Key.SLOT_COUNT];
@@ -37,8 +36,18 @@ final class FenceTable {
   FenceTable(MemorySegment memory, int capacity, Metrics metrics) {
     this.capacity = capacity;
     cellCount = capacity * CELLS_PER_FENCE;
-    queue = memory.asSlice(0, (long) capacity * FENCE_BYTES).fill((byte) NO_FENCE);
-    cells = memory.asSlice(queue.byteSize()).fill((byte) EMPTY_CELL);
+    queue =
+        memory
+            .asSlice(0, (long) capacity * FENCE_BYTES)
+            .fill((byte) NO_FENCE)
+            .asByteBuffer()
+            .order(ByteOrder.nativeOrder());
+    cells =
+        memory
+            .asSlice(queue.capacity())
+            .fill((byte) EMPTY_CELL)
+            .asByteBuffer()
+            .order(ByteOrder.nativeOrder());
     forgottenCounter = metrics.getCounter("forgotten_fences_total");
   }
 
@@ -127,23 +136,23 @@ final class FenceTable {
   }
 
   private int getCell(int cellIndex) {
-    return cells.getAtIndex(JAVA_INT_UNALIGNED, cellIndex);
+    return cells.getInt(cellIndex * Integer.BYTES);
   }
 
   private void setCell(int cellIndex, int queueIndex) {
-    cells.setAtIndex(JAVA_INT_UNALIGNED, cellIndex, queueIndex);
+    cells.putInt(cellIndex * Integer.BYTES, queueIndex);
   }
 
   private long getKeyHash(int queueIndex) {
-    return queue.getAtIndex(JAVA_LONG_UNALIGNED, 2L * queueIndex);
+    return queue.getLong(queueIndex * FENCE_BYTES);
   }
 
   private long getPosition(int queueIndex) {
-    return queue.getAtIndex(JAVA_LONG_UNALIGNED, 2L * queueIndex + 1);
+    return queue.getLong(queueIndex * FENCE_BYTES + Long.BYTES);
   }
 
   private void setFence(int queueIndex, long keyHash, long position) {
-    queue.setAtIndex(JAVA_LONG_UNALIGNED, 2L * queueIndex, keyHash);
-    queue.setAtIndex(JAVA_LONG_UNALIGNED, 2L * queueIndex + 1, position);
+    queue.putLong(queueIndex * FENCE_BYTES, keyHash);
+    queue.putLong(queueIndex * FENCE_BYTES + Long.BYTES, position);
   }
 }

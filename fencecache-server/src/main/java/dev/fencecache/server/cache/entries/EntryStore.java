@@ -53,7 +53,7 @@ public final class EntryStore {
   public EntryStore(MemorySegment memory, Metrics metrics) {
     ghostBytes = memory.byteSize() / GHOST_MEMORY_DIVISOR;
     long mainAddress = ghostBytes + memory.byteSize() / PROBATION_MEMORY_DIVISOR;
-    records = new Records(memory);
+    records = new Records(new StoreMemory(memory));
     ghostFilter = new GhostFilter(memory.asSlice(0, ghostBytes));
     probationRing = new RecordRing(records, ghostBytes, mainAddress);
     mainRing = new RecordRing(records, mainAddress, memory.byteSize());

@@ -1,15 +1,10 @@
 package dev.fencecache.server.cache.entries;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
-import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
-
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.BorrowedHit;
-import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 
 /**
  * The layout of the records in the store's memory. An address is an offset into that memory.
@@ -20,7 +15,7 @@ import java.nio.ByteBuffer;
  * table:  header | cells (8 each)
  * </pre>
  */
-record Records(MemorySegment memory) {
+record Records(StoreMemory memory) {
   static final byte DEAD = 0;
   static final byte ENTRY = 1;
   static final byte TABLE = 2;
@@ -49,108 +44,103 @@ record Records(MemorySegment memory) {
     byte[] keyBytes = key.getBytes();
     byte[] value = answer.value();
     writeHeader(address, computeEntryBytes(key, answer), ENTRY, key.getSlot());
-    memory.set(JAVA_INT_UNALIGNED, address + TAG_OFFSET, EntryIndex.computeTag(key.getHash()));
-    memory.set(JAVA_SHORT_UNALIGNED, address + KEY_LENGTH_OFFSET, (short) keyBytes.length);
-    memory.set(JAVA_LONG_UNALIGNED, address + VERSION_OFFSET, answer.version());
-    memory.set(JAVA_LONG_UNALIGNED, address + VALID_FROM_OFFSET, answer.validFrom());
-    memory.set(JAVA_LONG_UNALIGNED, address + VALID_THROUGH_OFFSET, answer.validThrough());
-    MemorySegment.copy(keyBytes, 0, memory, JAVA_BYTE, address + KEY_OFFSET, keyBytes.length);
+    memory.setInt(address + TAG_OFFSET, EntryIndex.computeTag(key.getHash()));
+    memory.setShort(address + KEY_LENGTH_OFFSET, (short) keyBytes.length);
+    memory.setLong(address + VERSION_OFFSET, answer.version());
+    memory.setLong(address + VALID_FROM_OFFSET, answer.validFrom());
+    memory.setLong(address + VALID_THROUGH_OFFSET, answer.validThrough());
+    memory.setBytes(address + KEY_OFFSET, keyBytes);
     if (value != null) {
       long valueAddress = address + KEY_OFFSET + keyBytes.length;
-      MemorySegment.copy(value, 0, memory, JAVA_BYTE, valueAddress, value.length);
+      memory.setBytes(valueAddress, value);
     }
   }
 
   void writeEmptyTable(long address, int slot, int cellCount) {
     writeHeader(address, computeTableBytes(cellCount), TABLE, slot);
-    memory.asSlice(address + HEADER_BYTES, (long) cellCount * Long.BYTES).fill((byte) 0);
+    memory.clearBytes(address + HEADER_BYTES, (long) cellCount * Long.BYTES);
   }
 
   long getCell(long tableAddress, int index) {
-    return memory.get(JAVA_LONG_UNALIGNED, tableAddress + HEADER_BYTES + (long) index * Long.BYTES);
+    return memory.getLong(tableAddress + HEADER_BYTES + (long) index * Long.BYTES);
   }
 
   void setCell(long tableAddress, int index, long cell) {
-    memory.set(JAVA_LONG_UNALIGNED, tableAddress + HEADER_BYTES + (long) index * Long.BYTES, cell);
+    memory.setLong(tableAddress + HEADER_BYTES + (long) index * Long.BYTES, cell);
   }
 
   /** Copies a record. The source and the target can overlap. */
   void copyRecord(long sourceAddress, long targetAddress) {
-    MemorySegment.copy(memory, sourceAddress, memory, targetAddress, getSize(sourceAddress));
+    memory.copyBytes(sourceAddress, targetAddress, getSize(sourceAddress));
   }
 
   int getSize(long address) {
-    return memory.get(JAVA_INT_UNALIGNED, address);
+    return memory.getInt(address);
   }
 
   byte readByte(long address) {
-    return memory.get(JAVA_BYTE, address);
+    return memory.getByte(address);
   }
 
   byte getKind(long address) {
-    return memory.get(JAVA_BYTE, address + KIND_OFFSET);
+    return memory.getByte(address + KIND_OFFSET);
   }
 
   void markDead(long address) {
-    memory.set(JAVA_BYTE, address + KIND_OFFSET, DEAD);
+    memory.setByte(address + KIND_OFFSET, DEAD);
   }
 
   int getFrequency(long address) {
-    return memory.get(JAVA_BYTE, address + FREQUENCY_OFFSET);
+    return memory.getByte(address + FREQUENCY_OFFSET);
   }
 
   void setFrequency(long address, int frequency) {
-    memory.set(JAVA_BYTE, address + FREQUENCY_OFFSET, (byte) frequency);
+    memory.setByte(address + FREQUENCY_OFFSET, (byte) frequency);
   }
 
   int getSlot(long address) {
-    return memory.get(JAVA_SHORT_UNALIGNED, address + SLOT_OFFSET);
+    return memory.getShort(address + SLOT_OFFSET);
   }
 
   int getTag(long address) {
-    return memory.get(JAVA_INT_UNALIGNED, address + TAG_OFFSET);
+    return memory.getInt(address + TAG_OFFSET);
   }
 
   long getValidThrough(long address) {
-    return memory.get(JAVA_LONG_UNALIGNED, address + VALID_THROUGH_OFFSET);
+    return memory.getLong(address + VALID_THROUGH_OFFSET);
   }
 
   boolean hasKey(long address, byte[] keyBytes) {
-    long start = address + KEY_OFFSET;
-    long end = start + getKeyLength(address);
-    MemorySegment expected = MemorySegment.ofArray(keyBytes);
-    return MemorySegment.mismatch(memory, start, end, expected, 0, keyBytes.length) < 0;
+    return Arrays.equals(readKeyBytes(address), keyBytes);
   }
 
   Key readKey(long address) {
-    return Key.wrap(readBytes(address + KEY_OFFSET, getKeyLength(address)));
+    return Key.wrap(readKeyBytes(address));
   }
 
   BorrowedHit borrowHit(long address, long callId, long historyId, long validThrough) {
-    long version = memory.get(JAVA_LONG_UNALIGNED, address + VERSION_OFFSET);
-    long validFrom = memory.get(JAVA_LONG_UNALIGNED, address + VALID_FROM_OFFSET);
+    long version = memory.getLong(address + VERSION_OFFSET);
+    long validFrom = memory.getLong(address + VALID_FROM_OFFSET);
     int valueOffset = KEY_OFFSET + getKeyLength(address);
     ByteBuffer value =
         version == Answer.NO_VERSION
             ? null
-            : memory.asSlice(address + valueOffset, getSize(address) - valueOffset).asByteBuffer();
+            : memory.createView(address + valueOffset, getSize(address) - valueOffset);
     return new BorrowedHit(callId, historyId, version, validFrom, validThrough, value);
   }
 
   private int getKeyLength(long address) {
-    return memory.get(JAVA_SHORT_UNALIGNED, address + KEY_LENGTH_OFFSET);
+    return memory.getShort(address + KEY_LENGTH_OFFSET);
   }
 
-  private byte[] readBytes(long address, int length) {
-    var bytes = new byte[length];
-    MemorySegment.copy(memory, JAVA_BYTE, address, bytes, 0, length);
-    return bytes;
+  private byte[] readKeyBytes(long address) {
+    return memory.getBytes(address + KEY_OFFSET, getKeyLength(address));
   }
 
   private void writeHeader(long address, int size, byte kind, int slot) {
-    memory.set(JAVA_INT_UNALIGNED, address, size);
-    memory.set(JAVA_BYTE, address + KIND_OFFSET, kind);
+    memory.setInt(address, size);
+    memory.setByte(address + KIND_OFFSET, kind);
     setFrequency(address, 0);
-    memory.set(JAVA_SHORT_UNALIGNED, address + SLOT_OFFSET, (short) slot);
+    memory.setShort(address + SLOT_OFFSET, (short) slot);
   }
 }
