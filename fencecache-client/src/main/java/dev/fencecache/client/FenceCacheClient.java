@@ -142,11 +142,12 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
       }
       if (System.nanoTime() - startedAtNanos > timeout.toNanos()) {
         throw new UnavailableException(
-            "no cluster answered within connect_timeout_ms=%d at seeds=%s%s"
-                .formatted(
-                    timeout.toMillis(),
-                    seeds.stream().map(seed -> seed.host() + ":" + seed.port()).toList(),
-                    refusal == null ? "" : ": " + refusal.detail()));
+            engine.appendRefusalReason(
+                "no cluster answered within connect_timeout_ms=%d at seeds=%s%s"
+                    .formatted(
+                        timeout.toMillis(),
+                        seeds.stream().map(seed -> seed.host() + ":" + seed.port()).toList(),
+                        refusal == null ? "" : ": " + refusal.detail())));
       }
     }
   }

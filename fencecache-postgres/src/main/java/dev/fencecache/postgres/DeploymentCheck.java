@@ -1,6 +1,9 @@
 package dev.fencecache.postgres;
 
-import dev.fencecache.postgres.PostgresSettings.Instance;
+import dev.fencecache.postgres.failover.DataDirectory;
+import dev.fencecache.postgres.failover.Exclusion;
+import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.failover.ServerStatus;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -23,7 +26,6 @@ public final class DeploymentCheck {
       Sql.wrapInTransaction(
           """
       SELECT (pg_control_system()).system_identifier || '/' || current_database() AS database,
-             pg_postmaster_start_time()::text AS started_at,
              current_setting('fsync')::boolean AS has_fsync,
              current_setting('autovacuum')::boolean AS has_autovacuum,
              current_setting('hot_standby_feedback')::boolean AS has_feedback,
@@ -68,7 +70,7 @@ public final class DeploymentCheck {
       JdbcUrl primaryUrl, List<Instance> standbys, List<String> tableNames) {
     var check = new DeploymentCheck();
     try (Connection connection = primaryUrl.openConnection(SOCKET_TIMEOUT)) {
-      if (ServerStatus.fetch(connection, primaryUrl).isStandby()) {
+      if (ServerStatus.fetch(connection).isStandby()) {
         check.addFinding(Severity.ERROR, "primary=" + primaryUrl + " is a standby");
       } else {
         check.checkPrimary(connection, standbys, tableNames);
@@ -82,7 +84,7 @@ public final class DeploymentCheck {
   /** Throws {@link IllegalArgumentException} unless {@code url} leads to a standby. */
   public static void requireStandby(JdbcUrl url) {
     try (Connection connection = url.openConnection(SOCKET_TIMEOUT)) {
-      if (!ServerStatus.fetch(connection, url).isStandby()) {
+      if (!ServerStatus.fetch(connection).isStandby()) {
         throw new IllegalArgumentException("instance=" + url + " is not a standby");
       }
     } catch (SQLException e) {
@@ -101,6 +103,12 @@ public final class DeploymentCheck {
     }
     if (catalog.isInstalled()) {
       checkGrowth(Sql.queryRow(connection, GROWTH_QUERY));
+      for (Exclusion exclusion : Exclusion.loadAll(connection)) {
+        addFinding(
+            Severity.WARNING,
+            "node_id=%s is excluded: it must not be promoted before it has restarted as a standby and this warning is gone"
+                .formatted(exclusion.nodeId()));
+      }
     } else if (tableNames.isEmpty()) {
       addFinding(Severity.ERROR, "no table is installed; run \"fencecache postgres install\"");
     }
@@ -163,7 +171,7 @@ public final class DeploymentCheck {
   private void checkStandby(Instance standby, String primaryDatabase) {
     String label = "standby=" + standby.url();
     try (Connection connection = standby.url().openConnection(SOCKET_TIMEOUT)) {
-      ServerStatus status = ServerStatus.fetch(connection, standby.url());
+      ServerStatus status = ServerStatus.fetch(connection);
       Row server = Sql.queryRow(connection, SERVER_QUERY);
       if (!server.getString("database").equals(primaryDatabase)) {
         addFinding(Severity.ERROR, label + " is not a physical copy of the primary's database");
@@ -177,15 +185,15 @@ public final class DeploymentCheck {
       if (!server.isTrue("is_streaming")) {
         addFinding(Severity.WARNING, label + " is not streaming");
       } else {
-        listedStandbyStartTimes.add(server.getString("started_at"));
+        listedStandbyStartTimes.add(status.startTime());
         addFinding(Severity.OK, label + " is streaming and is watched for promotion");
       }
-      if (standby.promotable() && !status.isDirect()) {
+      if (standby.promotable() && DataDirectory.find(connection) == null) {
         addFinding(
             Severity.WARNING,
             label
-                + " is not the server's own address: it must always lead to the same server, and"
-                + " reads stop while that server is down");
+                + " has a data directory that this user and host cannot read; unless its origin can,"
+                + " reads stop while it is down, until \"fencecache postgres exclude\"");
       }
       if (!server.isTrue("has_feedback")) {
         addFinding(

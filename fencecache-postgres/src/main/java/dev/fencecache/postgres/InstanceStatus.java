@@ -1,7 +1,7 @@
 package dev.fencecache.postgres;
 
 import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.failover.ServerStatus;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
@@ -10,7 +10,7 @@ import java.sql.SQLException;
 /**
  * The role and progress of an origin's own instance.
  *
- * @param timeline as in {@link ServerStatus}
+ * @param timeline the result of {@link ServerStatus#getWritableTimeline}
  * @param head the last batch that the instance shows
  */
 record InstanceStatus(long timeline, LogPosition head) {
@@ -25,7 +25,7 @@ record InstanceStatus(long timeline, LogPosition head) {
           "lock_timeout=1s");
 
   /** Also reloads {@code catalogCache} if it is outdated. */
-  static InstanceStatus fetch(Connection connection, JdbcUrl url, CatalogCache catalogCache)
+  static InstanceStatus fetch(Connection connection, CatalogCache catalogCache)
       throws SQLException {
     if (!catalogCache.getCatalog().isInstalled()) {
       catalogCache.reloadCatalog(connection);
@@ -35,7 +35,7 @@ record InstanceStatus(long timeline, LogPosition head) {
       catalogCache.reloadCatalog(connection);
     }
     return new InstanceStatus(
-        row.isTrue("is_standby") ? 0 : ServerStatus.fetch(connection, url).timeline(),
+        row.isTrue("is_standby") ? 0 : ServerStatus.fetch(connection).getWritableTimeline(),
         new LogPosition(row.getLong("history_id"), row.getLong("position")));
   }
 }

@@ -21,9 +21,7 @@ final class LogCleaner {
       wrapStatement(
           """
           UPDATE fencecache.history
-             SET checkpoint_position = ?, slot_counts = ?, checkpoint_at = now(),
-                 former_primary_ids = ARRAY(SELECT unnest(former_primary_ids)
-                                            EXCEPT SELECT unnest(?::text[]))
+             SET checkpoint_position = ?, slot_counts = ?, checkpoint_at = now()
            WHERE id = ? AND checkpoint_position <= ?
           """);
   private static final String TRUNCATE_SQL =
@@ -46,10 +44,8 @@ final class LogCleaner {
   /**
    * Truncates to the head that {@code log} had at the previous call, so that relays can resume
    * after this origin restarts.
-   *
-   * @param rejoinedIds the former primaries that are standbys again
    */
-  void startCleanup(BatchLog log, List<String> rejoinedIds) {
+  void startCleanup(BatchLog log) {
     if (isRunning) {
       return;
     }
@@ -58,7 +54,7 @@ final class LogCleaner {
     if (checkpoint != null) {
       isRunning = true;
       executor.submitTask(
-          connection -> runCleanup(connection, checkpoint, rejoinedIds),
+          connection -> runCleanup(connection, checkpoint),
           _ -> isRunning = false,
           exception -> {
             isRunning = false;
@@ -69,15 +65,13 @@ final class LogCleaner {
   }
 
   /** Runs on a JDBC thread for at most about one interval. Returns whether more remains. */
-  private boolean runCleanup(Connection connection, SlotCounts checkpoint, List<String> rejoinedIds)
-      throws SQLException {
+  private boolean runCleanup(Connection connection, SlotCounts checkpoint) throws SQLException {
     long startNanos = System.nanoTime();
     Sql.runStatements(
         connection,
         CHECKPOINT_SQL,
         checkpoint.position(),
         checkpoint.counts(),
-        rejoinedIds.toArray(String[]::new),
         checkpoint.historyId(),
         checkpoint.position());
     List<CachedTable> tables = catalogCache.reloadCatalog(connection).tables();

@@ -12,6 +12,9 @@ import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.core.outbox.Outbox;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
+import dev.fencecache.postgres.failover.Exclusion;
+import dev.fencecache.postgres.failover.PromotionGuard;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
@@ -33,7 +36,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Confined to the event loop, except for {@link #close}.
  */
-public final class PostgresDatabase extends AbstractDatabase implements AutoCloseable {
+final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase {
   private static final Logger LOGGER = LoggerFactory.getLogger(PostgresDatabase.class);
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
@@ -43,8 +46,12 @@ public final class PostgresDatabase extends AbstractDatabase implements AutoClos
   private static final Duration OUTBOX_RETENTION = Duration.ofSeconds(75);
   private static final long MAX_OUTBOX_BYTES = 128L * 1024 * 1024;
 
+  /** Bounds how long a replaced primary accepts commits, all of which will be lost. */
+  private static final Duration MAX_VERIFICATION_AGE = Duration.ofSeconds(1);
+
   private final NodeContext context;
   private final PostgresSettings settings;
+  private final String instanceId;
   private final JdbcUrl url;
   private final SqlExecutor executor;
   private final CatalogCache catalogCache = new CatalogCache();
@@ -58,34 +65,51 @@ public final class PostgresDatabase extends AbstractDatabase implements AutoClos
   /** The timeline on which the instance accepts writes; 0 if it is not known to accept any. */
   private long timeline;
 
+  private List<Timer> timers = List.of();
+  private long verifiedAtNanos;
   private boolean isPolling;
   private @Nullable String loggedProblem;
 
-  public PostgresDatabase(NodeContext context, PostgresSettings settings) {
+  /**
+   * Creates the database of one instance.
+   *
+   * @param instanceId the id of the instance's own origin, which need not be this node
+   */
+  PostgresDatabase(
+      NodeContext context, PostgresSettings settings, PromotionGuard guard, String instanceId) {
     super(context, settings.readsPerSecond(), OUTBOX_RETENTION);
     this.context = context;
     this.settings = settings;
-    url = settings.getInstance(context.getNodeId()).url();
+    this.guard = guard;
+    this.verifiedAtNanos = context.getClock().readNanos() - MAX_VERIFICATION_AGE.toNanos();
+    this.instanceId = instanceId;
+    url = settings.getInstance(instanceId).url();
     executor = new SqlExecutor(url, SOCKET_TIMEOUT, context::execute);
-    sequencer = new Sequencer(context, executor, new RoundListener());
-    guard = new PromotionGuard(context, settings.instances());
+    sequencer = new Sequencer(context, executor, instanceId, new RoundListener());
     reader = new RowReader(context, executor, sequencer, catalogCache);
     commitQueue = CommitQueue.create(context, executor, catalogCache);
     cleaner = new LogCleaner(executor, catalogCache, settings);
   }
 
-  /** Starts to connect, and keeps reconnecting after failures. */
+  @Override
   public void start() {
-    guard.checkAllPeers();
-    context.scheduleRepeating(POLL_INTERVAL.toNanos(), this::pollInstance);
-    context.scheduleRepeating(MAINTENANCE_INTERVAL.toNanos(), this::runMaintenance);
-    context.scheduleRepeating(settings.cleanupInterval().toNanos(), this::startCleanup);
+    timers =
+        List.of(
+            context.scheduleRepeating(POLL_INTERVAL.toNanos(), this::pollInstance),
+            context.scheduleRepeating(MAINTENANCE_INTERVAL.toNanos(), this::runMaintenance),
+            context.scheduleRepeating(settings.cleanupInterval().toNanos(), this::startCleanup));
+    pollInstance();
+  }
+
+  /** Ends the periodic work and the reuse of connections. The calls in flight still complete. */
+  void stopPolling() {
+    timers.forEach(Timer::cancel);
+    executor.stopPooling();
   }
 
   @Override
   public void close() {
     executor.close();
-    guard.close();
   }
 
   @Override
@@ -95,8 +119,15 @@ public final class PostgresDatabase extends AbstractDatabase implements AutoClos
 
   @Override
   public void commit(Transaction transaction, Callback<Receipt> callback) {
-    if (checkPrimary(callback)) {
-      commitQueue.addCommit(new PendingCommit(transaction, callback, sequencer));
+    if (!checkPrimary(callback)) {
+      return;
+    }
+    Runnable enqueueAction =
+        () -> commitQueue.addCommit(new PendingCommit(transaction, callback, sequencer));
+    if (context.getClock().readNanos() - verifiedAtNanos < MAX_VERIFICATION_AGE.toNanos()) {
+      enqueueAction.run();
+    } else {
+      verifyPrimary(callback, enqueueAction);
     }
   }
 
@@ -105,10 +136,8 @@ public final class PostgresDatabase extends AbstractDatabase implements AutoClos
     if (checkPrimary(callback)) {
       sequencer.awaitSequencing(
           () -> false,
-          () ->
-              guard.refreshRoles(
-                  () -> finishProbe(callback), detail -> failProbe(callback, detail)),
-          detail -> failProbe(callback, detail));
+          () -> verifyPrimary(callback, () -> callback.onSuccess(head)),
+          detail -> failCall(callback, detail));
     }
   }
 
@@ -166,17 +195,32 @@ public final class PostgresDatabase extends AbstractDatabase implements AutoClos
     return false;
   }
 
-  private void finishProbe(Callback<LogPosition> callback) {
-    if (isPrimary()) {
-      publishWritableState();
-    }
-    if (checkPrimary(callback)) {
-      loggedProblem = null;
-      callback.onSuccess(head);
-    }
+  /**
+   * Runs {@code successAction} if no other instance has been promoted, or fails {@code callback}.
+   */
+  private void verifyPrimary(Callback<?> callback, Runnable successAction) {
+    long startNanos = context.getClock().readNanos();
+    guard.verifyPrimary(
+        instanceId,
+        timeline,
+        problem -> {
+          if (isPrimary()) {
+            publishWritableState();
+          }
+          if (!checkPrimary(callback)) {
+            return;
+          }
+          if (problem == null) {
+            loggedProblem = null;
+            verifiedAtNanos = startNanos;
+            successAction.run();
+          } else {
+            failCall(callback, problem);
+          }
+        });
   }
 
-  private void failProbe(Callback<LogPosition> callback, String detail) {
+  private void failCall(Callback<?> callback, String detail) {
     logProblem(detail);
     callback.onFailure(createError(ErrorCode.UNAVAILABLE, detail));
   }
@@ -187,7 +231,7 @@ public final class PostgresDatabase extends AbstractDatabase implements AutoClos
     } else if (!isPolling) {
       isPolling = true;
       executor.submitTask(
-          connection -> InstanceStatus.fetch(connection, url, catalogCache),
+          connection -> InstanceStatus.fetch(connection, catalogCache),
           this::applyStatus,
           exception -> {
             handleFailure(exception);
@@ -202,12 +246,12 @@ public final class PostgresDatabase extends AbstractDatabase implements AutoClos
     if (timeline == 0) {
       loggedProblem = null;
       head = status.head();
-      publishState(Mode.REPLICA, guard.findSuccessorId(timeline));
+      publishState(Mode.REPLICA, guard.findSuccessorId(instanceId, timeline));
     }
   }
 
   private void publishWritableState() {
-    String successorId = guard.findSuccessorId(timeline);
+    String successorId = guard.findSuccessorId(instanceId, timeline);
     if (successorId == null) {
       publishState(Mode.PRIMARY, context.getNodeId());
     } else {
@@ -219,7 +263,7 @@ public final class PostgresDatabase extends AbstractDatabase implements AutoClos
   private void handleFailure(SQLException exception) {
     logProblem(Sql.describeFailure(exception));
     timeline = 0;
-    publishState(Mode.UNAVAILABLE, guard.findSuccessorId(timeline));
+    publishState(Mode.UNAVAILABLE, guard.findSuccessorId(instanceId, timeline));
   }
 
   private void logProblem(String problem) {
@@ -230,8 +274,10 @@ public final class PostgresDatabase extends AbstractDatabase implements AutoClos
   }
 
   private void runMaintenance() {
-    guard.checkAllPeers();
-    if (isPrimary()) {
+    if (getState().mode() == Mode.REPLICA) {
+      guard.loadExclusions(executor);
+    } else if (isPrimary()) {
+      guard.deleteEndedExclusions(executor);
       Outbox outbox = getOutbox();
       long expiredPosition = findRetainedPosition(OUTBOX_RETENTION);
       outbox.truncateThrough(
@@ -241,14 +287,14 @@ public final class PostgresDatabase extends AbstractDatabase implements AutoClos
 
   private void startCleanup() {
     if (timeline != 0) {
-      cleaner.startCleanup(sequencer.getLog(), guard.listRejoinedIds());
+      cleaner.startCleanup(sequencer.getLog());
     }
   }
 
   private final class RoundListener implements Sequencer.Listener {
     @Override
-    public void onRoundSuccess(List<String> formerPrimaryIds) {
-      guard.setFormerPrimaryIds(formerPrimaryIds);
+    public void onRoundSuccess(List<Exclusion> exclusions) {
+      guard.setExclusions(exclusions);
       if (sequencer.getLog().getHead().historyId() != head.historyId()) {
         clearOutboxSamples();
       }

@@ -1,13 +1,13 @@
 package dev.fencecache.postgres;
 
-import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.failover.Instance;
 import java.time.Duration;
 import java.util.List;
 
 /**
  * The settings of a {@link PostgresDatabase}.
  *
- * @param instances the primary and every standby, this node's own included
+ * @param instances the primary and every standby
  * @param readsPerSecond the read capacity of this node's instance
  * @param cleanupInterval time between checkpoints; the outbox table keeps one to two intervals
  * @param requestRetention how long a repeated request id is recognized
@@ -17,14 +17,6 @@ public record PostgresSettings(
     double readsPerSecond,
     Duration cleanupInterval,
     Duration requestRetention) {
-
-  /**
-   * One PostgreSQL server.
-   *
-   * @param nodeId the id of the origin in front of it
-   * @param promotable whether the deployment may ever make it the primary
-   */
-  public record Instance(String nodeId, JdbcUrl url, boolean promotable) {}
 
   public static PostgresSettings withDefaults(List<Instance> instances, double readsPerSecond) {
     return new PostgresSettings(

@@ -4,6 +4,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.BatchLog.Batch;
+import dev.fencecache.postgres.failover.Exclusion;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
@@ -12,6 +13,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +26,23 @@ final class Sequencer {
   /** Bounds the rounds' share of the primary's CPU under a high commit rate. */
   private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(2);
 
+  private static final LogPosition NO_HEAD = new LogPosition(LogPosition.NO_HISTORY, 0);
   private static final String ROUND_SQL =
       Sql.wrapInTransaction(
           """
-          SELECT history_id, position FROM fencecache.append_batch(?, ?, ?);
-          SELECT former_primary_ids FROM fencecache.history;
+          SELECT history_id, position FROM fencecache.append_batch(?, ?, ?)
+           WHERE extract(epoch FROM pg_postmaster_start_time())::text = ?;
+          %s;
           SELECT * FROM fencecache.read_batches(?)
+          """
+              .formatted(Exclusion.QUERY),
+          "lock_timeout=1s");
+  private static final String START_TIME_SQL =
+      Sql.wrapInTransaction(
+          """
+          SELECT extract(epoch FROM pg_postmaster_start_time())::text AS current,
+                 extract(epoch FROM server_started_at)::text AS recorded
+            FROM fencecache.history
           """,
           "lock_timeout=1s");
   private static final String CHECKPOINT_SQL =
@@ -43,14 +56,14 @@ final class Sequencer {
 
   /** Receives the outcome of each round before any waiter does. */
   interface Listener {
-    void onRoundSuccess(List<String> formerPrimaryIds);
+    void onRoundSuccess(List<Exclusion> exclusions);
 
     void onRoundFailure(SQLException exception);
   }
 
   /** {@code batches} follow the head of {@code newLog}, or of the current log if that is null. */
   private record Round(
-      @Nullable BatchLog newLog, List<Batch> batches, List<String> formerPrimaryIds) {}
+      @Nullable BatchLog newLog, List<Batch> batches, List<Exclusion> exclusions) {}
 
   private record Waiter(
       long roundNumber,
@@ -60,14 +73,22 @@ final class Sequencer {
 
   private final NodeContext context;
   private final SqlExecutor executor;
+  private final String instanceId;
   private final Listener listener;
   private List<Waiter> waiters = new ArrayList<>();
-  private BatchLog log = new BatchLog(new LogPosition(LogPosition.NO_HISTORY, 0), new long[0]);
+  private BatchLog log = new BatchLog(NO_HEAD, new long[0]);
   private boolean isRoundPending;
   private long roundNumber;
   private long roundStartNanos;
 
-  Sequencer(NodeContext context, SqlExecutor executor, Listener listener) {
+  /** The start time of the server process to which rounds were last sent. */
+  private String serverStartTime = "";
+
+  /** The head of {@link #log}, or {@link #NO_HEAD} once it is no evidence of an intact history. */
+  private LogPosition knownHead = NO_HEAD;
+
+  Sequencer(NodeContext context, SqlExecutor executor, String instanceId, Listener listener) {
+    this.instanceId = instanceId;
     this.context = context;
     this.executor = executor;
     this.listener = listener;
@@ -117,23 +138,54 @@ final class Sequencer {
   private void startRound() {
     roundNumber++;
     roundStartNanos = context.getClock().readNanos();
-    LogPosition knownHead = log.getHead();
-    executor.submitTask(
-        connection -> runRound(connection, knownHead), this::finishRound, this::failRound);
+    sendRound();
   }
 
-  /** Runs on a JDBC thread. */
-  private Round runRound(Connection connection, LogPosition knownHead) throws SQLException {
+  private void sendRound() {
+    LogPosition head = knownHead;
+    String startTime = serverStartTime;
+    executor.submitTask(
+        connection -> runRound(connection, head, startTime),
+        round -> round.ifPresentOrElse(this::finishRound, this::handleRestart),
+        this::failRound);
+  }
+
+  /**
+   * The history survives a restart only if {@link #knownHead} is passed to the first round. Only
+   * the instance's own origin passes it, and so knows each server process that served the history.
+   * It does so only if the database has the record of the last one, which an older copy would lack.
+   */
+  private void handleRestart() {
+    executor.submitTask(
+        connection -> Sql.queryRow(connection, START_TIME_SQL),
+        startTimes -> {
+          if (!instanceId.equals(context.getNodeId())
+              || !serverStartTime.equals(startTimes.findString("recorded"))) {
+            knownHead = NO_HEAD;
+          }
+          serverStartTime = startTimes.getString("current");
+          sendRound();
+        },
+        this::failRound);
+  }
+
+  /** Runs on a JDBC thread. Does nothing unless the server was started at {@code startTime}. */
+  private Optional<Round> runRound(Connection connection, LogPosition knownHead, String startTime)
+      throws SQLException {
     List<List<Row>> results =
         Sql.runStatements(
             connection,
             ROUND_SQL,
-            context.getNodeId(),
+            instanceId,
             knownHead.historyId(),
             knownHead.position(),
+            startTime,
             knownHead.position());
+    if (results.get(1).isEmpty()) {
+      return Optional.empty();
+    }
     Row head = results.get(1).getFirst();
-    List<String> formerPrimaryIds = results.get(2).getFirst().getStrings("former_primary_ids");
+    List<Exclusion> exclusions = Exclusion.decodeRows(results.get(2));
     BatchLog newLog = null;
     if (head.getLong("history_id") != knownHead.historyId()
         || head.getLong("position") != knownHead.position() + results.getLast().size()) {
@@ -144,8 +196,9 @@ final class Sequencer {
               new LogPosition(history.getLong("id"), history.getLong("checkpoint_position")),
               history.getLongs("slot_counts"));
     }
-    return new Round(
-        newLog, results.getLast().stream().map(Sequencer::decodeBatch).toList(), formerPrimaryIds);
+    return Optional.of(
+        new Round(
+            newLog, results.getLast().stream().map(Sequencer::decodeBatch).toList(), exclusions));
   }
 
   private static Batch decodeBatch(Row row) {
@@ -164,7 +217,8 @@ final class Sequencer {
         context.getMetrics().getCounter("postgres_every_key_batches_total").add(1);
       }
     }
-    listener.onRoundSuccess(round.formerPrimaryIds);
+    knownHead = log.getHead();
+    listener.onRoundSuccess(round.exclusions);
     for (Waiter waiter : takeWaiters()) {
       if (waiter.roundNumber <= roundNumber || waiter.isSequenced.getAsBoolean()) {
         waiter.successHandler.run();

@@ -1,7 +1,7 @@
 package dev.fencecache.postgres;
 
 import dev.fencecache.core.database.DatabaseState.Mode;
-import dev.fencecache.postgres.PostgresSettings.Instance;
+import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.local.LocalServer;

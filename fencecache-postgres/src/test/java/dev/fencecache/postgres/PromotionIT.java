@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.database.DatabaseState.Mode;
-import dev.fencecache.postgres.PostgresSettings.Instance;
+import dev.fencecache.postgres.failover.FailoverCandidates;
+import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.local.LocalServer;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
@@ -72,8 +75,32 @@ class PromotionIT extends PostgresFixture {
         .isNotEqualTo(historyId);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesProbesAfterStandbyIsPromotedAndStoppedBetweenTwoChecks(boolean isCleanStop) {
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    startOrigin(STANDBY_ID, Mode.REPLICA, instances).startListener();
+    origin.probe();
+
+    origin.runWhilePaused(
+        () -> {
+          standby.runSql("SELECT pg_promote()", "UPDATE product SET price = 12");
+          if (isCleanStop) {
+            standby.stop();
+          } else {
+            standby.crash();
+          }
+        });
+
+    assertThat(origin.canProbe()).isFalse();
+    assertThat(origin.canProbe()).isFalse();
+    assertThatThrownBy(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances)::probe)
+        .hasMessageContaining("may have been promoted");
+  }
+
+  /** A failover tool can restart a crashed primary as a standby before it promotes it again. */
   @Test
-  void refusesProbesIfStandbyStoppedWhileUnobserved() {
+  void refusesProbesAfterPromotedStandbyReturnsToRecovery() throws IOException {
     TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
     origin.probe();
 
@@ -81,29 +108,56 @@ class PromotionIT extends PostgresFixture {
         () -> {
           standby.runSql("SELECT pg_promote()", "UPDATE product SET price = 12");
           standby.crash();
-        },
-        PromotionGuard.MAX_UNOBSERVED_TIME);
+          runShell("touch '" + standby.getDirectory().resolve("data/standby.signal") + "'");
+        });
 
-    assertThatThrownBy(origin::probe).hasMessageContaining("may have been promoted");
     assertThat(origin.canProbe()).isFalse();
-  }
-
-  @Test
-  void keepsProbingWhileStandbyIsStopped() {
-    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
-    LogPosition start = origin.probe();
-
-    standby.crash();
-
-    assertThat(origin.probe()).isEqualTo(start);
+    standby.start();
+    assertThatThrownBy(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances)::probe)
+        .hasMessageContaining("timeline=2");
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void refusesProbesWhileStandbyIsSilentOnlyIfItIsPromotable(boolean promotable) {
-    var standbyInstance = new Instance(STANDBY_ID, new JdbcUrl(standby.getUrl()), promotable);
+  void keepsProbingWhileStandbyIsStopped(boolean isSuperuser) throws SQLException {
+    String url = standby.getUrl();
+    if (!isSuperuser) {
+      runSql("CREATE ROLE watcher LOGIN PASSWORD 'secret'");
+      Connection session = registerResource(standby.openConnection());
+      TestOrigin.waitUntil(
+          () -> queryLong(session, "SELECT count(*) FROM pg_roles WHERE rolname = 'watcher'") == 1);
+      url = url.replaceFirst("user=.*", "user=watcher&password=secret");
+    }
     TestOrigin origin =
-        startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(instances.getFirst(), standbyInstance));
+        startOrigin(
+            PRIMARY_ID,
+            Mode.PRIMARY,
+            List.of(instances.getFirst(), new Instance(STANDBY_ID, new JdbcUrl(url), true)));
+    LogPosition start = origin.probe();
+
+    standby.crash();
+
+    assertThat(origin.probe().historyId()).isEqualTo(start.historyId());
+  }
+
+  @Test
+  void keepsProbingWhileOriginOfStoppedStandbyReadsItsDataDirectory() throws Exception {
+    closeResource(startPrimaryOrigin());
+    TestOrigin standbyOrigin = startOrigin(STANDBY_ID, Mode.REPLICA, instances);
+    standbyOrigin.startListener();
+    TestOrigin.waitUntil(() -> standbyOrigin.fetchStandbyTimeline() == 1);
+    standby.crash();
+
+    // This origin never saw the standby run, and so does not know its directory.
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+
+    TestOrigin.waitUntil(origin::canProbe);
+    standbyOrigin.runWhilePaused(() -> assertThat(origin.canProbe()).isFalse());
+  }
+
+  @Test
+  void keepsProbingWhileStandbyIsPaused() {
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
     origin.probe();
     String pids =
         standby.listProcesses().stream()
@@ -112,11 +166,63 @@ class PromotionIT extends PostgresFixture {
 
     runShell("kill -STOP " + pids + " || true");
     try {
-      assertThat(origin.canProbe()).isEqualTo(!promotable);
+      assertThat(origin.canProbe()).isTrue();
     } finally {
       runShell("kill -CONT " + pids + " || true");
     }
+  }
+
+  @Test
+  void keepsProbingWithoutEvidenceAboutUnpromotableStandby() {
+    standby.crash();
+    var unpromotable = new Instance(STANDBY_ID, new JdbcUrl(standby.getUrl()), false);
+
+    assertThat(
+            startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(instances.getFirst(), unpromotable))
+                .canProbe())
+        .isTrue();
+  }
+
+  @Test
+  void resumesProbesAfterExclusionUntilStandbyReturns() throws IOException {
+    standby.crash();
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    assertThatThrownBy(origin::probe).hasMessageContaining("postgres exclude " + STANDBY_ID);
+    assertThatThrownBy(() -> origin.commit(TestOrigin.createWrite("product:1", null)))
+        .hasMessageContaining("may have been promoted");
+
+    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
 
     TestOrigin.waitUntil(origin::canProbe);
+    standby.start();
+    TestOrigin.waitUntil(() -> countExclusions() == 0);
+    origin.runWhilePaused(
+        () -> {
+          standby.runSql("SELECT pg_promote()");
+          standby.crash();
+        });
+    assertThat(origin.canProbe()).isFalse();
+  }
+
+  @Test
+  void keepsExclusionOfRunningStandbyUntilItIsIncluded() {
+    var candidates = new FailoverCandidates(instances);
+    assertThatThrownBy(() -> candidates.excludeInstance(PRIMARY_ID))
+        .hasMessageContaining("is the primary");
+    candidates.excludeInstance(STANDBY_ID);
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+
+    long startNanos = System.nanoTime();
+    TestOrigin.waitUntil(
+        () ->
+            origin.canProbe() && System.nanoTime() - startNanos > Duration.ofSeconds(1).toNanos());
+
+    assertThat(countExclusions()).isOne();
+    candidates.includeInstance(STANDBY_ID);
+    assertThat(countExclusions()).isZero();
+  }
+
+  private long countExclusions() {
+    return queryLong(connection, "SELECT count(*) FROM fencecache.reserved_row");
   }
 }

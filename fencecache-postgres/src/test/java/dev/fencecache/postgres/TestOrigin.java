@@ -3,6 +3,8 @@ package dev.fencecache.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
@@ -16,20 +18,30 @@ import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.Database;
 import dev.fencecache.core.database.DatabaseState;
+import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.transport.AccessPolicy;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.transport.TransportSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 
-/** A {@link PostgresDatabase} on its own event loop, with blocking calls. */
+/** A {@link PostgresAdapter} on its own event loop, with blocking calls. */
 final class TestOrigin implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Map<String, Member> MEMBERS = new ConcurrentHashMap<>();
 
   /** A failed call. Its message is the error code followed by the detail. */
   static final class RequestException extends RuntimeException {
@@ -39,12 +51,47 @@ final class TestOrigin implements AutoCloseable {
   }
 
   private final NettyRuntime runtime;
-  private final PostgresDatabase database;
+  private final PostgresAdapter adapter;
+  private final Database database;
 
   TestOrigin(String nodeId, PostgresSettings settings) {
-    runtime = new NettyRuntime(nodeId, TransportSettings.createDefault());
-    database = runtime.call(() -> new PostgresDatabase(runtime, settings));
-    runtime.execute(database::start);
+    runtime =
+        new NettyRuntime(
+            nodeId,
+            TransportSettings.createDefault()
+                .withAccessPolicy(
+                    AccessPolicy.NONE.withGrant(AccessPolicy.ANONYMOUS, Permission.values())));
+    adapter = runtime.call(() -> new PostgresAdapter(runtime, settings, TestOrigin::getMember));
+    database = adapter.getDatabase();
+    runtime.execute(adapter::start);
+  }
+
+  private static Member getMember(String nodeId) {
+    return MEMBERS.computeIfAbsent(
+        nodeId,
+        _ -> {
+          try {
+            return new Member(nodeId, Role.REPLICA, "127.0.0.1", PostgresFixture.findFreePort());
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+
+  /** Starts to answer the probes and status requests of other origins. */
+  void startListener() {
+    Member member = getMember(runtime.getNodeId());
+    runtime.listen(
+        new InetSocketAddress(member.host(), member.port()),
+        adapter.wrapHandler(
+            (connection, request) ->
+                database.probe(
+                    Callback.of(
+                        head ->
+                            connection.send(new ControlMessage.ProbeReply(request.callId(), head)),
+                        error ->
+                            connection.send(
+                                new ControlMessage.Failure(request.callId(), error))))));
   }
 
   static void waitUntil(BooleanSupplier condition) {
@@ -72,13 +119,11 @@ final class TestOrigin implements AutoCloseable {
     return runtime.call(database::getState);
   }
 
-  /** Blocks the event loop while {@code action} runs, and then for {@code extraTime}. */
-  void runWhilePaused(Runnable action, Duration extraTime) {
+  /** Blocks the event loop while {@code action} runs. */
+  void runWhilePaused(Runnable action) {
     runtime.call(
         () -> {
           action.run();
-          long startNanos = System.nanoTime();
-          waitUntil(() -> System.nanoTime() - startNanos > extraTime.toNanos());
           return true;
         });
   }
@@ -98,6 +143,22 @@ final class TestOrigin implements AutoCloseable {
 
   LogPosition probe() {
     return this.<LogPosition>startCall(Database::probe).join();
+  }
+
+  /** Sends a status request to this origin's own listener. */
+  long fetchStandbyTimeline() {
+    var timeline = new CompletableFuture<Long>();
+    runtime.execute(
+        () ->
+            runtime
+                .connect(
+                    getMember(runtime.getNodeId()),
+                    (connection, reply) -> {
+                      timeline.complete(((OriginMessage.StandbyStatusReply) reply).timeline());
+                      connection.close();
+                    })
+                .send(new OriginMessage.StandbyStatusRequest(1)));
+    return timeline.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
   }
 
   boolean canProbe() {
@@ -151,7 +212,7 @@ final class TestOrigin implements AutoCloseable {
 
   @Override
   public void close() {
-    database.close();
+    adapter.close();
     runtime.close();
   }
 }

@@ -59,7 +59,8 @@ public final class InitCommand implements Runnable {
       names = "--primary-hosts",
       paramLabel = "HOST",
       split = ",",
-      description = "The three hosts of the primary group.")
+      description =
+          "The three hosts of the primary group. On PostgreSQL, those of the primary's origin and of the backup origin.")
   void setPrimaryHosts(List<String> hosts) {
     hostsByRole.put(Role.PRIMARY_GROUP, hosts);
   }

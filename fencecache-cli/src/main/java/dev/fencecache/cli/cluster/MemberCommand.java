@@ -85,7 +85,11 @@ public final class MemberCommand {
       @Mixin ConfigOptions options,
       @Mixin AddressOptions address,
       @Mixin StartTimeoutOption timeoutOption,
-      @Parameters(paramLabel = "ROLE", description = "cache, replica, relay or gateway.") Role role,
+      @Parameters(
+              paramLabel = "ROLE",
+              description =
+                  "cache, replica, relay or gateway; primary_group for the backup origin of a PostgreSQL cluster.")
+          Role role,
       @Option(
               names = "--id",
               paramLabel = "NODE_ID",
@@ -96,12 +100,12 @@ public final class MemberCommand {
               paramLabel = "JDBC_URL",
               description = "The standby of a new replica of a PostgreSQL cluster.")
           @Nullable String postgresUrl) {
-    if (role == Role.PRIMARY_GROUP) {
+    Deployment deployment = options.loadDeployment();
+    ClusterConfig config = deployment.config();
+    if (role == Role.PRIMARY_GROUP && config.postgres() == null) {
       throw new IllegalArgumentException(
           "the primary group has a fixed size; use `member replace`");
     }
-    Deployment deployment = options.loadDeployment();
-    ClusterConfig config = deployment.config();
     String nodeId =
         requestedId != null
             ? requestedId
@@ -116,7 +120,8 @@ public final class MemberCommand {
               + nodeId
               + " is already a member; `member enable` returns a drained node to service");
     }
-    MemberConfig member = address.createMember(config, nodeId, role).withDrained(true);
+    MemberConfig member =
+        address.createMember(config, nodeId, role).withDrained(role != Role.PRIMARY_GROUP);
     if ((role == Role.REPLICA && config.postgres() != null) != (postgresUrl != null)) {
       throw new IllegalArgumentException(
           "--postgres-replica-url is required for a replica of a PostgreSQL cluster, and only for that");
@@ -126,7 +131,7 @@ public final class MemberCommand {
     }
     deployment = Deployment.save(deployment.configFile(), config.withMember(member));
     if (postgresUrl != null) {
-      restartOrigins(deployment, PostgresConfig.listOriginIds(config), timeoutOption);
+      restartOrigins(deployment, config, timeoutOption);
     }
     if (isLocal(deployment)) {
       enableMember(options, timeoutOption, nodeId);
@@ -167,14 +172,22 @@ public final class MemberCommand {
       name = "remove",
       description = "Drain a node, stop it and remove it from the configuration.")
   void removeMember(
-      @Mixin ConfigOptions options, @Parameters(paramLabel = "NODE_ID") String nodeId) {
+      @Mixin ConfigOptions options,
+      @Parameters(paramLabel = "NODE_ID") String nodeId,
+      @Mixin StartTimeoutOption timeoutOption) {
     drainMember(options, nodeId);
     Deployment deployment = options.loadDeployment();
+    boolean isStandby =
+        deployment.config().postgres() != null
+            && deployment.config().getMember(nodeId).role() == Role.REPLICA;
     runIfLocal(deployment, cluster -> cluster.stopNode(nodeId));
     deployment =
         Deployment.save(deployment.configFile(), deployment.config().withoutMember(nodeId));
     deployment.secrets().deleteCertificate(nodeId);
     runIfLocal(deployment, LocalCluster::writeProcessList);
+    if (isStandby) {
+      restartOrigins(deployment, deployment.config(), timeoutOption);
+    }
     console.printLine("%s is removed%s", nodeId, isLocal(deployment) ? "" : "; stop its process");
   }
 
@@ -226,7 +239,12 @@ public final class MemberCommand {
 
   /** Origins read at start-up which standbys they must watch for a promotion. */
   private void restartOrigins(
-      Deployment deployment, List<String> nodeIds, StartTimeoutOption timeoutOption) {
+      Deployment deployment, ClusterConfig config, StartTimeoutOption timeoutOption) {
+    List<String> nodeIds =
+        Stream.of(Role.PRIMARY_GROUP, Role.REPLICA)
+            .flatMap(role -> config.getMembers(role).stream())
+            .map(MemberConfig::id)
+            .toList();
     if (!isLocal(deployment)) {
       console.printLine("Update the files of %s and restart these nodes.", nodeIds);
     }

@@ -1,9 +1,13 @@
 package dev.fencecache.cli.postgres;
 
+import dev.fencecache.cli.ConfigOptions;
 import dev.fencecache.cli.Console;
 import dev.fencecache.cli.FenceCacheCommand;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.postgres.DeploymentCheck.Finding;
 import dev.fencecache.postgres.DeploymentCheck.Severity;
+import dev.fencecache.postgres.failover.FailoverCandidates;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Installer;
@@ -20,11 +24,13 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
 
 /** The {@code postgres} commands. */
 @Command(
     name = "postgres",
-    description = "Prepare PostgreSQL tables for the cache, check them, or undo that.")
+    description =
+        "Install, check or uninstall PostgreSQL tables, and manage the failover candidates.")
 public final class PostgresCommand {
   @Mixin private final Console console = new Console();
 
@@ -117,6 +123,38 @@ public final class PostgresCommand {
     return findings.stream().anyMatch(finding -> finding.severity() == Severity.ERROR)
         ? FenceCacheCommand.EXIT_FAILURE
         : FenceCacheCommand.EXIT_SUCCESS;
+  }
+
+  @Command(
+      name = "exclude",
+      description =
+          "Declare that a standby is not the primary and will not be promoted, so that reads do not depend on it. This ends once it has restarted as a standby.")
+  void excludeInstance(
+      @Mixin ConfigOptions options, @Parameters(paramLabel = "NODE_ID") String nodeId) {
+    loadCandidates(options, nodeId).excludeInstance(nodeId);
+    console.printLine(
+        "%s is excluded. Do not promote it until it has restarted as a standby.", nodeId);
+  }
+
+  @Command(name = "include", description = "Make an excluded standby a failover candidate again.")
+  void includeInstance(
+      @Mixin ConfigOptions options, @Parameters(paramLabel = "NODE_ID") String nodeId) {
+    loadCandidates(options, nodeId).includeInstance(nodeId);
+    console.printLine("%s is no longer excluded.", nodeId);
+  }
+
+  private static FailoverCandidates loadCandidates(ConfigOptions options, String nodeId) {
+    Deployment deployment = options.loadDeployment();
+    PostgresConfig postgres = deployment.config().postgres();
+    if (postgres == null) {
+      throw new IllegalArgumentException(
+          "the cluster of config=" + deployment.configFile() + " does not use PostgreSQL");
+    }
+    List<String> nodeIds = PostgresConfig.listOriginIds(deployment.config());
+    if (!nodeIds.contains(nodeId)) {
+      throw new IllegalArgumentException("node_id=" + nodeId + " must be one of " + nodeIds);
+    }
+    return new FailoverCandidates(postgres.loadInstances(deployment));
   }
 
   private void runScript(TargetOptions target, Planner planner, boolean dryRun, String result) {

@@ -8,7 +8,7 @@ import dev.fencecache.launcher.config.Secrets;
 import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.postgres.DeploymentCheck.Finding;
 import dev.fencecache.postgres.DeploymentCheck.Severity;
-import dev.fencecache.postgres.PostgresSettings;
+import dev.fencecache.postgres.failover.Instance;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,7 +48,11 @@ public final class PostgresOptions {
               .formatted(topology.replicaCount(), urls.size() - 1));
     }
     return new Topology(
-        1, urls.size() - 1, topology.relayCount(), topology.cacheCount(), topology.gatewayCount());
+        PostgresConfig.PRIMARY_GROUP_SIZE,
+        urls.size() - 1,
+        topology.relayCount(),
+        topology.cacheCount(),
+        topology.gatewayCount());
   }
 
   public void overrideSettings(ClusterConfig.Builder builder) {
@@ -57,7 +61,7 @@ public final class PostgresOptions {
           new PostgresConfig(
               standbys.listInstances().stream()
                   .filter(instance -> !instance.promotable())
-                  .map(PostgresSettings.Instance::nodeId)
+                  .map(Instance::nodeId)
                   .toList()));
     }
   }

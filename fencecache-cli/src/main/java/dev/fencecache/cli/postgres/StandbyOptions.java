@@ -3,7 +3,7 @@ package dev.fencecache.cli.postgres;
 import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.postgres.DeploymentCheck;
 import dev.fencecache.postgres.DeploymentCheck.Finding;
-import dev.fencecache.postgres.PostgresSettings.Instance;
+import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,7 +18,7 @@ final class StandbyOptions {
       paramLabel = "JDBC_URL",
       showDefaultValue = CommandLine.Help.Visibility.NEVER,
       description =
-          "A standby. While it is unreachable it may have been promoted, so reads stop. Repeatable.")
+          "A standby that can be promoted. Reads stop while its role is unknown. Repeatable.")
   private List<String> promotableUrls = new ArrayList<>();
 
   @Option(

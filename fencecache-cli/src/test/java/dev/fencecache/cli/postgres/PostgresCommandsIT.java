@@ -83,6 +83,14 @@ class PostgresCommandsIT {
                 .connectTimeout(TIMEOUT)
                 .build()) {
           waitForTitle(client, "Desk");
+          cluster.runCommand("stop", "primary-1").assertSuccess();
+          cluster.runCommand("put", "product:43", "{\"title\": \"Bench\"}").assertSuccess();
+          assertThat(readValue(cluster, "product:43")).contains("Bench");
+          cluster.runCommand("start", "primary-1").assertSuccess();
+          cluster.runCommand("postgres", "exclude", "replica-1").assertSuccess();
+          assertThat(runPostgres("check", url, "--replica-url", standby.getUrl()).assertSuccess())
+              .contains("node_id=replica-1 is excluded");
+          cluster.runCommand("postgres", "include", "replica-1").assertSuccess();
           server.crash();
           server.start();
           server.runSql("UPDATE product SET title = 'Stool'");

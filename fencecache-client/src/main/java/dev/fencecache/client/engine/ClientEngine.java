@@ -60,6 +60,11 @@ public final class ClientEngine {
     return components.prober.getWindow().historyId;
   }
 
+  /** Returns {@code message} with the reason why the primary refuses probes, if any. */
+  public String appendRefusalReason(String message) {
+    return components.prober.appendRefusalReason(message);
+  }
+
   /** Opens a session that starts from this engine's first probe. */
   public SessionState openSession() {
     return new SessionState(components.prober.getWindow(), maxSessionKeyCount);

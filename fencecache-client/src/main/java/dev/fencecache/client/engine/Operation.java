@@ -151,7 +151,12 @@ abstract class Operation extends DeadlineQueue.Entry implements Prober.Waiter {
       start();
     } else {
       long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
-      fail(createAbortError("exceeded timeout_ms=" + timeoutMillis + ": " + waitReason));
+      fail(
+          createAbortError(
+              "exceeded timeout_ms="
+                  + timeoutMillis
+                  + ": "
+                  + engine.prober.appendRefusalReason(waitReason)));
     }
   }
 

@@ -85,6 +85,13 @@ final class Prober {
     return unansweredNanos > OUTAGE_NANOS + intervalNanos;
   }
 
+  /**
+   * Returns {@code message} with the reason why the primary refuses probes, if any. Thread-safe.
+   */
+  String appendRefusalReason(String message) {
+    return source.appendRefusalReason(message);
+  }
+
   void addWaiter(Waiter waiter) {
     waiters.putIfAbsent(waiter, nextSequence);
     requestProbe();

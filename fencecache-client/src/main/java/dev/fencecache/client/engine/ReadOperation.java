@@ -150,7 +150,9 @@ final class ReadOperation extends Operation {
     if (engine.prober.isInOutage()) {
       failAfter(
           REFUSAL_DELAY_NANOS,
-          new FreshnessUnprovenException("no probe of the primary has succeeded for seconds"));
+          new FreshnessUnprovenException(
+              engine.prober.appendRefusalReason(
+                  "no probe of the primary has succeeded for seconds")));
     }
   }
 

@@ -81,6 +81,16 @@ final class OriginMessageCodec {
         in ->
             new OriginMessage.SlotRecordsReply(
                 in.readLong(), in.readList(Integer.MAX_VALUE, DataCodec::readRecord)));
+    codec.registerType(
+        42,
+        OriginMessage.StandbyStatusRequest.class,
+        (out, message) -> out.writeLong(message.callId()),
+        in -> new OriginMessage.StandbyStatusRequest(in.readLong()));
+    codec.registerType(
+        43,
+        OriginMessage.StandbyStatusReply.class,
+        (out, message) -> out.writeLong(message.callId()).writeLong(message.timeline()),
+        in -> new OriginMessage.StandbyStatusReply(in.readLong(), in.readLong()));
   }
 
   private static void writeAnswers(WireWriter out, List<@Nullable SignedAnswer> answers) {

@@ -55,6 +55,7 @@ public final class FailoverProber implements ProbeSource {
   private List<List<Member>> tiers = List.of();
   private @Nullable Member preferredMember;
   private @Nullable Timer roundTimer;
+  private volatile String refusalSuffix = "";
   private int activeTierCount;
   private boolean relayAnsweredPing;
   private long roundCount;
@@ -110,6 +111,14 @@ public final class FailoverProber implements ProbeSource {
     tiers = List.of();
     closeCandidates(candidate -> true);
     failCallers(caller -> true, "the prober is closed");
+  }
+
+  /**
+   * Returns {@code message}, followed by the reason if the primary has refused a probe since the
+   * last one succeeded. Thread-safe.
+   */
+  public String appendRefusalReason(String message) {
+    return message + refusalSuffix;
   }
 
   @Nullable Member getPreferredMember() {
@@ -278,8 +287,13 @@ public final class FailoverProber implements ProbeSource {
       }
       awaitingReply = false;
       if (message instanceof ControlMessage.ProbeReply reply) {
+        refusalSuffix = "";
         handleReply(this, reply);
       } else {
+        if (message instanceof ControlMessage.Failure failure
+            && link.getMember().id().equals(failure.error().primaryId())) {
+          refusalSuffix = ": " + failure.error().detail();
+        }
         handleFailure(this);
       }
     }

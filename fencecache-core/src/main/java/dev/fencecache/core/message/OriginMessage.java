@@ -77,4 +77,14 @@ public sealed interface OriginMessage extends Message {
 
   /** Every record that the {@link SlotRecordsRequest} named, in sequence order. */
   record SlotRecordsReply(long callId, List<OutboxRecord> records) implements OriginMessage {}
+
+  /** Asks the origin of a PostgreSQL instance what that instance's data directory shows now. */
+  record StandbyStatusRequest(long callId) implements OriginMessage {}
+
+  /**
+   * The reply to a {@link StandbyStatusRequest}.
+   *
+   * @param timeline the highest timeline in the directory, or 0 unless it is that of a standby
+   */
+  record StandbyStatusReply(long callId, long timeline) implements OriginMessage {}
 }

@@ -3,18 +3,22 @@ package dev.fencecache.launcher.config;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.postgres.DeploymentCheck;
-import dev.fencecache.postgres.PostgresSettings.Instance;
+import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * The configuration section whose presence makes PostgreSQL the database. Each origin's JDBC URL is
- * the secret {@code postgres.NODE_ID.url}.
+ * the secret {@code postgres.NODE_ID.url}. A second member of the primary group is the backup
+ * origin, which has no URL of its own.
  *
  * @param unpromotableReplicas the ids of the replicas whose standby is never made the primary
  */
 public record PostgresConfig(List<String> unpromotableReplicas) {
+  /** The primary's origin and the backup origin. */
+  public static final int PRIMARY_GROUP_SIZE = 2;
+
   static final String SECRET_PREFIX = "postgres.";
 
   public PostgresConfig {
@@ -49,10 +53,11 @@ public record PostgresConfig(List<String> unpromotableReplicas) {
         : MemberConfig.formatId(Role.REPLICA, index);
   }
 
-  /** Returns the ids of the origins, the primary first. */
+  /** Returns the ids of the origins that have an instance, the primary first. */
   public static List<String> listOriginIds(ClusterConfig config) {
-    return Stream.of(Role.PRIMARY_GROUP, Role.REPLICA)
-        .flatMap(role -> config.getMembers(role).stream())
+    return Stream.concat(
+            config.getMembers(Role.PRIMARY_GROUP).stream().limit(1),
+            config.getMembers(Role.REPLICA).stream())
         .map(MemberConfig::id)
         .toList();
   }
@@ -73,7 +78,7 @@ public record PostgresConfig(List<String> unpromotableReplicas) {
         "the primary_group member count of a postgres cluster",
         members.stream().filter(member -> member.role() == Role.PRIMARY_GROUP).count(),
         1,
-        1);
+        PRIMARY_GROUP_SIZE);
   }
 
   private static String formatSecretName(String nodeId) {

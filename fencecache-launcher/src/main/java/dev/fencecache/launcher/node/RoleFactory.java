@@ -3,7 +3,7 @@ package dev.fencecache.launcher.node;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.PostgresConfig;
-import dev.fencecache.postgres.PostgresDatabase;
+import dev.fencecache.postgres.PostgresAdapter;
 import dev.fencecache.postgres.PostgresSettings;
 import dev.fencecache.store.StoreNode;
 import dev.fencecache.store.instance.StoreSettings;
@@ -36,10 +36,18 @@ final class RoleFactory {
         PostgresSettings.withDefaults(
             config.loadInstances(environment.deployment()),
             environment.getConfig().getReadCapacity(environment.member().role()));
-    var database =
-        environment.runtime().call(() -> new PostgresDatabase(environment.runtime(), settings));
-    environment.runtime().execute(database::start);
-    return new OriginServer.Instance(database, handler -> handler, _ -> {}, database::close);
+    var adapter =
+        environment
+            .runtime()
+            .call(
+                () ->
+                    new PostgresAdapter(
+                        environment.runtime(),
+                        settings,
+                        nodeId -> environment.getConfig().getMember(nodeId).toMember()));
+    environment.runtime().execute(adapter::start);
+    return new OriginServer.Instance(
+        adapter.getDatabase(), adapter::wrapHandler, _ -> {}, adapter::close);
   }
 
   static OriginServer.Instance adaptStore(StoreNode store) {

@@ -16,7 +16,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs blocking JDBC tasks on pooled connections and reports to an event loop. It has no queue:
  * each caller limits its own tasks in flight. A failure to connect is reported at once and with its
- * cause, because callers must tell a stopped server from an unreachable one. Thread-safe.
+ * cause. Thread-safe.
  */
 public final class SqlExecutor implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SqlExecutor.class);
@@ -46,6 +46,8 @@ public final class SqlExecutor implements AutoCloseable {
           Thread.ofPlatform().daemon().name("postgres-", 1).factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
+  private volatile boolean isPooling = true;
+
   public SqlExecutor(JdbcUrl url, Duration socketTimeout, Executor eventLoop) {
     this.url = url;
     this.socketTimeout = socketTimeout;
@@ -73,8 +75,15 @@ public final class SqlExecutor implements AutoCloseable {
         });
   }
 
+  /** Closes the idle connections, and from now on each connection whose task has ended. */
+  public void stopPooling() {
+    isPooling = false;
+    threads.execute(this::closeIdleConnections);
+  }
+
   @Override
   public void close() {
+    isPooling = false;
     threads.shutdown();
     closeIdleConnections();
   }
@@ -92,7 +101,7 @@ public final class SqlExecutor implements AutoCloseable {
     } finally {
       idleConnections.addFirst(new IdleConnection(connection, System.nanoTime()));
       // What broke one connection, such as a server restart, usually broke the others.
-      if (!isReusable || threads.isShutdown()) {
+      if (!isReusable || !isPooling) {
         closeIdleConnections();
       }
     }

@@ -70,7 +70,7 @@ final class ServerGroup implements AutoCloseable {
         LocalCluster.create(
             dataDirectory,
             new Topology(
-                1,
+                PostgresConfig.PRIMARY_GROUP_SIZE,
                 servers.size() - 1,
                 topology.relayCount(),
                 topology.cacheCount(),

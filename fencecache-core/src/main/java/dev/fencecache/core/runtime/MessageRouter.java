@@ -1,8 +1,6 @@
-package dev.fencecache.store.instance;
+package dev.fencecache.core.runtime;
 
 import dev.fencecache.core.message.Message;
-import dev.fencecache.core.runtime.Connection;
-import dev.fencecache.core.runtime.ConnectionHandler;
 
 /**
  * Passes messages of {@code messageType} to {@code handler}, and all other events to {@code next}.

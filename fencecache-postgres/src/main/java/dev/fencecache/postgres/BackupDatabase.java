@@ -1,0 +1,209 @@
+package dev.fencecache.postgres;
+
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.OutboxBatch;
+import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.database.DatabaseState;
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.core.link.PeerLink;
+import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.postgres.failover.PromotionGuard;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The database of the backup origin, which has no instance of its own. It serves whichever instance
+ * is the primary while that instance's own origin answers no probe, and is a {@code FOLLOWER}
+ * otherwise. This needs no election: rounds are serialized in PostgreSQL, so two origins that serve
+ * at once give consistent answers. Confined to the event loop, except for {@link #close}.
+ */
+final class BackupDatabase implements ManagedDatabase, ConnectionHandler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(BackupDatabase.class);
+  private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
+  private static final Duration TAKEOVER_DELAY = Duration.ofSeconds(1);
+
+  /** Longer than any call that is in flight when this origin steps down. */
+  private static final Duration CLOSE_DELAY = Duration.ofMinutes(1);
+
+  private final NodeContext context;
+  private final PostgresSettings settings;
+  private final PromotionGuard guard;
+  private final Function<String, Member> originsByNodeId;
+  private Runnable stateListener = () -> {};
+
+  /** Until it is started, it has no connection and refuses every call. */
+  private volatile PostgresDatabase database;
+
+  private boolean isActive;
+  private DatabaseState passiveState =
+      new DatabaseState(Mode.UNAVAILABLE, LogPosition.NO_HISTORY, 0, null);
+
+  /** Leads to the primary's own origin. */
+  private @Nullable PeerLink link;
+
+  private long lastCallId;
+
+  /** A sum of intervals, so that a pause of this process does not count. */
+  private Duration unansweredTime = Duration.ZERO;
+
+  BackupDatabase(
+      NodeContext context,
+      PostgresSettings settings,
+      PromotionGuard guard,
+      Function<String, Member> originsByNodeId) {
+    this.context = context;
+    this.settings = settings;
+    this.guard = guard;
+    this.originsByNodeId = originsByNodeId;
+    this.database =
+        new PostgresDatabase(context, settings, guard, settings.instances().getFirst().nodeId());
+  }
+
+  @Override
+  public void start() {
+    context.scheduleRepeating(PROBE_INTERVAL.toNanos(), this::probePrimaryOrigin);
+  }
+
+  @Override
+  public void close() {
+    database.close();
+  }
+
+  @Override
+  public void onMessage(Connection connection, Message message) {
+    if (link == null) {
+      return;
+    }
+    String primaryId = link.getMember().id();
+    if (message instanceof ControlMessage.ProbeReply(long _, LogPosition head)) {
+      passiveState = new DatabaseState(Mode.FOLLOWER, head.historyId(), head.position(), primaryId);
+    } else if (guard.isReachable(primaryId)) {
+      return;
+    }
+    // A server that is down is left to its own origin, which can keep the history after a restart.
+    unansweredTime = Duration.ZERO;
+    if (isActive) {
+      LOGGER.info("Stepping down, because node_id={} answers", primaryId);
+      replaceDatabase(primaryId);
+    }
+    stateListener.run();
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    takeOver();
+  }
+
+  @Override
+  public DatabaseState getState() {
+    return isActive ? database.getState() : passiveState;
+  }
+
+  @Override
+  public void setStateListener(Runnable listener) {
+    stateListener = listener;
+  }
+
+  @Override
+  public void refreshState() {
+    if (isActive) {
+      database.refreshState();
+    }
+  }
+
+  @Override
+  public void commit(Transaction transaction, Callback<Receipt> callback) {
+    database.commit(transaction, callback);
+  }
+
+  @Override
+  public void probe(Callback<LogPosition> callback) {
+    database.probe(callback);
+  }
+
+  @Override
+  public void read(List<Key> keys, Callback<List<@Nullable Answer>> callback) {
+    database.read(keys, callback);
+  }
+
+  @Override
+  public void readOutbox(LogPosition after, int maxRecordCount, Callback<OutboxBatch> callback) {
+    database.readOutbox(after, maxRecordCount, callback);
+  }
+
+  @Override
+  public void findReplayPosition(Duration age, Callback<LogPosition> callback) {
+    database.findReplayPosition(age, callback);
+  }
+
+  @Override
+  public void readSlotCounts(Callback<SlotCounts> callback) {
+    database.readSlotCounts(callback);
+  }
+
+  @Override
+  public void readSlotRecords(
+      long historyId,
+      int slot,
+      long afterSequence,
+      long throughSequence,
+      Callback<List<OutboxRecord>> callback) {
+    database.readSlotRecords(historyId, slot, afterSequence, throughSequence, callback);
+  }
+
+  private void probePrimaryOrigin() {
+    String primaryId = guard.findPrimaryId();
+    if (primaryId == null) {
+      return;
+    }
+    if (link == null || !link.getMember().id().equals(primaryId)) {
+      if (link != null) {
+        link.close();
+      }
+      link = new PeerLink(context, originsByNodeId.apply(primaryId), this);
+      unansweredTime = Duration.ZERO;
+      replaceDatabase(primaryId);
+      stateListener.run();
+    }
+    if (link.isWritable()) {
+      link.send(new ControlMessage.ProbeRequest(++lastCallId));
+    }
+    unansweredTime = unansweredTime.plus(PROBE_INTERVAL);
+    if (unansweredTime.compareTo(TAKEOVER_DELAY) > 0) {
+      takeOver();
+    }
+  }
+
+  private void takeOver() {
+    if (!isActive && link != null) {
+      LOGGER.info("Taking over, because node_id={} answers no probe", link.getMember().id());
+      isActive = true;
+      stateListener.run();
+      database.setStateListener(() -> stateListener.run());
+      database.start();
+    }
+  }
+
+  private void replaceDatabase(String primaryId) {
+    PostgresDatabase previous = database;
+    previous.stopPolling();
+    context.schedule(CLOSE_DELAY.toNanos(), previous::close);
+    database = new PostgresDatabase(context, settings, guard, primaryId);
+    isActive = false;
+  }
+}

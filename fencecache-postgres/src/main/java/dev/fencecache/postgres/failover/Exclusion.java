@@ -1,0 +1,80 @@
+package dev.fencecache.postgres.failover;
+
+import dev.fencecache.postgres.jdbc.Row;
+import dev.fencecache.postgres.jdbc.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * The primary's record that an instance is no failover candidate until it has restarted as a
+ * standby. A new history excludes the primary that it replaces, and an operator any other instance.
+ *
+ * @param declarationId differs for each of an operator's declarations; empty for a replaced primary
+ * @param startTime the {@link ServerStatus#startTime} if the instance was running, and else empty
+ */
+public record Exclusion(String nodeId, String declarationId, String startTime) {
+  private static final String ROW_PREFIX = "excluded/";
+
+  /** Lists the exclusions for {@link #decodeRows}, with the declarations first. */
+  public static final String QUERY =
+      """
+      SELECT substr(name, length('%1$s') + 1) AS node_id, xmin::text AS declaration_id,
+             encode(value, 'escape') AS start_time
+        FROM fencecache.reserved_row WHERE starts_with(name, '%1$s')
+      UNION ALL
+      SELECT unnest(former_primary_ids), '', '' FROM fencecache.history
+      ORDER BY declaration_id DESC
+      """
+          .formatted(ROW_PREFIX);
+
+  private static final String DECLARE_SQL =
+      wrapStatements(
+          """
+          INSERT INTO fencecache.reserved_row VALUES (?, convert_to(?, 'UTF8'))
+          ON CONFLICT (name) DO UPDATE SET value = excluded.value
+          """);
+  private static final String DELETE_SQL =
+      wrapStatements(
+          """
+          DELETE FROM fencecache.reserved_row WHERE name = ? AND xmin::text = ?;
+          UPDATE fencecache.history SET former_primary_ids = array_remove(former_primary_ids, ?::text)
+          """);
+
+  public static List<Exclusion> loadAll(Connection connection) throws SQLException {
+    return decodeRows(Sql.queryRows(connection, wrapStatements(QUERY)));
+  }
+
+  public static List<Exclusion> decodeRows(List<Row> rows) {
+    return rows.stream()
+        .map(
+            row ->
+                new Exclusion(
+                    row.getString("node_id"),
+                    row.getString("declaration_id"),
+                    row.getString("start_time")))
+        .toList();
+  }
+
+  static void storeDeclaration(Connection connection, String nodeId, String startTime)
+      throws SQLException {
+    Sql.runStatements(connection, DECLARE_SQL, ROW_PREFIX + nodeId, startTime);
+  }
+
+  void deleteRecord(Connection connection) throws SQLException {
+    Sql.runStatements(connection, DELETE_SQL, ROW_PREFIX + nodeId, declarationId, nodeId);
+  }
+
+  boolean isDeclared() {
+    return !declarationId.isEmpty();
+  }
+
+  boolean isEndedBy(ServerStatus status) {
+    return status.isStandby() && !status.startTime().equals(startTime);
+  }
+
+  /** The commit must not wait for a synchronous standby, which can be the one that is down. */
+  private static String wrapStatements(String statements) {
+    return Sql.wrapInTransaction(statements, "lock_timeout=1s", "synchronous_commit=local");
+  }
+}

@@ -1,0 +1,79 @@
+package dev.fencecache.postgres.failover;
+
+import dev.fencecache.postgres.jdbc.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** An operator's changes to the {@link Exclusion}s. They need the primary and no running node. */
+public final class FailoverCandidates {
+  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(3);
+
+  private final Map<String, ServerStatus> statusesByNodeId = new HashMap<>();
+  private final Instance primary;
+
+  /** Asks each instance for its role. Throws {@link IllegalStateException} if none is writable. */
+  public FailoverCandidates(List<Instance> instances) {
+    var failures = new ArrayList<String>();
+    Instance newest = null;
+    long newestTimeline = 0;
+    for (Instance instance : instances) {
+      try (Connection connection = instance.url().openConnection(SOCKET_TIMEOUT)) {
+        ServerStatus status = ServerStatus.fetch(connection);
+        statusesByNodeId.put(instance.nodeId(), status);
+        if (status.getWritableTimeline() > newestTimeline) {
+          newest = instance;
+          newestTimeline = status.timeline();
+        }
+      } catch (SQLException e) {
+        failures.add("node_id=" + instance.nodeId() + ": " + Sql.describeFailure(e));
+      }
+    }
+    if (newest == null) {
+      throw new IllegalStateException("no PostgreSQL primary is reachable: " + failures);
+    }
+    primary = newest;
+  }
+
+  /** Declares that the instance has not been promoted, and will not be before it is restarted. */
+  public void excludeInstance(String nodeId) {
+    if (nodeId.equals(primary.nodeId())) {
+      throw new IllegalStateException(
+          "node_id=%s cannot be excluded: instance=%s is the primary"
+              .formatted(nodeId, primary.url()));
+    }
+    ServerStatus status = statusesByNodeId.get(nodeId);
+    try (Connection connection = primary.url().openConnection(SOCKET_TIMEOUT)) {
+      Exclusion.storeDeclaration(connection, nodeId, status == null ? "" : status.startTime());
+    } catch (SQLException e) {
+      throw createError(e);
+    }
+  }
+
+  /** Makes the instance a failover candidate again. */
+  public void includeInstance(String nodeId) {
+    ServerStatus status = statusesByNodeId.get(nodeId);
+    if (status == null || !status.isStandby()) {
+      throw new IllegalStateException(
+          "node_id=" + nodeId + " cannot be included: its instance does not answer as a standby");
+    }
+    try (Connection connection = primary.url().openConnection(SOCKET_TIMEOUT)) {
+      for (Exclusion exclusion : Exclusion.loadAll(connection)) {
+        if (exclusion.nodeId().equals(nodeId)) {
+          exclusion.deleteRecord(connection);
+        }
+      }
+    } catch (SQLException e) {
+      throw createError(e);
+    }
+  }
+
+  private IllegalStateException createError(SQLException cause) {
+    return new IllegalStateException(
+        "primary=" + primary.url() + ": " + Sql.describeFailure(cause), cause);
+  }
+}

@@ -1,0 +1,200 @@
+package dev.fencecache.postgres.failover;
+
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.jdbc.SqlExecutor;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks the role of one instance. It queries the server, and reads its data directory while the
+ * server is slow or down. A failure to connect is no evidence, because a server can be promoted,
+ * written to and stopped between any two attempts. Confined to the event loop.
+ */
+final class InstanceMonitor implements AutoCloseable {
+  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration SLOW_QUERY_TIME = Duration.ofMillis(20);
+
+  /** Covers two consecutive queries that time out. */
+  private static final Duration MAX_QUERY_AGE = SOCKET_TIMEOUT.multipliedBy(2).plusMillis(500);
+
+  private record Reply(ServerStatus status, @Nullable DataDirectory directory) {}
+
+  private record Waiter(long requestNumber, LongConsumer handler) {}
+
+  private final NodeContext context;
+  private final Instance instance;
+  private final SqlExecutor executor;
+  private final DirectoryReader directoryReader;
+
+  // Invariant: a check that began at requestNumber=n completes only the waiters up to n.
+  private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+  private long requestNumber;
+
+  /** Survives failures, so that a promoted server stays promoted until it replies otherwise. */
+  private @Nullable Reply lastReply;
+
+  private @Nullable String queryFailure;
+  private long completedQueryStartNanos;
+  private boolean isQuerying;
+  private boolean isQuerySlow;
+  private boolean isReadingDirectory;
+
+  private @Nullable Exclusion exclusion;
+  private boolean hasExclusionEnded;
+
+  InstanceMonitor(NodeContext context, Instance instance, Member origin) {
+    this.context = context;
+    this.instance = instance;
+    this.executor = new SqlExecutor(instance.url(), SOCKET_TIMEOUT, context::execute);
+    this.directoryReader = new DirectoryReader(context, origin);
+    this.completedQueryStartNanos = context.getClock().readNanos() - MAX_QUERY_AGE.toNanos();
+  }
+
+  Instance getInstance() {
+    return instance;
+  }
+
+  DirectoryReader getDirectoryReader() {
+    return directoryReader;
+  }
+
+  /** Returns the timeline on which the server last accepted writes, or 0. */
+  long getWritableTimeline() {
+    return lastReply == null ? 0 : lastReply.status.getWritableTimeline();
+  }
+
+  /** Returns why the last query failed, or null if it succeeded. */
+  @Nullable String getQueryFailure() {
+    return queryFailure;
+  }
+
+  void setExclusion(@Nullable Exclusion newExclusion) {
+    if (!Objects.equals(exclusion, newExclusion)) {
+      exclusion = newExclusion;
+      hasExclusionEnded = false;
+      if (newExclusion != null && newExclusion.isDeclared() && queryFailure != null) {
+        lastReply = null;
+      }
+    }
+  }
+
+  @Nullable Exclusion findEndedExclusion() {
+    return hasExclusionEnded ? exclusion : null;
+  }
+
+  /** An exclusion may have ended while this process was paused or not yet running. */
+  boolean isCandidate() {
+    return instance.promotable()
+        && (exclusion == null
+            || hasExclusionEnded
+            || context.getClock().readNanos() - completedQueryStartNanos
+                >= MAX_QUERY_AGE.toNanos());
+  }
+
+  /**
+   * Passes to {@code handler} the timeline on which the instance was a standby at a moment after
+   * this call, or 0 if there is no evidence that it was one.
+   */
+  void fetchStandbyTimeline(LongConsumer handler) {
+    waiters.add(new Waiter(++requestNumber, handler));
+    startChecks();
+  }
+
+  void startQuery() {
+    if (isQuerying) {
+      return;
+    }
+    isQuerying = true;
+    long startNumber = requestNumber;
+    long startNanos = context.getClock().readNanos();
+    Exclusion startExclusion = exclusion;
+    Reply previous = lastReply;
+    Timer slowTimer =
+        context.schedule(
+            SLOW_QUERY_TIME.toNanos(),
+            () -> {
+              isQuerySlow = true;
+              startChecks();
+            });
+    executor.submitTask(
+        connection -> queryServer(connection, previous),
+        reply -> {
+          lastReply = reply;
+          queryFailure = null;
+          directoryReader.setDirectory(reply.directory);
+          hasExclusionEnded |=
+              exclusion != null
+                  && exclusion.equals(startExclusion)
+                  && exclusion.isEndedBy(reply.status);
+          completeWaiters(startNumber, reply.status.isStandby() ? reply.status.timeline() : 0);
+          finishQuery(slowTimer, startNanos);
+        },
+        exception -> {
+          queryFailure = Sql.describeFailure(exception);
+          finishQuery(slowTimer, startNanos);
+        });
+  }
+
+  /** Thread-safe. */
+  @Override
+  public void close() {
+    executor.close();
+  }
+
+  /** Runs on a JDBC thread. A restarted server can have another data directory. */
+  private static Reply queryServer(Connection connection, @Nullable Reply previous)
+      throws SQLException {
+    ServerStatus status = ServerStatus.fetch(connection);
+    return previous != null && previous.status.equals(status)
+        ? previous
+        : new Reply(status, status.isStandby() ? DataDirectory.find(connection) : null);
+  }
+
+  private void finishQuery(Timer slowTimer, long startNanos) {
+    slowTimer.cancel();
+    completedQueryStartNanos = startNanos;
+    isQuerying = false;
+    isQuerySlow = false;
+    startChecks();
+  }
+
+  /** Only the periodic queries reconnect to a server that is down. */
+  private void startChecks() {
+    if (waiters.isEmpty()) {
+      return;
+    }
+    if (queryFailure == null) {
+      startQuery();
+    }
+    if ((queryFailure != null || isQuerySlow) && !isReadingDirectory) {
+      isReadingDirectory = true;
+      long startNumber = requestNumber;
+      directoryReader.readTimeline(timeline -> finishDirectoryRead(startNumber, timeline));
+    }
+  }
+
+  private void finishDirectoryRead(long startNumber, long timeline) {
+    isReadingDirectory = false;
+    if (timeline != 0 || queryFailure != null) {
+      completeWaiters(startNumber, timeline);
+    } else {
+      // The query in flight decides.
+      isQuerySlow = false;
+    }
+    startChecks();
+  }
+
+  private void completeWaiters(long startNumber, long timeline) {
+    while (!waiters.isEmpty() && waiters.getFirst().requestNumber <= startNumber) {
+      waiters.removeFirst().handler.accept(timeline);
+    }
+  }
+}

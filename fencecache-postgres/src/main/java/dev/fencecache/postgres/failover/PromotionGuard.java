@@ -1,0 +1,195 @@
+package dev.fencecache.postgres.failover;
+
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.postgres.jdbc.SqlExecutor;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Proves that no other instance has been promoted. PostgreSQL does not tell a primary that it has
+ * been replaced, so each probe needs fresh evidence about every instance that could replace it.
+ * Confined to the event loop, except for {@link #close}.
+ */
+public final class PromotionGuard implements AutoCloseable {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PromotionGuard.class);
+  private static final Duration QUERY_INTERVAL = Duration.ofMillis(250);
+
+  private final NodeContext context;
+  private final Map<String, InstanceMonitor> monitors = new LinkedHashMap<>();
+  private boolean isTaskRunning;
+  private volatile int exclusionCount;
+
+  /**
+   * Creates a guard that watches {@code instances}.
+   *
+   * @param originsByNodeId returns the origin of each instance
+   */
+  public PromotionGuard(
+      NodeContext context, List<Instance> instances, Function<String, Member> originsByNodeId) {
+    this.context = context;
+    for (Instance instance : instances) {
+      monitors.put(
+          instance.nodeId(),
+          new InstanceMonitor(context, instance, originsByNodeId.apply(instance.nodeId())));
+    }
+  }
+
+  /** Starts to poll every instance, including those that probes do not wait for. */
+  public void start() {
+    context.getMetrics().registerGauge("postgres_excluded_instances", () -> exclusionCount);
+    for (InstanceMonitor monitor : monitors.values()) {
+      monitor.startQuery();
+      context.scheduleRepeating(QUERY_INTERVAL.toNanos(), monitor::startQuery);
+    }
+  }
+
+  @Override
+  public void close() {
+    monitors.values().forEach(InstanceMonitor::close);
+  }
+
+  /** Returns the node whose instance was last seen writable on the highest timeline. */
+  public @Nullable String findPrimaryId() {
+    return findWritableId(monitors.values().stream(), 1);
+  }
+
+  /** Returns another node whose instance was last seen writable on {@code timeline} or later. */
+  public @Nullable String findSuccessorId(String nodeId, long timeline) {
+    return findWritableId(streamOtherMonitors(nodeId), Math.max(1, timeline));
+  }
+
+  public boolean isReachable(String nodeId) {
+    return Objects.requireNonNull(monitors.get(nodeId)).getQueryFailure() == null;
+  }
+
+  /**
+   * Verifies that at some moment after this call, each failover candidate other than {@code nodeId}
+   * was a standby on {@code timeline} or an earlier one.
+   *
+   * @param handler receives null on success, and otherwise the reason
+   */
+  public void verifyPrimary(String nodeId, long timeline, Consumer<@Nullable String> handler) {
+    var verification = new Verification(handler);
+    for (InstanceMonitor monitor :
+        streamOtherMonitors(nodeId).filter(InstanceMonitor::isCandidate).toList()) {
+      verification.pendingCount++;
+      monitor.fetchStandbyTimeline(
+          standbyTimeline ->
+              verification.addResult(findProblem(monitor, standbyTimeline, timeline)));
+    }
+    verification.addResult(null);
+  }
+
+  /** Reads the data directory of this node's own instance for another origin. */
+  public void readOwnStandbyTimeline(LongConsumer handler) {
+    InstanceMonitor monitor = monitors.get(context.getNodeId());
+    if (monitor == null) {
+      handler.accept(0);
+    } else {
+      monitor.getDirectoryReader().readLocalTimeline(handler);
+    }
+  }
+
+  /**
+   * Loads a standby's lagging copy of the exclusions, so that after its promotion this guard knows
+   * which of them have ended.
+   */
+  public void loadExclusions(SqlExecutor standby) {
+    submitIfIdle(standby, Exclusion::loadAll, this::setExclusions);
+  }
+
+  public void deleteEndedExclusions(SqlExecutor primary) {
+    for (InstanceMonitor monitor : monitors.values()) {
+      Exclusion exclusion = monitor.findEndedExclusion();
+      if (exclusion != null) {
+        submitIfIdle(
+            primary,
+            connection -> {
+              exclusion.deleteRecord(connection);
+              return exclusion;
+            },
+            _ -> LOGGER.info("node_id={} is a failover candidate again", exclusion.nodeId()));
+      }
+    }
+  }
+
+  /** Each probe's own round calls this, so that no probe relies on an outdated exclusion. */
+  public void setExclusions(List<Exclusion> exclusions) {
+    exclusionCount = (int) exclusions.stream().map(Exclusion::nodeId).distinct().count();
+    monitors.forEach(
+        (nodeId, monitor) ->
+            monitor.setExclusion(
+                exclusions.stream()
+                    .filter(exclusion -> exclusion.nodeId().equals(nodeId))
+                    .findFirst()
+                    .orElse(null)));
+  }
+
+  private <T> void submitIfIdle(
+      SqlExecutor executor, SqlExecutor.Task<T> task, Consumer<T> successHandler) {
+    if (!isTaskRunning) {
+      isTaskRunning = true;
+      executor.submitTask(
+          task, successHandler.andThen(_ -> isTaskRunning = false), _ -> isTaskRunning = false);
+    }
+  }
+
+  private Stream<InstanceMonitor> streamOtherMonitors(String nodeId) {
+    return monitors.values().stream()
+        .filter(monitor -> !monitor.getInstance().nodeId().equals(nodeId));
+  }
+
+  private static @Nullable String findWritableId(
+      Stream<InstanceMonitor> candidates, long minTimeline) {
+    return candidates
+        .filter(monitor -> monitor.getWritableTimeline() >= minTimeline)
+        .max(Comparator.comparingLong(InstanceMonitor::getWritableTimeline))
+        .map(monitor -> monitor.getInstance().nodeId())
+        .orElse(null);
+  }
+
+  private static @Nullable String findProblem(
+      InstanceMonitor monitor, long standbyTimeline, long primaryTimeline) {
+    if (standbyTimeline != 0 && standbyTimeline <= primaryTimeline) {
+      return null;
+    }
+    String cause =
+        standbyTimeline == 0
+            ? Objects.requireNonNullElse(monitor.getQueryFailure(), "it accepts writes")
+            : "it is on timeline=%d and the primary on timeline=%d"
+                .formatted(standbyTimeline, primaryTimeline);
+    return ("the PostgreSQL server of node_id=%1$s at %2$s may have been promoted (%3$s); start it,"
+            + " or if it is not the primary run \"fencecache postgres exclude %1$s\"")
+        .formatted(monitor.getInstance().nodeId(), monitor.getInstance().url(), cause);
+  }
+
+  /** Calls its handler once: with the first problem, or after the last result. */
+  private static final class Verification {
+    private final Consumer<@Nullable String> handler;
+    private int pendingCount = 1;
+    private boolean isComplete;
+
+    Verification(Consumer<@Nullable String> handler) {
+      this.handler = handler;
+    }
+
+    void addResult(@Nullable String problem) {
+      if ((--pendingCount == 0 || problem != null) && !isComplete) {
+        isComplete = true;
+        handler.accept(problem);
+      }
+    }
+  }
+}

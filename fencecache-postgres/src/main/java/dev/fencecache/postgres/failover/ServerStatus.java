@@ -1,0 +1,40 @@
+package dev.fencecache.postgres.failover;
+
+import dev.fencecache.postgres.jdbc.Row;
+import dev.fencecache.postgres.jdbc.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+
+/**
+ * What one PostgreSQL server says about its role.
+ *
+ * @param timeline the timeline that it writes or replays; each promotion starts a higher one
+ * @param startTime differs after each restart
+ */
+public record ServerStatus(boolean isStandby, long timeline, String startTime) {
+  // A standby refuses SERIALIZABLE, which can be the role's default.
+  private static final String QUERY =
+      """
+      BEGIN ISOLATION LEVEL READ COMMITTED;
+      SELECT is_standby, extract(epoch FROM pg_postmaster_start_time())::text AS start_time,
+             CASE WHEN is_standby
+                  THEN to_hex(greatest((pg_control_recovery()).min_recovery_end_timeline,
+                                       (pg_control_checkpoint()).timeline_id))
+                  ELSE left(pg_walfile_name(pg_current_wal_lsn()), 8) END AS timeline
+        FROM pg_is_in_recovery() is_standby;
+      COMMIT
+      """;
+
+  public static ServerStatus fetch(Connection connection) throws SQLException {
+    Row row = Sql.queryRow(connection, QUERY);
+    return new ServerStatus(
+        row.isTrue("is_standby"),
+        Long.parseLong(row.getString("timeline"), 16),
+        row.getString("start_time"));
+  }
+
+  /** Returns the timeline on which the server accepts writes, or 0 for a standby. */
+  public long getWritableTimeline() {
+    return isStandby ? 0 : timeline;
+  }
+}
