@@ -1,8 +1,9 @@
-"""Applies each mutant to a scratch copy of its classes and runs the simulator against it."""
+"""Applies each mutant to a scratch copy of its classes and runs the simulator or a test on it."""
 
 import argparse
 import os
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -25,12 +26,21 @@ class MutantError(Exception):
 
 
 @dataclass(frozen=True)
+class IntegrationTest:
+    """A test that catches a mutant in place of the simulator."""
+
+    class_name: str
+    failure_message: str
+
+
+@dataclass(frozen=True)
 class Edit:
     """Replaces the only occurrence of `original`, ignoring whitespace, in one class."""
 
     class_name: str
     original: str
     replacement: str
+    test: dict[str, str] | None = None
 
 
 @dataclass(frozen=True)
@@ -76,12 +86,16 @@ def load_mutants() -> dict[str, list[Edit]]:
     return {name: [Edit(**edit) for edit in edits] for name, edits in catalog.items()}
 
 
-def apply_edit(edit: Edit, scratch_directory: Path) -> None:
-    target = scratch_directory / f"{edit.class_name}.java"
-    sources = list(MUTANT_DIRECTORY.parent.glob(f"fencecache-*/src/main/java/**/{target.name}"))
+def find_source(class_name: str) -> Path:
+    sources = list(MUTANT_DIRECTORY.parent.glob(f"fencecache-*/src/main/java/**/{class_name}.java"))
     if len(sources) != 1:
-        raise MutantError(f"class_name={edit.class_name} matches {len(sources)} files, expected 1")
-    source = (target if target.exists() else sources[0]).read_text(encoding="utf-8")
+        raise MutantError(f"class_name={class_name} matches {len(sources)} files, expected 1")
+    return sources[0]
+
+
+def apply_edit(edit: Edit, target: Path) -> None:
+    source_path = target if target.exists() else find_source(edit.class_name)
+    source = source_path.read_text(encoding="utf-8")
     pattern = r"\s*".join(map(re.escape, re.findall(r"\w+|\S", edit.original)))
     mutated, match_count = re.subn(pattern, lambda _: edit.replacement, source)
     if match_count != 1:
@@ -91,12 +105,36 @@ def apply_edit(edit: Edit, scratch_directory: Path) -> None:
     target.write_text(mutated, encoding="utf-8")
 
 
+def check_with_test(edits: list[Edit], test: IntegrationTest, directory: Path) -> str:
+    """Builds a mutated copy of the project in `directory` and expects `test` to fail there."""
+    project_directory = MUTANT_DIRECTORY.parent
+    shutil.copy(project_directory / "pom.xml", directory)
+    for module in project_directory.glob("fencecache-*"):
+        shutil.copytree(module, directory / module.name, ignore=shutil.ignore_patterns("target"))
+    for edit in edits:
+        apply_edit(edit, directory / find_source(edit.class_name).relative_to(project_directory))
+    result = subprocess.run(
+        ["mvn", "--batch-mode", "--quiet", "verify", "-Dtest=none", f"-Dit.test={test.class_name}"],
+        cwd=directory,
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+    if result.returncode == 0:
+        raise MutantError(f"survived {test.class_name}")
+    if test.failure_message not in result.stdout:
+        raise MutantError(f"failed without {test.failure_message!r}:\n{result.stdout}")
+    return f"{test.class_name} {test.failure_message}"
+
+
 def check_mutant(edits: list[Edit], toolchain: Toolchain) -> str:
     """Returns how the mutant was caught, or raises MutantError."""
     with tempfile.TemporaryDirectory(prefix="fencecache-mutant-") as directory_name:
         directory = Path(directory_name)
+        if edits[0].test is not None:
+            return check_with_test(edits, IntegrationTest(**edits[0].test), directory)
         for edit in edits:
-            apply_edit(edit, directory)
+            apply_edit(edit, directory / f"{edit.class_name}.java")
         toolchain.compile_sources(directory)
         violation = toolchain.find_violation([directory], 1, MAX_SEED_COUNT)
     if violation is None:
