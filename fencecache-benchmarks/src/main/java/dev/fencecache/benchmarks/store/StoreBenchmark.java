@@ -8,6 +8,7 @@ import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Topology;
+import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.server.admin.NodeStatus;
 import java.io.File;
 import java.nio.file.Path;
@@ -26,6 +27,7 @@ import org.HdrHistogram.Histogram;
 public final class StoreBenchmark {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(5);
   private static final String HEADER =
       "writes/s  failed  p50_ms  p99_ms p999_ms  max_ms | cpu_us/write: leader followers replicas | member_rss_mb replica_rss_mb disk_mb term";
 
@@ -34,7 +36,9 @@ public final class StoreBenchmark {
     NONE,
     KILL,
     PAUSE,
-    STOP
+    STOP,
+    /** Kills the leader only once, and starts it again 5 s later under load. */
+    RESTART
   }
 
   /** The size of the cluster, its data and the load. */
@@ -93,19 +97,27 @@ public final class StoreBenchmark {
   private void measureIntervals() {
     printDuration("Loaded " + settings.rows().rowCount() + " rows", load::loadRows);
     output.accept(HEADER);
+    CompletableFuture<Void> restart = CompletableFuture.completedFuture(null);
+    boolean restartsOnce = settings.fault() == Fault.RESTART;
     for (int index = 0; index < settings.intervalCount(); index++) {
-      measureInterval(index == 0 ? Fault.NONE : settings.fault());
+      if (restartsOnce && index == 1) {
+        restart = scheduleFault(Fault.RESTART, cluster.findLeader().orElseThrow());
+      }
+      measureInterval(index == 0 || restartsOnce ? Fault.NONE : settings.fault());
     }
+    restart.join();
+  }
+
+  private CompletableFuture<Void> scheduleFault(Fault fault, String leaderId) {
+    return CompletableFuture.runAsync(
+        () -> injectFault(fault, leaderId),
+        CompletableFuture.delayedExecutor(settings.interval().toNanos() / 2, TimeUnit.NANOSECONDS));
   }
 
   private void measureInterval(Fault fault) {
     String leaderId = cluster.findLeader().orElseThrow();
     Map<String, NodeStatus> before = cluster.fetchStatuses(REQUEST_TIMEOUT);
-    var injection =
-        CompletableFuture.runAsync(
-            () -> injectFault(fault, leaderId),
-            CompletableFuture.delayedExecutor(
-                settings.interval().toNanos() / 2, TimeUnit.NANOSECONDS));
+    CompletableFuture<Void> injection = scheduleFault(fault, leaderId);
     CommitLoad.Result result = load.commitRows(settings.writesPerSecond(), settings.interval());
     injection.join();
     if (fault == Fault.PAUSE) {
@@ -113,11 +125,14 @@ public final class StoreBenchmark {
     }
     printRow(result, leaderId, before, cluster.fetchStatuses(REQUEST_TIMEOUT));
     if (fault != Fault.NONE) {
-      cluster.startNode(leaderId);
-      printDuration(
-          leaderId + " caught up",
-          () -> cluster.waitUntilServing(List.of(leaderId), START_TIMEOUT));
+      restartNode(leaderId);
     }
+  }
+
+  private void restartNode(String nodeId) {
+    cluster.startNode(nodeId);
+    printDuration(
+        nodeId + " caught up", () -> cluster.waitUntilServing(List.of(nodeId), START_TIMEOUT));
   }
 
   private void injectFault(Fault fault, String leaderId) {
@@ -126,6 +141,11 @@ public final class StoreBenchmark {
       case KILL -> cluster.killNode(leaderId);
       case PAUSE -> cluster.pauseNode(leaderId);
       case STOP -> cluster.stopNode(leaderId);
+      case RESTART -> {
+        cluster.killNode(leaderId);
+        Polling.sleep(RESTART_DELAY);
+        restartNode(leaderId);
+      }
     }
   }
 

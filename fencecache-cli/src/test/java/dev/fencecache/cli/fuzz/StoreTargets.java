@@ -76,13 +76,13 @@ final class StoreTargets {
 
     @Override
     public void checkInput(byte[] input) {
-      StoreState state;
+      var loader = new SnapshotLoader(header);
       try {
-        state = new SnapshotLoader(header).addBlock(input);
+        loader.addBlock(input);
       } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
         return;
       }
-      assertThat(state == null ? 0 : state.getRowCount()).isBetween(0L, (long) input.length);
+      assertThat(loader.getState().getRowCount()).isBetween(0L, (long) input.length);
     }
   }
 
@@ -97,7 +97,7 @@ final class StoreTargets {
     @Override
     public List<byte[]> createSeeds() throws Exception {
       try (Snapshot snapshot = openSnapshot()) {
-        file.writeTo(file.path(), snapshot, writtenBytes -> {});
+        file.writeTo(file.path(), writtenBytes -> snapshot.readBlock(512 * 1024));
       }
       return List.of(Files.readAllBytes(file.path()));
     }
@@ -107,7 +107,7 @@ final class StoreTargets {
       Files.write(file.path(), input);
       StoreState state;
       try {
-        state = file.readState();
+        state = file.readState(byteCount -> {});
       } catch (DamagedDataException e) {
         return;
       }

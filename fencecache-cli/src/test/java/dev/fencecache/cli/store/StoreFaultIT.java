@@ -133,6 +133,23 @@ class StoreFaultIT {
   }
 
   @Test
+  void resumedLeaderHelpsToReplaceItsKilledSuccessor() {
+    String resumedId = leaderId;
+    cluster.pauseNode(resumedId);
+    assertLoadContinues();
+    findRoles();
+
+    cluster.resumeNode(resumedId);
+    assertLoadContinues();
+    cluster.killNode(leaderId);
+
+    writers.assertAllChainsAdvance();
+    assertThat(cluster.getDirectory().getLogFile(resumedId))
+        .content()
+        .doesNotContain("Failed to step down");
+  }
+
+  @Test
   void isolatedLeaderAnswersNoStaleProbe() {
     blockPeers(leaderId, Set.copyOf(followerIds));
     followerIds.forEach(id -> blockPeers(id, Set.of(leaderId)));

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
  * @param cacheMemory the memory that each cache node reserves for entries and fences
  * @param cacheThreads the event loops of each cache node, or 0 for its share of the processors
  * @param storeHeap the maximum heap of each process of the built-in store, which holds every row
- * @param storeMinLog a primary group member takes no snapshot until its log has grown by this much
+ * @param storeMinLog a primary group member takes no snapshot until its log has grown by this much;
+ *     null for 30 s of writes, and at least 32 MiB
  * @param authentication whether connections must present a credential
  * @param jvmOptions further JVM options by role; they follow and so override the built-in ones
  * @param postgres null if the database is the built-in store
@@ -45,7 +46,7 @@ public record ClusterConfig(
     ByteSize cacheMemory,
     int cacheThreads,
     ByteSize storeHeap,
-    ByteSize storeMinLog,
+    @Nullable ByteSize storeMinLog,
     GatewayConfig gateway,
     boolean authentication,
     boolean tls,
@@ -64,7 +65,9 @@ public record ClusterConfig(
     Limits.checkRange("cache_memory", cacheMemory.byteCount(), 2048, EntryStore.MAX_MEMORY_BYTES);
     Limits.checkRange("cache_threads", cacheThreads, 0, 16);
     Limits.checkRange("store_heap", storeHeap.byteCount(), 128L << 20, 1L << 43);
-    Limits.checkRange("store_min_log", storeMinLog.byteCount(), 1L << 20, 1L << 43);
+    if (storeMinLog != null) {
+      Limits.checkRange("store_min_log", storeMinLog.byteCount(), 1L << 20, 1L << 43);
+    }
     for (String prefix : uncachedPrefixes) {
       Limits.checkRange(
           "uncached_prefixes entry length", prefix.getBytes(UTF_8).length, 1, Limits.MAX_KEY_BYTES);
@@ -216,7 +219,7 @@ public record ClusterConfig(
     private ByteSize storeHeap = ByteSize.ofMebibytes(4096);
 
     @JsonSetter(nulls = Nulls.FAIL)
-    private ByteSize storeMinLog = ByteSize.ofMebibytes(2048);
+    private @Nullable ByteSize storeMinLog;
 
     @JsonSetter(nulls = Nulls.FAIL)
     private GatewayConfig gateway = GatewayConfig.DEFAULTS;
@@ -274,7 +277,7 @@ public record ClusterConfig(
       return this;
     }
 
-    public Builder storeMinLog(ByteSize value) {
+    public Builder storeMinLog(@Nullable ByteSize value) {
       storeMinLog = value;
       return this;
     }

@@ -2,6 +2,7 @@ package dev.fencecache.launcher.node;
 
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.postgres.PostgresAdapter;
 import dev.fencecache.postgres.PostgresSettings;
@@ -61,6 +62,7 @@ final class RoleFactory {
     ClusterView view = environment.getConfig().toView();
     StoreSettings settings =
         StoreSettings.withReadCapacity(environment.getConfig().getReadCapacity(role));
+    ByteSize minLog = environment.getConfig().storeMinLog();
     return role == Role.REPLICA
         ? StoreNode.startReplica(environment.runtime(), view, settings)
         : StoreNode.startGroupMember(
@@ -68,7 +70,7 @@ final class RoleFactory {
             view,
             settings,
             RaftSettings.inDirectory(
-                environment.dataDirectory(), environment.getConfig().storeMinLog().byteCount()),
+                environment.dataDirectory(), minLog == null ? null : minLog.byteCount()),
             NodeMain::haltProcess);
   }
 }

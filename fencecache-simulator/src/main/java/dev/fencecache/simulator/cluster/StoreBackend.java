@@ -200,11 +200,11 @@ final class StoreBackend implements DatabaseBackend {
     void loadSnapshot() {
       try (Snapshot snapshot = committedState.openSnapshot(true)) {
         var loader = new SnapshotLoader(requireNonNull(snapshot.readBlock(SNAPSHOT_BLOCK_BYTES)));
-        StoreState state = null;
-        while (state == null) {
-          state = loader.addBlock(requireNonNull(snapshot.readBlock(SNAPSHOT_BLOCK_BYTES)));
+        boolean complete = false;
+        while (!complete) {
+          complete = loader.addBlock(requireNonNull(snapshot.readBlock(SNAPSHOT_BLOCK_BYTES)));
         }
-        member.restoreState(state);
+        member.restoreState(loader.getState());
         appliedEntryCount = entries.size();
       }
     }

@@ -1,6 +1,5 @@
 package dev.fencecache.store.disk;
 
-import dev.fencecache.store.state.StoreState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -82,11 +81,21 @@ public final class DataDirectory implements Closeable {
         .toList();
   }
 
-  /** Removes what a crash left behind, verifies all files and returns the snapshot's state. */
-  public StoreState recoverState() throws IOException {
-    Optional<SnapshotFile> snapshot = findLatestSnapshot();
-    LogVerifier.verifyLog(getLogDirectory(), snapshot.map(SnapshotFile::index).orElse(-1L));
-    StoreState state = snapshot.isPresent() ? snapshot.get().readState() : new StoreState();
+  /**
+   * Verifies and repairs the log.
+   *
+   * @param tailBytes at least this much of the log's end is left for Ratis to apply
+   */
+  public RecoveryPlan planRecovery(long tailBytes) throws IOException {
+    SnapshotFile snapshot = findLatestSnapshot().orElse(null);
+    return new RecoveryPlan(
+        snapshot,
+        LogVerifier.verifyLog(getLogDirectory(), snapshot == null ? -1 : snapshot.index()),
+        tailBytes);
+  }
+
+  /** Removes the snapshot files that a crash left behind. */
+  public void deleteTemporaryFiles() throws IOException {
     Files.deleteIfExists(getPartialSnapshotPath());
     Files.deleteIfExists(getRetiredSnapshotPath());
     deleteReceivedFiles();
@@ -96,7 +105,6 @@ public final class DataDirectory implements Closeable {
         FileUtils.deleteFully(path);
       }
     }
-    return state;
   }
 
   /** Moves the log and the snapshot aside, so that the member starts empty. Returns their path. */
@@ -144,6 +152,13 @@ public final class DataDirectory implements Closeable {
   /** Makes the rename of the term and vote file durable, which Ratis does not. */
   public void syncLogDirectory() throws IOException {
     syncPath(getLogDirectory());
+  }
+
+  /** Makes the name of a segment that starts at {@code index} durable, which Ratis does not. */
+  public void syncNewSegment(long index) throws IOException {
+    if (Files.exists(getLogDirectory().resolve("log_inprogress_" + index))) {
+      syncLogDirectory();
+    }
   }
 
   /** Makes the creation and the renaming of the member's directories durable. */

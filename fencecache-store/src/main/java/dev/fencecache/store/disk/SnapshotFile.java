@@ -15,9 +15,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot on disk, as of the log entry {@code (term, index)}.
@@ -28,12 +30,11 @@ import java.util.zip.CRC32C;
  */
 public record SnapshotFile(Path path, long term, long index) {
   private static final Pattern NAME_PATTERN = Pattern.compile("snapshot-(\\d{1,18})-(\\d{1,18})");
-  private static final int BLOCK_BYTES = 512 * 1024;
 
-  /** Paces or aborts the writing of a snapshot. */
-  public interface Throttle {
-    /** Blocks until more than {@code writtenBytes} may be written. */
-    void waitForCapacity(long writtenBytes) throws IOException, InterruptedException;
+  /** Supplies the blocks of a {@link Snapshot}, and can pace or abort the writing. */
+  public interface BlockSource {
+    /** Returns the block that follows {@code writtenBytes}, or null after the last one. */
+    byte @Nullable [] readBlock(long writtenBytes) throws IOException, InterruptedException;
   }
 
   static SnapshotFile resolve(Path directory, long term, long index) {
@@ -53,7 +54,7 @@ public record SnapshotFile(Path path, long term, long index) {
    * Writes this file's content to {@code temporaryPath}. Each block is synced, because one large
    * sync at the end would delay the log's syncs.
    */
-  public void writeTo(Path temporaryPath, Snapshot snapshot, Throttle throttle)
+  public void writeTo(Path temporaryPath, BlockSource source)
       throws IOException, InterruptedException {
     try (FileChannel channel =
         FileChannel.open(
@@ -62,7 +63,9 @@ public record SnapshotFile(Path path, long term, long index) {
             StandardOpenOption.TRUNCATE_EXISTING,
             StandardOpenOption.WRITE)) {
       var checksum = new CRC32C();
-      for (byte[] block = encodeName(); block != null; block = snapshot.readBlock(BLOCK_BYTES)) {
+      for (byte[] block = encodeName();
+          block != null;
+          block = source.readBlock(channel.position())) {
         checksum.update(block);
         ByteBuffer trailer = encodeInt((int) checksum.getValue());
         ByteBuffer[] frame = {encodeInt(block.length), ByteBuffer.wrap(block), trailer};
@@ -70,24 +73,22 @@ public record SnapshotFile(Path path, long term, long index) {
           channel.write(frame);
         }
         channel.force(false);
-        throttle.waitForCapacity(channel.position());
       }
     }
   }
 
-  /** Loads the state, verifying every checksum. */
-  public StoreState readState() throws IOException {
+  /** Loads the state, verifying every checksum and reporting the growing heap space. */
+  public StoreState readState(LongConsumer memoryListener) throws IOException {
     try (var input = new DataInputStream(Files.newInputStream(path))) {
       var checksum = new CRC32C();
       if (!Arrays.equals(readBlock(input, checksum), encodeName())) {
         throw new DamagedDataException(path, "it was written under another name");
       }
       var loader = new SnapshotLoader(readBlock(input, checksum));
-      StoreState state = null;
-      while (state == null) {
-        state = loader.addBlock(readBlock(input, checksum));
+      while (!loader.addBlock(readBlock(input, checksum))) {
+        memoryListener.accept(loader.getState().estimateMemoryBytes());
       }
-      return state;
+      return loader.getState();
     } catch (EOFException e) {
       throw new DamagedDataException(path, "it ends before the last block");
     }

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * follows every write committed before the probe, and a deposed leader cannot commit that entry.
  */
 final class ProposalQueue {
-  private static final int MAX_SUBMITTED_COUNT = 2;
+  private static final int MAX_SUBMITTED_COUNT = 4;
   private static final int MAX_PROBES_PER_PROPOSAL = 100_000;
 
   /** The number of transactions in an entry at which the whole group commit window applies. */
@@ -117,8 +117,7 @@ final class ProposalQueue {
 
   /** Returns whether further commits would only make every commit miss its caller's timeout. */
   private boolean hasStandingQueue() {
-    return queuedCommitCount >= MIN_STANDING_COMMIT_COUNT
-        && context.getClock().readNanos() - queued.getFirst().createdAtNanos > MAX_WAIT_NANOS;
+    return queuedCommitCount >= MIN_STANDING_COMMIT_COUNT && computeWaitNanos() > MAX_WAIT_NANOS;
   }
 
   private Proposal addProposal() {
@@ -130,9 +129,18 @@ final class ProposalQueue {
     return queued.size() > 1 || queued.getFirst().byteCount >= settings.batchBytes();
   }
 
+  /** Entries overlap only if the log takes longer than the window, or cannot keep up. */
   private boolean canSubmit() {
-    return !queued.isEmpty()
-        && submitted.size() < (isFirstProposalFull() ? MAX_SUBMITTED_COUNT : 1);
+    if (queued.isEmpty() || submitted.size() >= MAX_SUBMITTED_COUNT) {
+      return false;
+    }
+    return submitted.isEmpty()
+        || isFirstProposalFull()
+        || computeWaitNanos() >= settings.groupCommitWindow().toNanos();
+  }
+
+  private long computeWaitNanos() {
+    return context.getClock().readNanos() - queued.getFirst().createdAtNanos;
   }
 
   private void scheduleSubmit() {

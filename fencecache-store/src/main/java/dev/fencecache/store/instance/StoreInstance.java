@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class StoreInstance extends AbstractDatabase {
   private StoreState storeState = new StoreState();
+  private volatile long loadingBytes;
 
   protected StoreInstance(NodeContext context, StoreSettings settings) {
     super(context, settings.readsPerSecond(), settings.outboxRetention());
@@ -37,7 +38,12 @@ public abstract class StoreInstance extends AbstractDatabase {
 
   /** Returns the approximate heap space of the data. */
   public final long estimateMemoryBytes() {
-    return storeState.estimateMemoryBytes();
+    return storeState.estimateMemoryBytes() + loadingBytes;
+  }
+
+  /** Sets the heap space of a state that is being loaded to replace the data. Thread-safe. */
+  public final void setLoadingBytes(long byteCount) {
+    loadingBytes = byteCount;
   }
 
   /** Captures the data as of the last applied entry. */
@@ -63,6 +69,7 @@ public abstract class StoreInstance extends AbstractDatabase {
   /** Replaces all data. The caller must then call {@link #publishState}. */
   protected final void replaceStoreState(StoreState replacement) {
     storeState = replacement;
+    loadingBytes = 0;
     clearOutboxSamples();
   }
 

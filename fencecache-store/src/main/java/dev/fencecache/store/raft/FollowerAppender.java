@@ -1,16 +1,19 @@
 package dev.fencecache.store.raft;
 
 import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.store.raft.RaftMessage.Procedure;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -30,32 +33,48 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The leader's thread that replicates to one follower, one call at a time.
+ * The leader's thread that replicates to one follower. Calls overlap, so that the network carries
+ * one while the follower syncs another.
  *
  * <p>Unlike the appenders of Ratis, it resumes below the match index when the follower returns with
  * a shorter log, and it announces each new commit index at once.
  */
 final class FollowerAppender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
-  private static final int REQUEST_BYTES = 4 * 1024 * 1024;
+  private static final int REQUEST_BYTES = 1024 * 1024;
+  private static final int MAX_CALL_COUNT = 3;
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+  private static final Duration PACING_INTERVAL = Duration.ofMillis(5);
 
-  private final BooleanSupplier isFollowerReachable;
+  /** A follower that lacks more committed entries is catching up, and yields to commits. */
+  private static final int MAX_LAG_ENTRY_COUNT = 16;
+
+  private record Call(
+      AppendEntriesRequestProto request, CompletableFuture<byte[]> reply, long nextIndex) {}
+
+  private final PeerChannel channel;
+  private final Duration callTimeout;
+  private final CatchUpPacer pacer;
   private final Metrics metrics;
+  private final Deque<Call> calls = new ArrayDeque<>();
   private final Semaphore signals = new Semaphore(0);
   private long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
 
-  /** Whether the last call succeeded. Until one does, calls carry no entries. */
+  /** Whether the last call succeeded. Until one does, calls are empty and do not overlap. */
   private boolean synchronizedWithFollower = true;
 
   FollowerAppender(
       RaftServer.Division server,
       LeaderState leaderState,
       FollowerInfo follower,
-      BooleanSupplier isFollowerReachable,
+      PeerChannel channel,
+      Duration callTimeout,
+      CatchUpPacer pacer,
       Metrics metrics) {
     super(server, leaderState, follower);
-    this.isFollowerReachable = isFollowerReachable;
+    this.channel = channel;
+    this.callTimeout = callTimeout;
+    this.pacer = pacer;
     this.metrics = metrics;
   }
 
@@ -73,13 +92,16 @@ final class FollowerAppender extends LogAppenderBase {
   public void run() throws InterruptedException, InterruptedIOException {
     while (isRunning()) {
       try {
-        if (!isFollowerReachable.getAsBoolean()) {
+        if (!calls.isEmpty() && calls.getFirst().reply.isDone()) {
+          handleReply(calls.removeFirst());
+        } else if (!channel.isReachable()) {
           Thread.sleep(RETRY_DELAY);
-        } else if (shouldSendAppendEntries()
-            || announcedCommitIndex < getRaftLog().getLastCommittedIndex()) {
-          sendNextRequest();
-        } else {
+        } else if (!isRequestDue()) {
           waitForSignal();
+        } else if (isCatchingUp() && !pacer.canSend()) {
+          Thread.sleep(PACING_INTERVAL);
+        } else {
+          sendNextRequest();
         }
       } catch (InterruptedIOException e) {
         throw e;
@@ -87,7 +109,7 @@ final class FollowerAppender extends LogAppenderBase {
         // Ratis throws the latter if the snapshot that is being sent has been replaced.
         LOGGER.debug("Replication to {} failed", getFollowerId(), e);
         metrics.getCounter("raft_failed_appends_total").increment();
-        synchronizedWithFollower = false;
+        abandonCalls();
         Thread.sleep(RETRY_DELAY);
       }
     }
@@ -102,23 +124,48 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private void waitForSignal() throws InterruptedException {
-    if (signals.tryAcquire(getHeartbeatWaitTimeMs(), TimeUnit.MILLISECONDS)) {
+    long timeoutMillis = calls.isEmpty() ? getHeartbeatWaitTimeMs() : callTimeout.toMillis();
+    if (signals.tryAcquire(timeoutMillis, TimeUnit.MILLISECONDS)) {
       signals.drainPermits();
     }
   }
 
-  private void sendNextRequest() throws IOException {
-    long nextIndex = getFollower().getNextIndex();
+  private long getNextIndexToSend() {
+    return calls.isEmpty() ? getFollower().getNextIndex() : calls.getLast().nextIndex;
+  }
+
+  private boolean isRequestDue() {
+    if (calls.isEmpty()) {
+      return shouldSendAppendEntries()
+          || announcedCommitIndex < getRaftLog().getLastCommittedIndex();
+    }
+    return synchronizedWithFollower
+        && calls.size() < MAX_CALL_COUNT
+        && getNextIndexToSend() < getRaftLog().getNextIndex();
+  }
+
+  private boolean isCatchingUp() {
+    return getRaftLog().getLastCommittedIndex() - getNextIndexToSend() > MAX_LAG_ENTRY_COUNT;
+  }
+
+  private void abandonCalls() {
+    calls.clear();
+    synchronizedWithFollower = false;
+  }
+
+  private void sendNextRequest() throws IOException, InterruptedException {
+    long nextIndex = getNextIndexToSend();
     TermIndex previous = getPrevious(nextIndex);
     boolean purged =
         nextIndex < getRaftLog().getStartIndex()
             || (previous == null && nextIndex > RaftLog.LEAST_VALID_LOG_INDEX);
     if (purged) {
+      abandonCalls();
       sendSnapshot(getServer().getStateMachine().getLatestSnapshot());
     } else {
       // Without a previous entry, an empty request would commit entry 0 of the follower unchecked.
       boolean includeEntries = synchronizedWithFollower || previous == null;
-      sendEntries(previous, includeEntries ? readEntries(nextIndex) : List.of());
+      sendEntries(nextIndex, previous, includeEntries ? readEntries(nextIndex) : List.of());
     }
   }
 
@@ -140,7 +187,8 @@ final class FollowerAppender extends LogAppenderBase {
     return entries;
   }
 
-  private void sendEntries(@Nullable TermIndex previous, List<LogEntryProto> entries)
+  private void sendEntries(
+      long startIndex, @Nullable TermIndex previous, List<LogEntryProto> entries)
       throws IOException {
     FollowerInfo follower = getFollower();
     AppendEntriesRequestProto request =
@@ -151,17 +199,29 @@ final class FollowerAppender extends LogAppenderBase {
       return;
     }
     follower.updateLastRpcSendTime(entries.isEmpty());
-    AppendEntriesReplyProto reply = getServerRpc().appendEntries(request);
+    if (isCatchingUp()) {
+      pacer.recordSend(request.getSerializedSize());
+    }
+    CompletableFuture<byte[]> reply =
+        channel.startCall(Procedure.APPEND_ENTRIES, request.toByteArray(), callTimeout);
+    calls.addLast(new Call(request, reply, startIndex + entries.size()));
+    var _ = reply.whenComplete((payload, error) -> notifyLogAppender());
+  }
+
+  private void handleReply(Call call) throws IOException {
+    FollowerInfo follower = getFollower();
+    var reply = AppendEntriesReplyProto.parseFrom(channel.waitForReply(call.reply));
     follower.updateLastRpcResponseTime();
     switch (reply.getResult()) {
       case SUCCESS -> {
         synchronizedWithFollower = true;
-        announcedCommitIndex = request.getLeaderCommit();
-        if (!entries.isEmpty()) {
-          recordMatch(entries.getLast().getIndex());
+        announcedCommitIndex = call.request.getLeaderCommit();
+        if (call.request.getEntriesCount() > 0) {
+          recordMatch(call.nextIndex - 1);
         }
       }
       case INCONSISTENCY -> {
+        abandonCalls();
         if (reply.getNextIndex() <= follower.getMatchIndex()) {
           LOGGER.warn("{} lost acknowledged entries; refilling it", getFollowerId());
           metrics.getCounter("raft_follower_refills_total").increment();
@@ -172,9 +232,13 @@ final class FollowerAppender extends LogAppenderBase {
     }
   }
 
-  private void sendSnapshot(SnapshotInfo snapshot) throws IOException {
+  private void sendSnapshot(SnapshotInfo snapshot) throws IOException, InterruptedException {
     for (InstallSnapshotRequestProto request :
         newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+      while (!pacer.canSend()) {
+        Thread.sleep(PACING_INTERVAL);
+      }
+      pacer.recordSend(request.getSerializedSize());
       if (!isRunning()) {
         // The request carries the server's current term, which may be a successor's.
         return;
@@ -198,7 +262,9 @@ final class FollowerAppender extends LogAppenderBase {
 
   /** Steps down if {@code followerTerm} is newer, and returns the exception to throw. */
   private IOException handleRejection(long followerTerm, Enum<?> result) {
-    onFollowerTerm(followerTerm);
+    // The inherited onFollowerTerm takes the server's lock. A step-down holds that lock while it
+    // waits for this thread, which blocks votes and appends until its timeout of 5 s.
+    getLeaderState().onFollowerTerm(getFollower(), followerTerm);
     return new IOException(getFollowerId() + " replied " + result + " in term=" + followerTerm);
   }
 }

@@ -14,12 +14,17 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,14 +34,18 @@ import org.slf4j.LoggerFactory;
  */
 final class LogCompactor {
   private static final Logger LOG = LoggerFactory.getLogger(LogCompactor.class);
+  private static final int BLOCK_BYTES = 512 * 1024;
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
   private static final long LOG_RESERVE_BYTES = 128 * 1024 * 1024;
-  private static final Duration THROTTLE_INTERVAL = Duration.ofMillis(5);
+  private static final Duration THROTTLE_INTERVAL = Duration.ofMillis(2);
   private static final Duration PURGE_TIMEOUT = Duration.ofSeconds(5);
 
   // Freeing gigabytes at once stalls every sync on the file system.
   private static final long DELETE_STEP_BYTES = 16 * 1024 * 1024;
   private static final Duration DELETE_INTERVAL = Duration.ofMillis(40);
+
+  /** A snapshot keeps this pace even on a busy disk, which bounds the log's growth meanwhile. */
+  private static final double MIN_SNAPSHOT_BYTES_PER_LOG_BYTE = 2.0 / 3;
 
   /** Approximates the memory in which Ratis indexes an entry, so that barriers count too. */
   private static final int ENTRY_OVERHEAD_BYTES = 512;
@@ -47,73 +56,82 @@ final class LogCompactor {
   private final SnapshotStorage storage;
   private final BackgroundTasks tasks;
   private final Counter failedSnapshotCount;
-  private final AtomicLong logBytesSinceSnapshot = new AtomicLong();
+  private final AtomicLong logBytesSinceSnapshot;
 
   /** Differs between members, so that they seldom write snapshots at the same time. */
   private final double thresholdFactor;
 
-  private boolean writing;
+  private volatile boolean snapshotDue;
+  private boolean compacting;
+  private long nextSnapshotAtNanos;
 
   LogCompactor(
       NodeContext context,
       RaftSettings settings,
       DataDirectory directory,
       SnapshotStorage storage,
-      BackgroundTasks tasks) {
+      BackgroundTasks tasks,
+      long replayedBytes) {
     this.context = context;
     this.settings = settings;
     this.directory = directory;
     this.storage = storage;
     this.tasks = tasks;
     this.failedSnapshotCount = context.getMetrics().getCounter("raft_failed_snapshots_total");
-    this.thresholdFactor = 1.1 + 0.25 * Math.floorMod(context.getNodeId().hashCode(), 3);
+    this.nextSnapshotAtNanos = context.getClock().readNanos();
+    this.logBytesSinceSnapshot = new AtomicLong(replayedBytes);
+    this.thresholdFactor = 1.1 + 0.2 * Math.floorMod(context.getNodeId().hashCode(), 3);
   }
 
   /** Called on the event loop, right after {@code member} has applied {@code entry}. */
-  void recordEntry(LogEntryProto entry, GroupMember member, RaftLog log) {
+  void recordEntry(LogEntryProto entry, GroupMember member, RaftServer.Division division) {
     long logBytes =
         logBytesSinceSnapshot.addAndGet(entry.getSerializedSize() + ENTRY_OVERHEAD_BYTES);
-    if (writing
-        || logBytes
-            < (long)
-                (thresholdFactor
-                    * (double) Math.max(settings.minLogBytes(), member.getByteCount()))) {
+    long snapshotBytes = member.getByteCount();
+    long nowNanos = context.getClock().readNanos();
+    snapshotDue =
+        nowNanos - nextSnapshotAtNanos >= 0
+            && logBytes
+                >= (long)
+                    (thresholdFactor * (double) Math.max(settings.minLogBytes(), snapshotBytes));
+    if (compacting || !snapshotDue) {
       return;
     }
-    writing = true;
+    compacting = true;
+    snapshotDue = false;
+    nextSnapshotAtNanos = nowNanos + settings.minSnapshotInterval().toNanos();
     logBytesSinceSnapshot.set(0);
-    long snapshotBytes = member.getByteCount();
     Snapshot snapshot = member.openSnapshot(true);
     SnapshotFile file = directory.resolveSnapshot(entry.getTerm(), entry.getIndex());
     tasks.startTask(
         () -> {
-          if (tryWriteSnapshot(snapshot, file, snapshotBytes)) {
-            compactLog(file, log);
+          boolean written = tryWriteSnapshot(snapshot, file, snapshotBytes, division.getRaftLog());
+          context.execute(snapshot::close);
+          if (written) {
+            compactLog(file, division);
           } else {
             Thread.sleep(RETRY_DELAY);
             logBytesSinceSnapshot.addAndGet(logBytes);
+            context.execute(() -> nextSnapshotAtNanos = nowNanos);
           }
-          context.execute(
-              () -> {
-                snapshot.close();
-                writing = false;
-              });
+          context.execute(() -> compacting = false);
         });
   }
 
   /** A failure is not fatal, because the log still holds every entry. */
-  private boolean tryWriteSnapshot(Snapshot snapshot, SnapshotFile file, long snapshotBytes)
+  private boolean tryWriteSnapshot(
+      Snapshot snapshot, SnapshotFile file, long snapshotBytes, RaftLog log)
       throws IOException, InterruptedException {
     long startedAtNanos = context.getClock().readNanos();
     try {
       file.writeTo(
           directory.getPartialSnapshotPath(),
-          snapshot,
           writtenBytes -> {
             checkFreeSpace(Math.max(0, snapshotBytes - writtenBytes));
-            while (writtenBytes > computeByteAllowance(startedAtNanos)) {
+            while (writtenBytes > computeByteAllowance(startedAtNanos, log)) {
               Thread.sleep(THROTTLE_INTERVAL);
             }
+            return readBlock(snapshot);
           });
       return true;
     } catch (IOException e) {
@@ -121,6 +139,15 @@ final class LogCompactor {
       Files.deleteIfExists(directory.getPartialSnapshotPath());
       failedSnapshotCount.increment();
       return false;
+    }
+  }
+
+  private byte @Nullable [] readBlock(Snapshot snapshot) throws InterruptedException {
+    try {
+      return CompletableFuture.supplyAsync(() -> snapshot.readBlock(BLOCK_BYTES), context::execute)
+          .get();
+    } catch (ExecutionException e) {
+      throw new IllegalStateException("cannot read the snapshot", e);
     }
   }
 
@@ -133,16 +160,28 @@ final class LogCompactor {
     }
   }
 
-  private void compactLog(SnapshotFile file, RaftLog log) throws IOException, InterruptedException {
+  private void compactLog(SnapshotFile file, RaftServer.Division division)
+      throws IOException, InterruptedException {
     if (storage.publishSnapshot(file)) {
+      deleteGradually(directory.getRetiredSnapshotPath());
       for (LogSegment segment : directory.listSegments()) {
         if (segment.endIndex() <= file.index()) {
-          purgeSegment(segment, log);
+          while (!snapshotDue && isNeededByFollower(segment, division.getInfo())) {
+            Thread.sleep(DELETE_INTERVAL);
+          }
+          purgeSegment(segment, division.getRaftLog());
         }
       }
-      deleteGradually(directory.getRetiredSnapshotPath());
       context.getMetrics().getCounter("raft_snapshots_total").increment();
     }
+  }
+
+  /** Without the segment, such a follower would need the whole snapshot. */
+  private static boolean isNeededByFollower(LogSegment segment, DivisionInfo info) {
+    long[] nextIndexes = info.getFollowerNextIndices();
+    return nextIndexes != null
+        && Arrays.stream(nextIndexes)
+            .anyMatch(index -> index > segment.startIndex() && index - 1 <= segment.endIndex());
   }
 
   /**
@@ -176,7 +215,11 @@ final class LogCompactor {
     Files.delete(file);
   }
 
-  private long computeByteAllowance(long startedAtNanos) {
+  /** While the log has entries to sync, the snapshot only keeps its minimum pace. */
+  private long computeByteAllowance(long startedAtNanos, RaftLog log) {
+    if (log.getFlushIndex() + 1 < log.getNextIndex()) {
+      return (long) (MIN_SNAPSHOT_BYTES_PER_LOG_BYTE * (double) logBytesSinceSnapshot.get());
+    }
     double elapsedSeconds = (double) (context.getClock().readNanos() - startedAtNanos) / 1e9;
     return logBytesSinceSnapshot.get()
         + (long) (elapsedSeconds * (double) settings.snapshotBytesPerSecond());

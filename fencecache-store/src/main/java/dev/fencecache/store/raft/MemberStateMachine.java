@@ -17,7 +17,6 @@ import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
@@ -50,6 +49,7 @@ final class MemberStateMachine extends BaseStateMachine {
       RaftSettings settings,
       GroupMember member,
       DataDirectory directory,
+      long replayedBytes,
       BackgroundTasks tasks,
       Listener listener)
       throws IOException {
@@ -57,7 +57,7 @@ final class MemberStateMachine extends BaseStateMachine {
     this.member = member;
     this.directory = directory;
     this.storage = new SnapshotStorage(directory);
-    this.compactor = new LogCompactor(context, settings, directory, storage, tasks);
+    this.compactor = new LogCompactor(context, settings, directory, storage, tasks, replayedBytes);
     this.tasks = tasks;
     this.listener = listener;
   }
@@ -83,15 +83,30 @@ final class MemberStateMachine extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto proto = transaction.getLogEntry();
     byte[] bytes = proto.getStateMachineLogEntry().getLogData().toByteArray();
-    RaftLog log = getLog();
+    RaftServer.Division division = getDivision();
     runOnEventLoop(
         () -> {
           member.applyEntry(new LogEntry(bytes));
-          compactor.recordEntry(proto, member, log);
+          compactor.recordEntry(proto, member, division);
         });
     listener.onCommit();
     updateLastAppliedTermIndex(proto.getTerm(), proto.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  /** Called on the log's thread, before it syncs the entries through {@code lastIndex}. */
+  @Override
+  public CompletableFuture<Void> flush(long lastIndex) {
+    try {
+      for (long index = getDivision().getRaftLog().getFlushIndex() + 1;
+          index <= lastIndex;
+          index++) {
+        directory.syncNewSegment(index);
+      }
+      return CompletableFuture.completedFuture(null);
+    } catch (IOException e) {
+      return CompletableFuture.failedFuture(e);
+    }
   }
 
   /** Called once the last chunk of the leader's snapshot has been written. */
@@ -114,7 +129,7 @@ final class MemberStateMachine extends BaseStateMachine {
     // The old rows go first, so that the heap never holds two tables.
     restoreState(new StoreState());
     SnapshotFile file = directory.findLatestSnapshot().orElseThrow();
-    restoreState(file.readState());
+    restoreState(file.readState(member::setLoadingBytes));
     context.getMetrics().getCounter("raft_installed_snapshots_total").increment();
     getLifeCycle()
         .startAndTransition(
@@ -140,9 +155,9 @@ final class MemberStateMachine extends BaseStateMachine {
     tasks.reportFatalError(cause);
   }
 
-  private RaftLog getLog() {
+  RaftServer.Division getDivision() {
     try {
-      return getServer().join().getDivision(getGroupId()).getRaftLog();
+      return getServer().join().getDivision(getGroupId());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

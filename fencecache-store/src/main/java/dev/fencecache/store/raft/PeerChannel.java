@@ -19,7 +19,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -60,24 +59,35 @@ final class PeerChannel {
     return reachable;
   }
 
-  /** Calls the peer and waits for the result. Must not be called on the event loop. */
-  byte[] callProcedure(Procedure procedure, byte[] payload, Duration timeout) throws IOException {
+  /** Calls the peer, which serves the calls of one thread in order. Thread-safe. */
+  CompletableFuture<byte[]> startCall(Procedure procedure, byte[] payload, Duration timeout) {
     long callId = lastCallId.incrementAndGet();
     var result = new CompletableFuture<byte[]>();
     pendingCalls.put(callId, result);
-    try {
-      if (!reachable) {
-        throw createUnreachableException();
-      }
+    if (reachable) {
       context.execute(() -> link.send(new Request(callId, procedure, payload)));
-      return result.get(timeout.toNanos(), TimeUnit.NANOSECONDS);
+    } else {
+      result.completeExceptionally(createUnreachableException());
+    }
+    return result
+        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
+        .whenComplete((reply, error) -> pendingCalls.remove(callId));
+  }
+
+  /** Calls the peer and waits for the result. Must not be called on the event loop. */
+  byte[] callProcedure(Procedure procedure, byte[] payload, Duration timeout) throws IOException {
+    return waitForReply(startCall(procedure, payload, timeout));
+  }
+
+  /** Waits for a result of {@link #startCall}. Must not be called on the event loop. */
+  byte[] waitForReply(CompletableFuture<byte[]> result) throws IOException {
+    try {
+      return result.get();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new InterruptedIOException(procedure + " to " + peerId + " was interrupted");
-    } catch (ExecutionException | TimeoutException e) {
-      throw new IOException(procedure + " to " + peerId + " failed: " + e, e);
-    } finally {
-      pendingCalls.remove(callId);
+      throw new InterruptedIOException("a call to " + peerId + " was interrupted");
+    } catch (ExecutionException e) {
+      throw new IOException("a call to " + peerId + " failed: " + e.getCause(), e);
     }
   }
 

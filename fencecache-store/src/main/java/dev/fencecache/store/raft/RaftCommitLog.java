@@ -14,11 +14,13 @@ final class RaftCommitLog implements CommitLog {
   private record Submission(LogEntry entry, Runnable failureHandler) {}
 
   private final NodeContext context;
+  private final CatchUpPacer pacer;
   private final BlockingQueue<Submission> submissions =
       new ArrayBlockingQueue<>(MAX_QUEUED_ENTRY_COUNT);
 
-  RaftCommitLog(NodeContext context) {
+  RaftCommitLog(NodeContext context, CatchUpPacer pacer) {
     this.context = context;
+    this.pacer = pacer;
   }
 
   @Override
@@ -33,6 +35,8 @@ final class RaftCommitLog implements CommitLog {
     while (true) {
       Submission submission = submissions.take();
       Runnable failureHandler = submission.failureHandler;
+      int byteCount = submission.entry.bytes().length;
+      long submittedAtNanos = context.getClock().readNanos();
       var _ =
           ratis
               .submitEntry(submission.entry)
@@ -40,6 +44,9 @@ final class RaftCommitLog implements CommitLog {
                   (reply, error) -> {
                     if (error != null || !reply.isSuccess()) {
                       context.execute(failureHandler);
+                    } else {
+                      pacer.recordCommit(
+                          byteCount, context.getClock().readNanos() - submittedAtNanos);
                     }
                   });
     }

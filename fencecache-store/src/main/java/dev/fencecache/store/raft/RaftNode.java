@@ -10,14 +10,18 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
 import dev.fencecache.store.disk.DamagedDataException;
 import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.RecoveryPlan;
 import dev.fencecache.store.group.GroupMember;
 import dev.fencecache.store.instance.StoreSettings;
-import dev.fencecache.store.state.StoreState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -70,21 +74,29 @@ public final class RaftNode implements AutoCloseable {
     memberIds = view.getMembers(Role.PRIMARY_GROUP).stream().map(Member::id).toList();
     tasks = new BackgroundTasks(fatalErrorHandler);
     peers = GroupPeers.connect(context, view, this::updateRole);
-    commitLog = new RaftCommitLog(context);
+    var pacer = new CatchUpPacer(context.getClock());
+    commitLog = new RaftCommitLog(context, pacer);
     member = new GroupMember(context, storeSettings, commitLog);
     requestHandler = new RaftRequestHandler(context, peers);
     failoverAgent = new FailoverAgent(context, peers, settings);
-    rpc = new TransportRpc(peers, gate, directory, settings, context.getMetrics());
+    rpc = new TransportRpc(peers, gate, directory, settings, pacer, context.getMetrics());
     context.getMetrics().registerGauge("raft_startup_gate_open", () -> gate.isOpen() ? 1 : 0);
     heartbeatTimer =
         context.scheduleRepeating(
             settings.failureTimeout().toNanos() / PeerChannel.HEARTBEATS_PER_FAILURE_TIMEOUT,
             this::sendHeartbeats);
-    tasks.startTask(this::startRatis);
+    // The entries that Ratis applies refill the backlog, so that replicas need no new copy.
+    tasks.startTask(() -> startServing(recoverMember(storeSettings.backlogBytes())));
   }
 
   public GroupMember getMember() {
     return member;
+  }
+
+  /** Returns the Ratis server, or null until it has started. Thread-safe. */
+  @Nullable RatisMember getRatis() {
+    Running current = running;
+    return current == null ? null : current.ratis;
   }
 
   /** Returns a handler that serves members and replicas, and passes the rest to {@code next}. */
@@ -102,9 +114,9 @@ public final class RaftNode implements AutoCloseable {
   /** Transfers leadership and stops. Blocks, and needs the event loop to run on another thread. */
   @Override
   public void close() {
-    Running beforeStop = running;
+    RatisMember beforeStop = getRatis();
     if (beforeStop != null && !tasks.isStopping()) {
-      failoverAgent.transferLeadership(beforeStop.ratis);
+      failoverAgent.transferLeadership(beforeStop);
     }
     context.execute(
         () -> {
@@ -113,30 +125,20 @@ public final class RaftNode implements AutoCloseable {
           updateRole();
         });
     tasks.close();
-    Running current = running;
+    RatisMember ratis = getRatis();
     try (directory) {
-      if (current != null) {
-        current.ratis.close();
+      if (ratis != null) {
+        ratis.close();
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private void startRatis() throws IOException, InterruptedException {
-    StoreState state = recoverState();
-    var stateMachine =
-        new MemberStateMachine(context, settings, member, directory, tasks, new RatisListener());
-    stateMachine.restoreState(state);
-    var ratis =
-        new RatisMember(
-            context.getNodeId(),
-            memberIds,
-            RatisProperties.create(settings, directory),
-            rpc,
-            stateMachine);
+  private void startServing(RatisMember ratis) throws IOException {
     var protocol = new GuardedProtocol(ratis, gate, peers, directory, context.getMetrics());
     running = new Running(ratis, protocol);
+    directory.deleteTemporaryFiles();
     directory.syncParentDirectories();
     context
         .getMetrics()
@@ -151,15 +153,49 @@ public final class RaftNode implements AutoCloseable {
         });
   }
 
-  private StoreState recoverState() throws IOException, InterruptedException {
+  private RatisMember recoverMember(long tailBytes) throws IOException, InterruptedException {
     try {
-      return directory.recoverState();
+      return startRatis(directory.planRecovery(tailBytes));
     } catch (DamagedDataException e) {
       // A damaged member reports no status, so two of them wait here and neither discards its data.
       LOG.error("{}. Waiting until both other members report data of their own", e.getMessage());
       peers.waitForStatuses(status -> !status.lastEntry().equals(MemberStatus.NO_ENTRY));
       LOG.warn("Moved the data to {}; refilling from the leader", directory.moveDamagedData());
-      return directory.recoverState();
+      return startRatis(directory.planRecovery(tailBytes));
+    }
+  }
+
+  /** Loads the state on another thread while Ratis indexes the log. */
+  private RatisMember startRatis(RecoveryPlan plan) throws IOException, InterruptedException {
+    var state = new FutureTask<>(() -> plan.loadState(member::setLoadingBytes));
+    tasks.startTask(state::run);
+    var stateMachine =
+        new MemberStateMachine(
+            context,
+            settings,
+            member,
+            directory,
+            plan.getReplayedBytes(),
+            tasks,
+            new RatisListener());
+    stateMachine.getStateMachineStorage().setReplayedIndex(plan.findLastReplayedIndex());
+    var ratis =
+        new RatisMember(
+            context.getNodeId(),
+            memberIds,
+            RatisProperties.create(settings, directory),
+            rpc,
+            stateMachine);
+    stateMachine.getStateMachineStorage().setReplayedIndex(OptionalLong.empty());
+    try {
+      stateMachine.restoreState(state.get());
+      return ratis;
+    } catch (ExecutionException e) {
+      ratis.close();
+      throw IOUtils.toIOException(e);
+    } catch (InterruptedException e) {
+      ratis.close();
+      throw e;
     }
   }
 

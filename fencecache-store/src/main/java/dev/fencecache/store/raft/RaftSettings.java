@@ -3,6 +3,7 @@ package dev.fencecache.store.raft;
 import dev.fencecache.core.data.Limits;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The disk and timing settings of a primary group member.
@@ -10,10 +11,15 @@ import java.time.Duration;
  * @param directory where the member keeps its log and snapshots
  * @param failureTimeout a member that sends nothing for this long is presumed to have failed
  * @param minLogBytes no snapshot is taken until the log has grown by this much
- * @param snapshotBytesPerSecond a snapshot is written this much faster than the log grows
+ * @param minSnapshotInterval the least time between the starts of two snapshots
+ * @param snapshotBytesPerSecond a snapshot is written at most this much faster than the log grows
  */
 public record RaftSettings(
-    Path directory, Duration failureTimeout, long minLogBytes, long snapshotBytesPerSecond) {
+    Path directory,
+    Duration failureTimeout,
+    long minLogBytes,
+    Duration minSnapshotInterval,
+    long snapshotBytesPerSecond) {
   private static final long MIB = 1024 * 1024;
 
   public RaftSettings {
@@ -22,8 +28,21 @@ public record RaftSettings(
     Limits.checkRange("snapshot_bytes_per_second", snapshotBytesPerSecond, 1, Long.MAX_VALUE);
   }
 
-  /** Returns settings with the default timing. */
-  public static RaftSettings inDirectory(Path directory, long minLogBytes) {
-    return new RaftSettings(directory, Duration.ofMillis(300), minLogBytes, 24 * MIB);
+  /**
+   * Returns settings with the default timing.
+   *
+   * @param minLogBytes null for 30 s of writes, and at least 32 MiB
+   */
+  public static RaftSettings inDirectory(Path directory, @Nullable Long minLogBytes) {
+    return new RaftSettings(
+        directory,
+        Duration.ofMillis(300),
+        minLogBytes == null ? 32 * MIB : minLogBytes,
+        minLogBytes == null ? Duration.ofSeconds(30) : Duration.ZERO,
+        24 * MIB);
+  }
+
+  Duration getCallTimeout() {
+    return failureTimeout.multipliedBy(8);
   }
 }

@@ -1,6 +1,7 @@
 package dev.fencecache.store.raft;
 
 import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.RecoveryPlan;
 import dev.fencecache.store.state.LogEntry;
 import java.time.Duration;
 import java.util.List;
@@ -53,6 +54,8 @@ final class RatisProperties {
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
     Log.setSegmentCacheNumMax(properties, 1);
     Log.setPurgeGap(properties, 1);
+    RaftServerConfigKeys.Write.setByteLimit(
+        properties, SizeInBytes.valueOf(RecoveryPlan.MAX_UNCOMMITTED_BYTES));
     // Ratis preallocates by writing zeroes, which would double the bytes written to the disk.
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf(64 * 1024));
     // Commit records would double the syncs. The start-up gate replaces the check that needs them.

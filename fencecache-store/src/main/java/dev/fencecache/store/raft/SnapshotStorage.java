@@ -4,11 +4,14 @@ import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.SnapshotFile;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.List;
+import java.util.OptionalLong;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.SnapshotRetentionPolicy;
 import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.impl.FileListSnapshotInfo;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotStorage implements StateMachineStorage {
   private final DataDirectory directory;
   private volatile @Nullable SnapshotInfo latest;
+  private volatile @Nullable SnapshotInfo replayedState;
   private boolean installing;
 
   SnapshotStorage(DataDirectory directory) throws IOException {
@@ -54,9 +58,19 @@ final class SnapshotStorage implements StateMachineStorage {
     }
   }
 
+  /**
+   * Presents the state through {@code lastIndex} as a snapshot without files, until a call with
+   * none. A starting Ratis server applies only the entries after the latest snapshot.
+   */
+  void setReplayedIndex(OptionalLong lastIndex) {
+    replayedState =
+        lastIndex.isEmpty() ? null : new FileListSnapshotInfo(List.of(), 0, lastIndex.getAsLong());
+  }
+
   @Override
   public @Nullable SnapshotInfo getLatestSnapshot() {
-    return latest;
+    SnapshotInfo replayed = replayedState;
+    return replayed != null ? replayed : latest;
   }
 
   // DataDirectory manages the files.

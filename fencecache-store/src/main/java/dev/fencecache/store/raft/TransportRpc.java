@@ -35,11 +35,11 @@ import org.jspecify.annotations.Nullable;
  * authentication and injected faults. {@link RaftRequestHandler} is the receiving side.
  */
 final class TransportRpc implements RaftServerRpc, ServerFactory {
-  private static final int FAILURE_TIMEOUTS_PER_CALL = 8;
 
   private final GroupPeers peers;
   private final StartupGate gate;
   private final DataDirectory directory;
+  private final CatchUpPacer pacer;
   private final Metrics metrics;
   private final Duration callTimeout;
   private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
@@ -49,12 +49,14 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
       StartupGate gate,
       DataDirectory directory,
       RaftSettings settings,
+      CatchUpPacer pacer,
       Metrics metrics) {
     this.peers = peers;
     this.gate = gate;
     this.directory = directory;
     this.metrics = metrics;
-    this.callTimeout = settings.failureTimeout().multipliedBy(FAILURE_TIMEOUTS_PER_CALL);
+    this.callTimeout = settings.getCallTimeout();
+    this.pacer = pacer;
   }
 
   /**
@@ -99,9 +101,9 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   @Override
   public LogAppender newLogAppender(
       RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-    String followerId = follower.getId().toString();
+    PeerChannel channel = peers.findChannel(follower.getId().toString()).orElseThrow();
     var appender =
-        new FollowerAppender(server, state, follower, () -> peers.isReachable(followerId), metrics);
+        new FollowerAppender(server, state, follower, channel, callTimeout, pacer, metrics);
     appenders.put(follower.getId(), appender);
     return appender;
   }

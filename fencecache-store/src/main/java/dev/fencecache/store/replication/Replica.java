@@ -31,8 +31,9 @@ import org.jspecify.annotations.Nullable;
  * An asynchronous replica. It applies committed entries in order, and has no disk: at start, or
  * when its position is no longer in the members' backlogs, it copies a snapshot.
  *
- * <p>During the copy it alternates between blocks and the entries that follow the snapshot, so the
- * copy can take longer than the source's backlog lasts. Confined to the event loop.
+ * <p>During the copy it also fetches and applies the entries that follow the snapshot, ahead of the
+ * blocks. The copy can thus take longer than any backlog or buffer lasts. Confined to the event
+ * loop.
  */
 public final class Replica extends StoreInstance {
   private static final long LAG_RECHECK_NANOS = Duration.ofMillis(50).toNanos();
@@ -117,7 +118,7 @@ public final class Replica extends StoreInstance {
     boolean canFetch = bufferedBytes < settings.replicaBufferBytes();
     if (after == null) {
       source.sendRequest(callId -> new BlockRequest(callId, 0, 0, allowPrimary), false);
-    } else if (current != null && !(canFetch && current.fetchDue)) {
+    } else if (current != null && !(canFetch && after.position() < current.sourcePosition)) {
       source.sendRequest(
           callId -> new BlockRequest(callId, current.transferId, current.blockCount, true), true);
     } else if (canFetch) {
@@ -131,13 +132,15 @@ public final class Replica extends StoreInstance {
     if (copy == null) {
       context.getMetrics().getCounter("replica_snapshot_copies_total").increment();
       copy = new SnapshotCopy(reply, context.getClock().readNanos());
-      fetchedThrough = copy.loader.getPosition();
+      StoreState state = copy.loader.getState();
+      fetchedThrough = new LogPosition(state.getHistoryId(), state.getPosition());
       return;
     }
     copy.blockCount++;
-    copy.fetchDue = fetchedThrough != null && reply.sourcePosition() > fetchedThrough.position();
-    StoreState state = copy.loader.addBlock(reply.block());
-    if (state != null) {
+    copy.sourcePosition = reply.sourcePosition();
+    StoreState state = copy.loader.getState();
+    setLoadingBytes(state.estimateMemoryBytes());
+    if (copy.loader.addBlock(reply.block())) {
       updates.addFirst(new Update(copy.startedAtNanos, 0, () -> replaceStoreState(state)));
       copy = null;
       applyUpdates();
@@ -150,19 +153,23 @@ public final class Replica extends StoreInstance {
         context.getClock().readNanos() - Duration.ofMillis(reply.ageMillis()).toNanos();
     fetchedAsOfNanos = committedAtNanos;
     for (AppliedEntry entry : reply.entries()) {
-      updates.add(
-          new Update(
-              committedAtNanos, entry.getByteCount(), () -> getStoreState().replayEntry(entry)));
+      updates.add(new Update(committedAtNanos, entry.getByteCount(), () -> replayEntry(entry)));
       bufferedBytes += entry.getByteCount();
       fetchedThrough = new LogPosition(reply.historyId(), entry.through());
       if (hasChildren) {
         childSource.addEntry(entry, committedAtNanos);
       }
     }
-    if (copy != null) {
-      copy.fetchDue = false;
+    if (bufferedBytes < settings.batchBytes()) {
+      applyUpdates();
+    } else {
+      // The next request leaves first, so that its reply travels while this one is applied.
+      scheduleUpdates(1);
     }
-    applyUpdates();
+  }
+
+  private void replayEntry(AppliedEntry entry) {
+    (copy == null ? getStoreState() : copy.loader.getState()).replayEntry(entry);
   }
 
   private void handleRefusal(ErrorCode code) {
@@ -186,7 +193,7 @@ public final class Replica extends StoreInstance {
 
   /** Applies the updates that are due, a batch per task so that reads are served in between. */
   private void applyUpdates() {
-    if (copy != null || applyScheduled || updates.isEmpty()) {
+    if ((copy != null && !copy.loader.canReplayEntries()) || applyScheduled || updates.isEmpty()) {
       return;
     }
     long cutoffNanos =
@@ -202,16 +209,25 @@ public final class Replica extends StoreInstance {
     }
     bufferedBytes -= appliedBytes;
     if (!updates.isEmpty()) {
+      scheduleUpdates(
+          Math.clamp(updates.element().committedAtNanos - cutoffNanos, 1, LAG_RECHECK_NANOS));
+    }
+    if (copy == null) {
+      publishState(Mode.REPLICA, null);
+    }
+  }
+
+  private void scheduleUpdates(long delayNanos) {
+    if (!applyScheduled) {
       applyScheduled = true;
       context.schedule(
-          Math.clamp(updates.element().committedAtNanos - cutoffNanos, 1, LAG_RECHECK_NANOS),
+          delayNanos,
           () -> {
             applyScheduled = false;
             applyUpdates();
             sendNextRequest();
           });
     }
-    publishState(Mode.REPLICA, null);
   }
 
   private final class SourceListener implements SourceSelector.Listener {
@@ -245,7 +261,7 @@ public final class Replica extends StoreInstance {
     final SnapshotLoader loader;
     final long startedAtNanos;
     int blockCount = 1;
-    boolean fetchDue;
+    long sourcePosition;
 
     SnapshotCopy(BlockReply firstReply, long startedAtNanos) {
       this.transferId = firstReply.transferId();

@@ -33,6 +33,9 @@ public final class ReplicationSource implements ConnectionHandler {
   private static final long POLL_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
   private static final long TRANSFER_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
+  /** As much as a leader has in flight, so that a replica keeps up with a bulk load. */
+  private static final long BATCHES_PER_REPLY = 4;
+
   private record Poll(Connection connection, FetchRequest request, Timer timeout) {}
 
   private record Transfer(long id, Snapshot snapshot, int nextBlockIndex, Timer timeout) {}
@@ -121,7 +124,7 @@ public final class ReplicationSource implements ConnectionHandler {
     var entries = new ArrayList<AppliedEntry>();
     long byteCount = 0;
     long ageNanos = 0;
-    while (after < state.position() && byteCount < settings.batchBytes()) {
+    while (after < state.position() && byteCount < BATCHES_PER_REPLY * settings.batchBytes()) {
       EntryBacklog.TimedEntry next = backlog.findEntry(after);
       if (next == null) {
         return createFailure(request, ErrorCode.TRUNCATED);

@@ -1,16 +1,16 @@
 package dev.fencecache.store.state;
 
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.outbox.Bytes;
 import java.util.Arrays;
 
 /**
- * The layout of a row or tombstone, in memory and in snapshots. One array per row keeps the
- * collector's work and the overhead per row low.
+ * A reference to a row or tombstone, which has the same layout in memory and in snapshots.
  *
  * <pre>position:int64 keyLength:int16 isTombstone:int8 key value</pre>
  */
-final class Row {
+record Row(byte[] bytes, int offset, int length) {
   /** The {@code valueLength} of a delete. */
   static final int NO_VALUE = -1;
 
@@ -18,46 +18,55 @@ final class Row {
   private static final int TOMBSTONE_OFFSET = 10;
   private static final int KEY_OFFSET = 11;
 
-  private Row() {}
+  static final int MAX_BYTES = KEY_OFFSET + Limits.MAX_KEY_BYTES + Limits.MAX_VALUE_BYTES;
 
   static int computeLength(Key key, int valueLength) {
     return KEY_OFFSET + key.getBytes().length + Math.max(0, valueLength);
   }
 
-  /** Fills {@code row}, whose length must be {@link #computeLength}. */
-  static void encode(
-      byte[] row, Key key, long position, byte[] source, int valueOffset, int valueLength) {
+  /** Fills the row, whose length must be {@link #computeLength}. */
+  void encode(Key key, long position, byte[] source, int valueOffset, int valueLength) {
     byte[] keyBytes = key.getBytes();
-    Bytes.putLong(row, 0, position);
-    Bytes.putShort(row, KEY_LENGTH_OFFSET, (short) keyBytes.length);
-    row[TOMBSTONE_OFFSET] = (byte) (valueLength == NO_VALUE ? 1 : 0);
-    System.arraycopy(keyBytes, 0, row, KEY_OFFSET, keyBytes.length);
-    System.arraycopy(
-        source, valueOffset, row, KEY_OFFSET + keyBytes.length, Math.max(0, valueLength));
+    Bytes.putLong(bytes, offset, position);
+    Bytes.putShort(bytes, offset + KEY_LENGTH_OFFSET, (short) keyBytes.length);
+    bytes[offset + TOMBSTONE_OFFSET] = (byte) (valueLength == NO_VALUE ? 1 : 0);
+    System.arraycopy(keyBytes, 0, bytes, offset + KEY_OFFSET, keyBytes.length);
+    System.arraycopy(source, valueOffset, bytes, getValueOffset(), Math.max(0, valueLength));
   }
 
-  static long getPosition(byte[] row) {
-    return Bytes.getLong(row, 0);
+  long getPosition() {
+    return Bytes.getLong(bytes, offset);
   }
 
-  static boolean isTombstone(byte[] row) {
-    return row[TOMBSTONE_OFFSET] != 0;
+  boolean isTombstone() {
+    return bytes[offset + TOMBSTONE_OFFSET] != 0;
   }
 
-  static boolean hasKey(byte[] row, Key key) {
+  boolean hasKey(Key key) {
     byte[] keyBytes = key.getBytes();
-    return Arrays.equals(row, KEY_OFFSET, getValueOffset(row), keyBytes, 0, keyBytes.length);
+    return Arrays.equals(
+        bytes, offset + KEY_OFFSET, getValueOffset(), keyBytes, 0, keyBytes.length);
   }
 
-  static Key copyKey(byte[] row) {
-    return Key.wrap(Arrays.copyOfRange(row, KEY_OFFSET, getValueOffset(row)));
+  Key copyKey() {
+    Limits.checkRange("key_end", getValueOffset() - offset, KEY_OFFSET, length);
+    return Key.wrap(Arrays.copyOfRange(bytes, offset + KEY_OFFSET, getValueOffset()));
   }
 
-  static byte[] copyValue(byte[] row) {
-    return Arrays.copyOfRange(row, getValueOffset(row), row.length);
+  byte[] copyValue() {
+    return Arrays.copyOfRange(bytes, getValueOffset(), offset + length);
   }
 
-  private static int getValueOffset(byte[] row) {
-    return KEY_OFFSET + Bytes.getShort(row, KEY_LENGTH_OFFSET);
+  byte[] copyBytes() {
+    return Arrays.copyOfRange(bytes, offset, offset + length);
+  }
+
+  /** Overwrites {@code target}, which must have the same length. */
+  void copyTo(Row target) {
+    System.arraycopy(bytes, offset, target.bytes, target.offset, length);
+  }
+
+  private int getValueOffset() {
+    return offset + KEY_OFFSET + Bytes.getShort(bytes, offset + KEY_LENGTH_OFFSET);
   }
 }

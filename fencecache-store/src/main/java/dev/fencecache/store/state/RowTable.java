@@ -2,23 +2,27 @@ package dev.fencecache.store.state;
 
 import dev.fencecache.core.data.Key;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps keys to {@link Row} arrays, with one linear-probing table per slot. A resize or a
- * copy-on-write therefore touches 1/4,096 of the rows, and never stalls the event loop.
+ * Maps keys to rows in {@link RowPages}, with one linear-probing table per slot. A resize therefore
+ * touches 1/4,096 of the rows, and never stalls the event loop. An element of a table is 24 bits of
+ * the key's hash and the row's address. Not thread-safe.
  */
 final class RowTable {
-  private final SlotTable[] tables = new SlotTable[Key.SLOT_COUNT];
-  private long rowCount;
-  private long byteCount;
-  private int openViewCount;
+  private static final long EMPTY = 0;
+  private static final long ADDRESS_MASK = (1L << RowPages.ADDRESS_BITS) - 1;
+  private static final int INDEX_BYTES_PER_ROW = 2 * Long.BYTES;
 
-  RowTable() {
-    Arrays.setAll(tables, slot -> new SlotTable());
-  }
+  private final RowPages pages = new RowPages();
+  private final long[][] tables = new long[Key.SLOT_COUNT][2];
+  private final int[] tableSizes = new int[Key.SLOT_COUNT];
+  private final List<View> views = new ArrayList<>();
+  private long rowCount;
 
   /** Returns the number of rows, tombstones included. */
   long getRowCount() {
@@ -26,132 +30,180 @@ final class RowTable {
   }
 
   long getByteCount() {
-    return byteCount;
+    return pages.getByteCount();
   }
 
-  /** Returns the row or tombstone. The next write to {@code key} can modify the array. */
-  byte @Nullable [] findRow(Key key) {
-    SlotTable table = tables[key.getSlot()];
-    return table.rows[table.findIndex(key)];
+  long estimateMemoryBytes() {
+    return pages.getByteCount() + rowCount * INDEX_BYTES_PER_ROW;
   }
 
-  /** Stores a row, or a tombstone if {@code valueLength} is {@link Row#NO_VALUE}. */
-  void writeRow(Key key, long position, byte[] source, int valueOffset, int valueLength) {
-    int length = Row.computeLength(key, valueLength);
-    byte[] row = findRow(key);
-    // Reusing the array creates no old-generation garbage, but an open view may refer to it.
-    if (row == null || row.length != length || openViewCount > 0) {
-      row = new byte[length];
-      Row.encode(row, key, position, source, valueOffset, valueLength);
-      putRow(key, row);
-    } else {
-      Row.encode(row, key, position, source, valueOffset, valueLength);
+  /** Returns the row or tombstone. It is valid until the table's next change. */
+  @Nullable Row findRow(Key key) {
+    long[] table = tables[key.getSlot()];
+    long element = table[findIndex(table, key)];
+    return element == EMPTY ? null : getRow(element);
+  }
+
+  /**
+   * Replaces the row of {@code key} with one of {@code length}. The caller must fill it at once,
+   * with a position above that of every open view.
+   */
+  Row allocateRow(Key key, int length) {
+    int slot = key.getSlot();
+    if ((tableSizes[slot] + 1) * 4L > tables[slot].length * 3L) {
+      tables[slot] = doubleCapacity(tables[slot]);
     }
-  }
-
-  void putRow(Key key, byte[] row) {
-    byte[] previous = tables[key.getSlot()].putRow(key, row);
-    rowCount += previous == null ? 1 : 0;
-    byteCount += row.length - (previous == null ? 0 : previous.length);
+    long[] table = tables[slot];
+    int index = findIndex(table, key);
+    long address = table[index] & ADDRESS_MASK;
+    if (address == EMPTY) {
+      tableSizes[slot]++;
+      rowCount++;
+    } else {
+      saveForViews(slot, address);
+      if (pages.isCellFor(address, length)) {
+        return pages.resizeRow(address, length);
+      }
+      freeCell(address);
+    }
+    address = pages.allocateCell(length);
+    table[index] = computeHashBits(key) | address;
+    return pages.resizeRow(address, length);
   }
 
   /** Removes the row of {@code key} if it was written at {@code position}. */
   boolean removeRow(Key key, long position) {
-    byte[] row = findRow(key);
-    if (row == null || Row.getPosition(row) != position) {
+    long[] table = tables[key.getSlot()];
+    int index = findIndex(table, key);
+    long address = table[index] & ADDRESS_MASK;
+    if (address == EMPTY || pages.getRow(address).getPosition() != position) {
       return false;
     }
-    tables[key.getSlot()].removeRow(key);
+    saveForViews(key.getSlot(), address);
+    freeCell(address);
+    removeElement(table, index);
+    tableSizes[key.getSlot()]--;
     rowCount--;
-    byteCount -= row.length;
     return true;
   }
 
-  /** Returns each slot's sparse array of rows, which stay unchanged until {@link #closeView}. */
-  List<byte[] @Nullable []> openView() {
-    openViewCount++;
-    var view = new ArrayList<byte[] @Nullable []>(tables.length);
-    for (SlotTable table : tables) {
-      table.shared = true;
-      view.add(table.rows);
-    }
-    return view;
+  /** Captures the current rows, none of which may have a position above {@code position}. */
+  View openView(long position) {
+    views.add(new View(position));
+    return views.getLast();
   }
 
-  void closeView() {
-    openViewCount--;
+  private void saveForViews(int slot, long address) {
+    for (View view : views) {
+      view.saveRow(slot, pages.getRow(address));
+    }
   }
 
-  private static final class SlotTable {
-    private static final int INITIAL_CAPACITY = 2;
+  /** Fills the cell with the last row of its size class. */
+  private void freeCell(long address) {
+    long lastAddress = pages.findLastCell(address);
+    if (lastAddress != address) {
+      Row row = pages.getRow(lastAddress);
+      Key key = row.copyKey();
+      long[] table = tables[key.getSlot()];
+      table[findIndex(table, key)] = computeHashBits(key) | address;
+      row.copyTo(pages.resizeRow(address, row.length()));
+    }
+    pages.freeLastCell(address);
+  }
 
-    private byte[] @Nullable [] rows = new byte[INITIAL_CAPACITY][];
-    private int[] hashes = new int[INITIAL_CAPACITY];
-    private int size;
-    private boolean shared;
+  private Row getRow(long element) {
+    return pages.getRow(element & ADDRESS_MASK);
+  }
 
-    /** Returns the index of the row of {@code key}, or of the empty element where it belongs. */
-    int findIndex(Key key) {
-      int hash = key.hashCode();
-      int mask = rows.length - 1;
-      for (int index = hash & mask; ; index = (index + 1) & mask) {
-        byte[] row = rows[index];
-        if (row == null || (hashes[index] == hash && Row.hasKey(row, key))) {
-          return index;
+  /** Returns the index of the element of {@code key}, or of the empty element where it belongs. */
+  private int findIndex(long[] table, Key key) {
+    long hashBits = computeHashBits(key);
+    int mask = table.length - 1;
+    for (int index = getHash(hashBits) & mask; ; index = (index + 1) & mask) {
+      long element = table[index];
+      if (element == EMPTY
+          || ((element & ~ADDRESS_MASK) == hashBits && getRow(element).hasKey(key))) {
+        return index;
+      }
+    }
+  }
+
+  /** Shifts back the elements whose probe sequence crosses {@code emptyIndex}. */
+  private static void removeElement(long[] table, int emptyIndex) {
+    int mask = table.length - 1;
+    for (int index = (emptyIndex + 1) & mask; table[index] != EMPTY; index = (index + 1) & mask) {
+      if (((index - getHash(table[index])) & mask) >= ((index - emptyIndex) & mask)) {
+        table[emptyIndex] = table[index];
+        emptyIndex = index;
+      }
+    }
+    table[emptyIndex] = EMPTY;
+  }
+
+  private static long[] doubleCapacity(long[] elements) {
+    long[] table = new long[elements.length * 2];
+    int mask = table.length - 1;
+    for (long element : elements) {
+      if (element != EMPTY) {
+        int index = getHash(element) & mask;
+        while (table[index] != EMPTY) {
+          index = (index + 1) & mask;
         }
+        table[index] = element;
       }
     }
+    return table;
+  }
 
-    byte @Nullable [] putRow(Key key, byte[] row) {
-      copyIfShared();
-      int index = findIndex(key);
-      byte[] previous = rows[index];
-      rows[index] = row;
-      hashes[index] = key.hashCode();
-      if (previous == null && ++size * 4L > rows.length * 3L) {
-        doubleCapacity();
-      }
-      return previous;
+  private static long computeHashBits(Key key) {
+    return (long) key.hashCode() << RowPages.ADDRESS_BITS;
+  }
+
+  private static int getHash(long element) {
+    return (int) (element >>> RowPages.ADDRESS_BITS);
+  }
+
+  /**
+   * The rows as of one position, read a slot at a time. It copies unread rows before they change.
+   */
+  final class View {
+    private final long position;
+    private final Map<Integer, List<byte[]>> savedRowsBySlot = new HashMap<>();
+    private int nextSlot;
+
+    private View(long position) {
+      this.position = position;
     }
 
-    /** Removes a present key, shifting back the rows whose probe sequence crosses its index. */
-    void removeRow(Key key) {
-      copyIfShared();
-      int mask = rows.length - 1;
-      int emptyIndex = findIndex(key);
-      for (int index = (emptyIndex + 1) & mask; rows[index] != null; index = (index + 1) & mask) {
-        if (((index - hashes[index]) & mask) >= ((index - emptyIndex) & mask)) {
-          rows[emptyIndex] = rows[index];
-          hashes[emptyIndex] = hashes[index];
-          emptyIndex = index;
-        }
-      }
-      rows[emptyIndex] = null;
-      size--;
+    boolean hasNextSlot() {
+      return nextSlot < Key.SLOT_COUNT;
     }
 
-    private void copyIfShared() {
-      if (shared) {
-        rows = rows.clone();
-        shared = false;
-      }
-    }
-
-    private void doubleCapacity() {
-      var oldRows = rows;
-      int[] oldHashes = hashes;
-      rows = new byte[oldRows.length * 2][];
-      hashes = new int[rows.length];
-      int mask = rows.length - 1;
-      for (int oldIndex = 0; oldIndex < oldRows.length; oldIndex++) {
-        if (oldRows[oldIndex] != null) {
-          int index = oldHashes[oldIndex] & mask;
-          while (rows[index] != null) {
-            index = (index + 1) & mask;
+    /** Passes each row of the next slot to {@code rowHandler}, which must not retain it. */
+    void readSlot(Consumer<Row> rowHandler) {
+      for (long element : tables[nextSlot]) {
+        if (element != EMPTY) {
+          Row row = getRow(element);
+          if (row.getPosition() <= position) {
+            rowHandler.accept(row);
           }
-          rows[index] = oldRows[oldIndex];
-          hashes[index] = oldHashes[oldIndex];
         }
+      }
+      List<byte[]> savedRows = savedRowsBySlot.remove(nextSlot++);
+      if (savedRows != null) {
+        savedRows.forEach(bytes -> rowHandler.accept(new Row(bytes, 0, bytes.length)));
+      }
+    }
+
+    /** Idempotent. */
+    void close() {
+      views.remove(this);
+    }
+
+    private void saveRow(int slot, Row row) {
+      if (slot >= nextSlot && row.getPosition() <= position) {
+        savedRowsBySlot.computeIfAbsent(slot, _ -> new ArrayList<>()).add(row.copyBytes());
       }
     }
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The first block is a {@link SnapshotHeader}. Each other block is a sequence of {@code
  * type:int8 length:int32 record}, and the last record has the type {@link #END}.
  *
- * <p>Any one thread may read the blocks. The state's own thread must call {@link #close}.
+ * <p>Confined to the thread of the state.
  */
 public final class Snapshot implements AutoCloseable {
   static final byte ROW = 1;
@@ -24,16 +24,18 @@ public final class Snapshot implements AutoCloseable {
   static final int RECORD_HEADER_BYTES = 5;
 
   private final SnapshotHeader header;
-  private final RowTable rowTable;
-  private final Queue<byte[] @Nullable []> remainingSlots;
+  private final RowTable.View rows;
+
+  /** The rows of the last slot that did not fit in their block. */
+  private final Queue<byte[]> overflowRows = new ArrayDeque<>();
+
   private final RecordQueue outboxRecords;
   private final RecordQueue requestRecords;
   private byte[] buffer = new byte[0];
   private int blockLength;
-  private int rowIndex;
+
   private boolean headerRead;
   private boolean endRead;
-  private boolean closed;
 
   Snapshot(
       SnapshotHeader header,
@@ -41,8 +43,7 @@ public final class Snapshot implements AutoCloseable {
       RecordQueue outboxRecords,
       RecordQueue requestRecords) {
     this.header = header;
-    this.rowTable = rowTable;
-    this.remainingSlots = new ArrayDeque<>(rowTable.openView());
+    this.rows = rowTable.openView(header.position());
     this.outboxRecords = outboxRecords;
     this.requestRecords = requestRecords;
   }
@@ -61,8 +62,9 @@ public final class Snapshot implements AutoCloseable {
       return null;
     }
     blockLength = 0;
-    appendRows(targetBytes);
+    // With the outbox first, a replica can apply later entries while it still receives rows.
     appendRecords(OUTBOX_RECORD, outboxRecords, targetBytes);
+    appendRows(targetBytes);
     appendRecords(REQUEST, requestRecords, targetBytes);
     if (blockLength < targetBytes) {
       appendRecord(END, buffer, 0, 0);
@@ -71,26 +73,26 @@ public final class Snapshot implements AutoCloseable {
     return Arrays.copyOf(buffer, blockLength);
   }
 
-  /** Lets the state reuse row arrays again. No block may be read afterwards. Idempotent. */
+  /** Stops the copying of changed rows. No block may be read afterwards. Idempotent. */
   @Override
   public void close() {
-    if (!closed) {
-      closed = true;
-      rowTable.closeView();
-    }
+    rows.close();
   }
 
   private void appendRows(int targetBytes) {
-    while (blockLength < targetBytes && !remainingSlots.isEmpty()) {
-      var rows = remainingSlots.element();
-      byte[] row = rows[rowIndex++];
-      if (row != null) {
-        appendRecord(ROW, row, 0, row.length);
-      }
-      if (rowIndex == rows.length) {
-        remainingSlots.remove();
-        rowIndex = 0;
-      }
+    while (blockLength < targetBytes && !overflowRows.isEmpty()) {
+      byte[] row = overflowRows.remove();
+      appendRecord(ROW, row, 0, row.length);
+    }
+    while (blockLength < targetBytes && rows.hasNextSlot()) {
+      rows.readSlot(
+          row -> {
+            if (blockLength < targetBytes) {
+              appendRecord(ROW, row.bytes(), row.offset(), row.length());
+            } else {
+              overflowRows.add(row.copyBytes());
+            }
+          });
     }
   }
 

@@ -1,26 +1,31 @@
 package dev.fencecache.store.state;
 
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
-import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.outbox.Bytes;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /** Rebuilds a {@link StoreState} from the blocks of a {@link Snapshot}. Not thread-safe. */
 public final class SnapshotLoader {
   private final StoreState state;
+  private boolean outboxLoaded;
 
   public SnapshotLoader(byte[] firstBlock) {
     state = new StoreState(SnapshotHeader.decode(firstBlock));
+    state.loading = true;
   }
 
-  /** Returns the position at which the snapshot was taken. */
-  public LogPosition getPosition() {
-    return new LogPosition(state.getHistoryId(), state.getPosition());
+  /** Returns the state, which lacks rows until the last block has been added. */
+  public StoreState getState() {
+    return state;
   }
 
-  /** Adds the next block. Returns the state if the block was the last one, and otherwise null. */
-  public @Nullable StoreState addBlock(byte[] block) {
+  /** Returns whether the state accepts {@link StoreState#replayEntry}, also between blocks. */
+  public boolean canReplayEntries() {
+    return outboxLoaded;
+  }
+
+  /** Adds the next block, and returns whether it was the last one. */
+  public boolean addBlock(byte[] block) {
     int offset = 0;
     while (offset < block.length) {
       byte type = block[offset];
@@ -29,18 +34,29 @@ public final class SnapshotLoader {
       Limits.checkRange("record_bytes", length, 0, block.length - offset);
       switch (type) {
         case Snapshot.ROW -> {
-          byte[] row = Arrays.copyOfRange(block, offset, offset + length);
-          state.rows.putRow(Row.copyKey(row), row);
+          Limits.checkRange("row_bytes", length, 1, Row.MAX_BYTES);
+          var row = new Row(block, offset, length);
+          Key key = row.copyKey();
+          // A row or tombstone that is already present comes from a later entry.
+          if (state.rows.findRow(key) == null) {
+            row.copyTo(state.rows.allocateRow(key, length));
+          }
+          // The outbox records are consecutive, and can precede or follow the rows.
+          outboxLoaded |=
+              state.getOutbox().getByteCount() > 0
+                  || state.getOutbox().getTruncatedThrough() == state.getPosition();
         }
         case Snapshot.OUTBOX_RECORD -> state.getOutbox().restoreRecord(block, offset, length);
         case Snapshot.REQUEST -> state.requests.addRecord(block, offset);
         case Snapshot.END -> {
-          return state;
+          state.loading = false;
+          outboxLoaded = true;
+          return true;
         }
         default -> throw new IllegalArgumentException("unknown snapshot record_type=" + type);
       }
       offset += length;
     }
-    return null;
+    return false;
   }
 }

@@ -37,9 +37,6 @@ public final class StoreState {
   /** The transaction changed nothing. */
   public record Rejected(RequestError error) implements Outcome {}
 
-  /** The array header and padding, and the row's share of the hash table. */
-  private static final int ROW_OVERHEAD_BYTES = 40;
-
   final RowTable rows = new RowTable();
   final RequestTable requests = new RequestTable();
   private final Outbox outbox;
@@ -49,6 +46,9 @@ public final class StoreState {
   // Invariant: a key with no row and no tombstone was last deleted at or before collectedThrough.
   // A lower validFrom for such a key would let a session go back to the deleted value.
   private long collectedThrough;
+
+  /** Postpones truncation: without its tombstone, a deleted row could still be loaded. */
+  boolean loading;
 
   /** Creates the state that precedes the first log entry. */
   public StoreState() {
@@ -86,7 +86,7 @@ public final class StoreState {
 
   /** Returns the approximate heap space of the rows. */
   public long estimateRowMemoryBytes() {
-    return rows.getByteCount() + rows.getRowCount() * ROW_OVERHEAD_BYTES;
+    return rows.estimateMemoryBytes();
   }
 
   /** Returns the approximate heap space of the rows, the outbox and the request ids. */
@@ -96,18 +96,18 @@ public final class StoreState {
 
   /** Returns whether {@code write} would create a value or lengthen one. */
   public boolean isGrowingWrite(Write write) {
-    byte[] row = rows.findRow(write.key());
+    Row row = rows.findRow(write.key());
     byte[] value = write.value();
     return value != null
-        && (row == null || row.length < Row.computeLength(write.key(), value.length));
+        && (row == null || row.length() < Row.computeLength(write.key(), value.length));
   }
 
   public Answer readRow(Key key) {
-    byte[] row = rows.findRow(key);
-    long validFrom = row == null ? collectedThrough : Row.getPosition(row);
-    return row == null || Row.isTombstone(row)
+    Row row = rows.findRow(key);
+    long validFrom = row == null ? collectedThrough : row.getPosition();
+    return row == null || row.isTombstone()
         ? new Answer(historyId, null, Answer.NO_VERSION, validFrom, position)
-        : new Answer(historyId, Row.copyValue(row), validFrom, validFrom, position);
+        : new Answer(historyId, row.copyValue(), validFrom, validFrom, position);
   }
 
   /** Applies a committed entry on a group member, reporting each transaction's outcome in order. */
@@ -186,8 +186,8 @@ public final class StoreState {
       if (expectedVersion == Write.ANY_VERSION) {
         continue;
       }
-      byte[] row = rows.findRow(writes[i].key());
-      long version = row == null || Row.isTombstone(row) ? Answer.NO_VERSION : Row.getPosition(row);
+      Row row = rows.findRow(writes[i].key());
+      long version = row == null || row.isTombstone() ? Answer.NO_VERSION : row.getPosition();
       if (version != expectedVersion) {
         return RequestError.of(
             ErrorCode.CONFLICT,
@@ -208,7 +208,8 @@ public final class StoreState {
     long[] slotSequences = new long[writes.length];
     for (int i = 0; i < writes.length; i++) {
       EncodedWrite write = writes[i];
-      rows.writeRow(write.key(), position, entry.bytes(), write.valueOffset(), write.valueLength());
+      rows.allocateRow(write.key(), Row.computeLength(write.key(), write.valueLength()))
+          .encode(write.key(), position, entry.bytes(), write.valueOffset(), write.valueLength());
       slotSequences[i] =
           outbox.addRecord(position, write.key(), write.valueLength() == Row.NO_VALUE);
     }
@@ -222,7 +223,7 @@ public final class StoreState {
   }
 
   private void truncateThrough(long truncatedPosition) {
-    if (truncatedPosition > outbox.getTruncatedThrough()) {
+    if (!loading && truncatedPosition > outbox.getTruncatedThrough()) {
       Limits.checkRange("truncate_through", truncatedPosition, 0, position);
       outbox.truncateThrough(truncatedPosition, this::collectTombstone);
       requests.truncateThrough(truncatedPosition);

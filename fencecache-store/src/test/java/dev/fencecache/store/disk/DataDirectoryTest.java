@@ -72,7 +72,9 @@ class DataDirectoryTest {
 
   private StoreState recoverState() throws IOException {
     try (var directory = new DataDirectory(root)) {
-      return directory.recoverState();
+      StoreState state = directory.planRecovery(0).loadState(byteCount -> {});
+      directory.deleteTemporaryFiles();
+      return state;
     }
   }
 }

@@ -125,7 +125,8 @@ class GroupMemberTest {
     var commits = Stream.generate(this::startCommit).limit(100).toList();
     RecordingCallback<LogPosition> probe = recordCall(member::probe);
 
-    commitEntries();
+    network.runFor(WINDOW);
+    member.applyEntry(uncommittedEntries.remove());
 
     assertThat(commits.getLast().getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
     assertThat(commits.get(50).isDone()).isFalse();
@@ -222,8 +223,25 @@ class GroupMemberTest {
       network.runFor(Duration.ofNanos(50_000));
     }
 
-    assertThat(Duration.ofNanos(50_000L * acceptedCount))
+    // The commits of the first three windows are submitted, and do not wait in the queue.
+    assertThat(Duration.ofNanos(50_000L * acceptedCount).minusMillis(30))
         .isBetween(Duration.ofMillis(250), Duration.ofMillis(260));
+  }
+
+  @Test
+  void entriesOverlapOnlyWhenLogIsSlowerThanWindow() {
+    startCommit();
+    network.runFor(WINDOW);
+    startCommit();
+    network.runFor(WINDOW.dividedBy(2));
+    startCommit();
+    network.runFor(WINDOW.dividedBy(2));
+    assertThat(uncommittedEntries).hasSize(1);
+
+    startCommit();
+    network.runFor(WINDOW);
+
+    assertThat(uncommittedEntries).hasSize(2);
   }
 
   private void commitEntries() {

@@ -102,6 +102,27 @@ class FailoverIT {
         .isEqualTo("majority");
   }
 
+  /** A step-down holds the server's lock, and with it all votes, until the appenders have ended. */
+  @Test
+  void deposedLeaderHandlesRejectionsWithoutServerLock() {
+    String leaderId = group.waitForLeader();
+    Receipt receipt;
+    synchronized (group.getServerLock(leaderId)) {
+      group.isolateMember(leaderId);
+      group.waitUntil(() -> !group.findPrimaries().contains(leaderId));
+      receipt = group.commitValue("key", "successor");
+      long failedCount = group.getCount(leaderId, "raft_failed_appends_total");
+
+      // The old leader's calls are rejected, and the lock keeps it from stepping down.
+      group.healNetwork();
+      group.waitUntil(
+          () -> group.getCount(leaderId, "raft_failed_appends_total") > failedCount + 10);
+    }
+
+    group.stopMember(group.waitForLeader());
+    assertThat(group.commitValue("key", "last").position()).isEqualTo(receipt.position() + 1);
+  }
+
   /** A vote between a follower's term check and its reply is how Ratis loses a write. */
   @Test
   void followerAnswersNoVoteRequestWhileAppendIsInProgress() throws Exception {

@@ -20,7 +20,6 @@ import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.store.RecordingCallback;
 import dev.fencecache.store.StoreCodec;
-import dev.fencecache.store.StoreNode;
 import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.transport.AccessPolicy;
 import dev.fencecache.transport.NettyRuntime;
@@ -58,7 +57,7 @@ final class TestGroup implements AutoCloseable {
   private final Path root;
   private final Map<String, Member> members = new TreeMap<>();
   private final Map<String, NettyRuntime> runtimes = new TreeMap<>();
-  private final Map<String, StoreNode> nodes = new TreeMap<>();
+  private final Map<String, RaftNode> nodes = new TreeMap<>();
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
 
   /** Owns the address of every stopped member, so that no member dials a port of another test. */
@@ -81,11 +80,12 @@ final class TestGroup implements AutoCloseable {
   void startMember(String id) {
     var runtime = new NettyRuntime(id, TRANSPORT);
     var settings =
-        new RaftSettings(getDirectory(id), Duration.ofMillis(300), MIN_LOG_BYTES, 1L << 30);
-    StoreNode node =
+        new RaftSettings(
+            getDirectory(id), Duration.ofMillis(300), MIN_LOG_BYTES, Duration.ZERO, 1L << 30);
+    RaftNode node =
         runtime.call(
             () ->
-                StoreNode.startGroupMember(
+                new RaftNode(
                     runtime,
                     createView(),
                     StoreSettings.withReadCapacity(1e9),
@@ -142,7 +142,12 @@ final class TestGroup implements AutoCloseable {
   }
 
   DatabaseState getState(String id) {
-    return runtimes.get(id).call(nodes.get(id).getDatabase()::getState);
+    return runtimes.get(id).call(nodes.get(id).getMember()::getState);
+  }
+
+  /** Returns the object whose monitor Ratis holds while it changes the member's role. */
+  Object getServerLock(String id) {
+    return nodes.get(id).getRatis().getStateMachine().getDivision();
   }
 
   long getCount(String id, String counterName) {
@@ -150,7 +155,7 @@ final class TestGroup implements AutoCloseable {
   }
 
   <T> RecordingCallback<T> startCall(String id, BiConsumer<Database, Callback<T>> call) {
-    Database database = nodes.get(id).getDatabase();
+    Database database = nodes.get(id).getMember();
     return runtimes.get(id).call(() -> recordCall(callback -> call.accept(database, callback)));
   }
 

@@ -89,17 +89,23 @@ class ReplicaTest {
 
   @Test
   void completesCopyThatOutlastsBacklog() {
-    network.setLinkBehavior(
-        new LinkBehavior() {
-          @Override
-          public long drawDelayNanos(String senderId, String receiverId) {
-            return Duration.ofMillis(45).toNanos();
-          }
-        });
+    delayLinks();
     network.runFor(Duration.ofSeconds(5));
     assertThat(replica.getState().mode()).isEqualTo(Mode.UNAVAILABLE);
 
     network.runFor(Duration.ofSeconds(15));
+
+    assertConverges(1);
+  }
+
+  @Test
+  void completesCopyWhileMoreIsWrittenThanItsBufferHolds() {
+    delayLinks();
+
+    for (int index = 0; index < 2000; index++) {
+      commitWrite();
+      network.runFor(Duration.ofMillis(20));
+    }
 
     assertConverges(1);
   }
@@ -168,6 +174,16 @@ class ReplicaTest {
     MEMBER_IDS.forEach(id -> nodes.add(new Member(id, Role.PRIMARY_GROUP, id, 1)));
     List.of(replicaIds).forEach(id -> nodes.add(new Member(id, Role.REPLICA, id, 1)));
     return new ClusterView(0, nodes, 1, List.of());
+  }
+
+  private void delayLinks() {
+    network.setLinkBehavior(
+        new LinkBehavior() {
+          @Override
+          public long drawDelayNanos(String senderId, String receiverId) {
+            return Duration.ofMillis(45).toNanos();
+          }
+        });
   }
 
   private void commitWrite() {

@@ -13,6 +13,7 @@ import dev.fencecache.core.outbox.Outbox;
 import dev.fencecache.store.state.StoreState.Committed;
 import dev.fencecache.store.state.StoreState.Duplicate;
 import dev.fencecache.store.state.StoreState.Outcome;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -44,34 +45,39 @@ class StoreStateModelTest {
     for (int round = 0; round < 5; round++) {
       applyRandomEntries(random);
       StoreState restored;
-      List<LogEntry> entries;
-      try (Snapshot snapshot = member.openSnapshot(true)) {
+      List<AppliedEntry> entries;
+      try (Snapshot snapshot = member.openSnapshot(true);
+          Snapshot replicaSnapshot = member.openSnapshot(false)) {
         var valuesAtSnapshot = new HashMap<>(expectedValues);
         truncatedThrough += random.nextInt(transactions.size() - truncatedThrough);
         entries = applyRandomEntries(random);
-        restored = loadSnapshot(snapshot);
+        truncatedThrough = transactions.size() - TRANSACTIONS_PER_ROUND / 2;
+        entries.addAll(applyRandomEntries(random));
+        assertMatchesModel(loadSnapshot(replicaSnapshot, entries));
+        restored = loadSnapshot(snapshot, List.of());
         for (Key key : expectedValues.keySet()) {
           assertThat(restored.readRow(key).value()).isEqualTo(valuesAtSnapshot.get(key));
         }
       }
-      entries.forEach(entry -> restored.applyEntry(entry, outcome -> {}));
+      entries.forEach(entry -> restored.applyEntry(entry.entry(), outcome -> {}));
       List.of(member, replica, restored).forEach(this::assertMatchesModel);
       member = restored;
     }
   }
 
   /** Each entry has a new transaction, and a retry of that or an earlier one. */
-  private List<LogEntry> applyRandomEntries(SplittableRandom random) {
-    var entries = new ArrayList<LogEntry>();
+  private List<AppliedEntry> applyRandomEntries(SplittableRandom random) {
+    var entries = new ArrayList<AppliedEntry>();
     for (int i = 0; i < TRANSACTIONS_PER_ROUND; i++) {
       Transaction transaction = createRandomTransaction(random);
       addToModel(transaction);
       int retriedIndex = random.nextInt(truncatedThrough, transactions.size());
-      entries.add(
+      LogEntry entry =
           LogEntry.encode(
-              0, 1, truncatedThrough, List.of(transaction, transactions.get(retriedIndex))));
+              0, 1, truncatedThrough, List.of(transaction, transactions.get(retriedIndex)));
       var outcomes = new ArrayList<Outcome>();
-      replica.replayEntry(member.applyEntry(entries.getLast(), outcomes::add));
+      entries.add(member.applyEntry(entry, outcomes::add));
+      replica.replayEntry(entries.getLast());
       receipts.add(((Committed) outcomes.get(0)).receipt());
       Receipt repeated = ((Duplicate) outcomes.get(1)).receipt();
       assertThat(repeated.position()).isEqualTo(retriedIndex + 1L);
@@ -83,7 +89,7 @@ class StoreStateModelTest {
   private static Transaction createRandomTransaction(SplittableRandom random) {
     var writes = new ArrayList<Write>();
     for (int id : random.ints(random.nextInt(1, 4), 0, KEY_COUNT).distinct().toArray()) {
-      byte[] value = new byte[random.nextInt(3)];
+      byte[] value = new byte[random.nextInt(1 << random.nextInt(12))];
       random.nextBytes(value);
       writes.add(
           new Write(Key.of("row:" + id), random.nextInt(3) == 0 ? null : value, Write.ANY_VERSION));
@@ -102,14 +108,19 @@ class StoreStateModelTest {
     }
   }
 
-  private static StoreState loadSnapshot(Snapshot snapshot) {
+  private static StoreState loadSnapshot(Snapshot snapshot, List<AppliedEntry> laterEntries) {
     var loader = new SnapshotLoader(snapshot.readBlock(1000));
-    StoreState state = null;
-    while (state == null) {
-      state = loader.addBlock(snapshot.readBlock(1000));
+    var pendingEntries = new ArrayDeque<>(laterEntries);
+    while (!loader.addBlock(snapshot.readBlock(1000))) {
+      // One entry remains, to make up for the truncation that loading postpones.
+      for (int i = 0; i < 200 && loader.canReplayEntries() && pendingEntries.size() > 1; i++) {
+        loader.getState().replayEntry(pendingEntries.remove());
+      }
     }
     assertThat(snapshot.readBlock(1000)).isNull();
-    return state;
+    assertThat(pendingEntries).hasSizeLessThan(2);
+    pendingEntries.forEach(loader.getState()::replayEntry);
+    return loader.getState();
   }
 
   private void assertMatchesModel(StoreState state) {

@@ -1,0 +1,64 @@
+package dev.fencecache.cli.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.ReadOptions;
+import dev.fencecache.client.Transaction;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.launcher.Lifetime;
+import dev.fencecache.launcher.LocalCluster;
+import dev.fencecache.launcher.config.ByteSize;
+import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.Topology;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class LongLogRestartIT {
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final int HEAP_MEBIBYTES = 384;
+  private static final int KEY_COUNT = 8;
+
+  @Test
+  void followerReplaysLogThatExceedsItsHeap(@TempDir Path directory) {
+    ClusterConfig.Builder config =
+        ClusterConfig.builder()
+            .storeHeap(ByteSize.ofMebibytes(HEAP_MEBIBYTES))
+            .storeMinLog(ByteSize.ofMebibytes(2048));
+    try (LocalCluster cluster =
+        LocalCluster.create(
+            directory.resolve("cluster"), new Topology(3, 0, 0, 0, 0), config, Lifetime.OWNED)) {
+      cluster.startAll(TIMEOUT);
+      try (FenceCacheClient client =
+          cluster
+              .getDeployment()
+              .createClientBuilder(Permission.COMMIT)
+              .timeout(TIMEOUT)
+              .connectTimeout(TIMEOUT)
+              .build()) {
+        Transaction first = Transaction.builder().put("first", new byte[] {1}).build();
+        long firstPosition = client.commit(first).getPosition();
+        for (int index = 0; index < HEAP_MEBIBYTES; index++) {
+          client.commitValue("large:" + (index % KEY_COUNT), new byte[Limits.MAX_VALUE_BYTES]);
+        }
+        String leaderId = cluster.findLeader().orElseThrow();
+
+        for (String id : cluster.getNodeIds()) {
+          if (!id.equals(leaderId)) {
+            cluster.killNode(id);
+            cluster.startAll(TIMEOUT);
+          }
+        }
+        cluster.killNode(leaderId);
+
+        assertThat(client.commit(first).getPosition()).isEqualTo(firstPosition);
+        assertThat(client.get("first", ReadOptions.primary()).getValue()).containsExactly(1);
+        assertThat(client.commitValue("last", new byte[0]).getPosition())
+            .isEqualTo(firstPosition + HEAP_MEBIBYTES + 1);
+      }
+    }
+  }
+}

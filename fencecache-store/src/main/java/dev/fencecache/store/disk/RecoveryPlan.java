@@ -1,0 +1,77 @@
+package dev.fencecache.store.disk;
+
+import dev.fencecache.store.disk.LogVerifier.VerifiedSegment;
+import dev.fencecache.store.state.LogEntry;
+import dev.fencecache.store.state.StoreState;
+import java.io.IOException;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongConsumer;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The snapshot and the log segments from which a starting member rebuilds its state, without
+ * waiting for a leader. Ratis applies the rest. It would read these segments slowly, and keep all
+ * of them in the heap until the log's next segment begins.
+ */
+public final class RecoveryPlan {
+  /**
+   * The most data that a leader appends ahead of its commit index. It appends none until the
+   * entries of earlier terms have committed. So in any log, an entry that more data follows is
+   * committed.
+   */
+  public static final long MAX_UNCOMMITTED_BYTES = 64 * 1024 * 1024;
+
+  /** Allows for the framing of the entries. */
+  private static final long MIN_TAIL_BYTES = MAX_UNCOMMITTED_BYTES * 9 / 8;
+
+  private final @Nullable SnapshotFile snapshot;
+  private final List<VerifiedSegment> committedSegments;
+
+  /** Plans to replay all but the last {@code tailBytes} of the log, and nothing uncommitted. */
+  RecoveryPlan(@Nullable SnapshotFile snapshot, List<VerifiedSegment> segments, long tailBytes) {
+    int segmentCount = segments.size();
+    for (long byteCount = 0;
+        segmentCount > 0 && byteCount < Math.max(MIN_TAIL_BYTES, tailBytes); ) {
+      byteCount += segments.get(--segmentCount).byteCount();
+    }
+    this.snapshot = snapshot;
+    this.committedSegments = segments.subList(0, segmentCount);
+  }
+
+  /** Returns the index of the last entry that {@link #loadState} replays, if any. */
+  public OptionalLong findLastReplayedIndex() {
+    return committedSegments.stream().mapToLong(VerifiedSegment::endIndex).max();
+  }
+
+  public long getReplayedBytes() {
+    return committedSegments.stream().mapToLong(VerifiedSegment::byteCount).sum();
+  }
+
+  /**
+   * Loads the snapshot and replays the segments.
+   *
+   * @param memoryListener receives the heap space of the state as it grows
+   */
+  public StoreState loadState(LongConsumer memoryListener) throws IOException {
+    StoreState state = snapshot == null ? new StoreState() : snapshot.readState(memoryListener);
+    var reader = new SegmentReader();
+    for (VerifiedSegment segment : committedSegments) {
+      reader.openSegment(segment.path(), segment.byteCount());
+      while (reader.advanceEntry()) {
+        LogEntryProto entry = reader.parseEntry();
+        if (entry.hasStateMachineLogEntry()) {
+          state.applyEntry(
+              new LogEntry(entry.getStateMachineLogEntry().getLogData().toByteArray()),
+              outcome -> {});
+        }
+      }
+      if (reader.getOffset() != segment.byteCount()) {
+        throw new DamagedDataException(segment.path(), "it changed after its verification");
+      }
+      memoryListener.accept(state.estimateMemoryBytes());
+    }
+    return state;
+  }
+}

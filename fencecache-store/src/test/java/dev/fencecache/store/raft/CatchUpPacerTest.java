@@ -1,0 +1,52 @@
+package dev.fencecache.store.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.simulatedruntime.SimulatedNetwork;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+class CatchUpPacerTest {
+  private static final int ENTRY_BYTES = 300_000;
+  private static final int REQUEST_BYTES = 1_000_000;
+  private static final int STEP_COUNT = 1000;
+
+  private final SimulatedNetwork network = new SimulatedNetwork(1);
+  private final CatchUpPacer pacer = new CatchUpPacer(network.startProcess("leader").getClock());
+
+  @Test
+  void doesNotLimitWhileCommitsAreFast() {
+    assertThat(countSentRequests(Duration.ofMillis(5))).isEqualTo(STEP_COUNT);
+  }
+
+  @Test
+  void limitsToSlightlyMoreThanLogGrowthWhileCommitsAreSlow() {
+    double sentBytes = (double) countSentRequests(Duration.ofMillis(80)) * REQUEST_BYTES;
+
+    assertThat(sentBytes / (STEP_COUNT * ENTRY_BYTES)).isBetween(1.2, 1.4);
+  }
+
+  @Test
+  void removesLimitWhenNothingCommits() {
+    pacer.recordCommit(ENTRY_BYTES, Duration.ofMillis(80).toNanos());
+    pacer.recordSend(100 * REQUEST_BYTES);
+    assertThat(pacer.canSend()).isFalse();
+
+    network.runFor(Duration.ofSeconds(1));
+
+    assertThat(pacer.canSend()).isTrue();
+  }
+
+  private int countSentRequests(Duration commitLatency) {
+    int requestCount = 0;
+    for (int step = 0; step < STEP_COUNT; step++) {
+      network.runFor(Duration.ofMillis(10));
+      pacer.recordCommit(ENTRY_BYTES, commitLatency.toNanos());
+      if (pacer.canSend()) {
+        pacer.recordSend(REQUEST_BYTES);
+        requestCount++;
+      }
+    }
+    return requestCount;
+  }
+}
