@@ -74,19 +74,22 @@ final class SendQueue {
 
   /** Appends the frame of {@code hit}. A large value goes straight to the socket if it can. */
   void addHit(BorrowedHit hit) {
-    ByteBuffer value = hit.value();
-    int valueBytes = value == null ? 0 : value.remaining();
+    ByteBuffer storage = hit.storage();
+    int valueBytes = hit.valueBytes();
     int length = ReadCodec.HIT_HEADER_BYTES + valueBytes;
     ByteBuf chunk = ensureOpenChunk();
     ReadCodec.writeHitHeader(chunk.writeInt(length), hit);
-    if (value != null && valueBytes >= MIN_UNCOPIED_VALUE_BYTES) {
+    if (storage != null && valueBytes >= MIN_UNCOPIED_VALUE_BYTES) {
       totalByteCount += Integer.BYTES + length;
       byteCount += Integer.BYTES + ReadCodec.HIT_HEADER_BYTES;
-      addLargeValue(chunk, value);
+      addLargeValue(chunk, storage.slice(hit.valueOffset(), valueBytes));
       return;
     }
-    if (value != null) {
-      chunk.writeBytes(value);
+    if (storage != null) {
+      int index = chunk.ensureWritable(valueBytes).writerIndex();
+      ByteBuffer target = chunk.internalNioBuffer(index, valueBytes);
+      target.put(target.position(), storage, hit.valueOffset(), valueBytes);
+      chunk.writerIndex(index + valueBytes);
     }
     completeFrame(chunk, Integer.BYTES + length);
   }

@@ -69,7 +69,7 @@ class FrameTransferTest {
 
   private void echoFill(Connection connection, Message message) {
     storage.clear().put(((CacheMessage.Fill) message).answer().answer().value()).flip();
-    connection.sendHit(new BorrowedHit(1, 2, 3, 4, 5, storage));
+    connection.sendHit(new BorrowedHit(1, 2, 3, 4, 5, storage, 0, storage.limit()));
   }
 
   private static BlockingQueue<Message> sendFills(

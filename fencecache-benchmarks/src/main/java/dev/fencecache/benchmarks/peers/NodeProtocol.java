@@ -1,6 +1,7 @@
 package dev.fencecache.benchmarks.peers;
 
 import dev.fencecache.core.codec.MessageCodec;
+import dev.fencecache.core.codec.ReadCodec;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.HandshakeMessage;
@@ -39,16 +40,17 @@ final class NodeProtocol implements WireProtocol {
         || input.readableBytes() < Integer.BYTES + input.getInt(input.readerIndex())) {
       return Reply.INCOMPLETE;
     }
-    Message message = codec.decodeMessage(input.readSlice(input.readInt()));
-    if (message instanceof HandshakeMessage.HelloReply) {
-      return readReply(input, valueConsumer);
-    }
-    byte[] value = message instanceof CacheMessage.Hit hit ? hit.answer().value() : null;
-    if (value != null) {
-      valueConsumer.accept(ByteBuffer.wrap(value));
+    ByteBuf frame = input.readSlice(input.readInt());
+    int valueBytes = frame.readableBytes() - ReadCodec.HIT_HEADER_BYTES;
+    // As with the peers' protocols, the value is verified in place.
+    if (frame.getByte(0) == ReadCodec.HIT_TYPE_ID
+        && frame.getInt(ReadCodec.HIT_HEADER_BYTES - Integer.BYTES) == valueBytes) {
+      valueConsumer.accept(frame.nioBuffer(ReadCodec.HIT_HEADER_BYTES, valueBytes));
       return Reply.HIT;
     }
-    return Reply.NO_VALUE;
+    return codec.decodeMessage(frame) instanceof HandshakeMessage.HelloReply
+        ? readReply(input, valueConsumer)
+        : Reply.NO_VALUE;
   }
 
   private void writeFrame(ByteBuf output, Message message) {

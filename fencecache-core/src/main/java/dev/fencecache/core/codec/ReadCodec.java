@@ -5,7 +5,6 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.message.CacheMessage;
 import io.netty.buffer.ByteBuf;
-import java.nio.ByteBuffer;
 
 /**
  * Wire encodings of {@link CacheMessage.Get} and {@link CacheMessage.Hit}, which are most of the
@@ -16,13 +15,13 @@ public final class ReadCodec {
   public static final int HIT_HEADER_BYTES = 1 + 5 * Long.BYTES + Integer.BYTES;
 
   static final int GET_TYPE_ID = 96;
-  static final int HIT_TYPE_ID = 97;
+  public static final int HIT_TYPE_ID = 97;
 
   private ReadCodec() {}
 
   /** Writes the encoding of {@code hit.toMessage()} up to the bytes of its value. */
   public static void writeHitHeader(ByteBuf buffer, BorrowedHit hit) {
-    ByteBuffer value = hit.value();
+
     buffer
         .writeByte(HIT_TYPE_ID)
         .writeLong(hit.callId())
@@ -30,7 +29,7 @@ public final class ReadCodec {
         .writeLong(hit.version())
         .writeLong(hit.validFrom())
         .writeLong(hit.validThrough())
-        .writeInt(value == null ? -1 : value.remaining());
+        .writeInt(hit.storage() == null ? -1 : hit.valueBytes());
   }
 
   static void writeHit(WireWriter out, CacheMessage.Hit hit) {

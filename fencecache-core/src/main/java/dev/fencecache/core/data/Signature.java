@@ -1,4 +1,4 @@
 package dev.fencecache.core.data;
 
-/** The first 128 bits of an HMAC-SHA256. */
+/** A 128-bit message authentication code. */
 public record Signature(long high, long low) {}

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The fields of a {@link CacheMessage.Hit} whose value is still in the node's entry store.
  *
- * @param value null if there is no such row; valid only until the store changes
+ * @param storage holds the value until the store changes, or null if there is no such row; it is
+ *     shared, so only its absolute methods may be used
  */
 public record BorrowedHit(
     long callId,
@@ -15,14 +16,16 @@ public record BorrowedHit(
     long version,
     long validFrom,
     long validThrough,
-    @Nullable ByteBuffer value) {
+    @Nullable ByteBuffer storage,
+    int valueOffset,
+    int valueBytes) {
 
   /** Copies the value into a message. */
   public CacheMessage.Hit toMessage() {
     byte[] bytes = null;
-    if (value != null) {
-      bytes = new byte[value.remaining()];
-      value.get(value.position(), bytes);
+    if (storage != null) {
+      bytes = new byte[valueBytes];
+      storage.get(valueOffset, bytes);
     }
     return new CacheMessage.Hit(
         callId, new Answer(historyId, bytes, version, validFrom, validThrough));

@@ -6,10 +6,8 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Signature;
 import dev.fencecache.core.data.SignedAnswer;
-import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
+import java.security.MessageDigest;
 
 /**
  * Signs and verifies answers and invalidations with the secret that only nodes hold. Not
@@ -17,31 +15,31 @@ import javax.crypto.spec.SecretKeySpec;
  */
 public final class Signer {
   public static final int SECRET_BYTES = 32;
-  private static final String ALGORITHM = "HmacSHA256";
+  private static final String KEY_DIGEST_ALGORITHM = "SHA-256";
   private static final byte ANSWER_DOMAIN = 1;
   private static final byte INVALIDATION_DOMAIN = 2;
-  private final Mac mac;
-  private final ByteBuffer header = ByteBuffer.allocate(64 + Limits.MAX_KEY_BYTES);
+  private final SipHash mac;
 
   public Signer(byte[] secret) {
     Limits.checkRange("signing_secret_bytes", secret.length, SECRET_BYTES, 1024);
     try {
-      mac = Mac.getInstance(ALGORITHM);
-      mac.init(new SecretKeySpec(secret, ALGORITHM));
+      mac = new SipHash(MessageDigest.getInstance(KEY_DIGEST_ALGORITHM).digest(secret));
     } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("algorithm=" + ALGORITHM + " is unavailable", e);
+      throw new IllegalStateException("algorithm=" + KEY_DIGEST_ALGORITHM + " is unavailable", e);
     }
   }
 
   public SignedAnswer signAnswer(Key key, Answer answer) {
     byte[] value = answer.value();
     startHeader(ANSWER_DOMAIN, answer.historyId(), key);
-    header.putLong(answer.version()).putLong(answer.validFrom()).putLong(answer.validThrough());
-    mac.update(header.putInt(value == null ? -1 : value.length).flip());
+    mac.addWord(answer.version());
+    mac.addWord(answer.validFrom());
+    mac.addWord(answer.validThrough());
+    mac.addWord(value == null ? -1 : value.length);
     if (value != null) {
-      mac.update(value);
+      mac.addPaddedBytes(value);
     }
-    return new SignedAnswer(answer, finishSignature());
+    return new SignedAnswer(answer, mac.finishMessage());
   }
 
   public boolean verifyAnswer(Key key, SignedAnswer signed) {
@@ -50,8 +48,9 @@ public final class Signer {
 
   public Signature signInvalidation(long historyId, OutboxRecord record) {
     startHeader(INVALIDATION_DOMAIN, historyId, record.key());
-    mac.update(header.putLong(record.position()).putLong(record.slotSequence()).flip());
-    return finishSignature();
+    mac.addWord(record.position());
+    mac.addWord(record.slotSequence());
+    return mac.finishMessage();
   }
 
   public boolean verifyInvalidation(long historyId, OutboxRecord record, Signature signature) {
@@ -59,12 +58,11 @@ public final class Signer {
   }
 
   private void startHeader(byte domain, long historyId, Key key) {
-    header.clear().put(domain).putLong(historyId).putInt(key.getBytes().length).put(key.getBytes());
-  }
-
-  private Signature finishSignature() {
-    ByteBuffer digest = ByteBuffer.wrap(mac.doFinal());
-    return new Signature(digest.getLong(), digest.getLong());
+    mac.startMessage();
+    mac.addWord(domain);
+    mac.addWord(historyId);
+    mac.addWord(key.getBytes().length);
+    mac.addPaddedBytes(key.getBytes());
   }
 
   private static boolean isEqualInConstantTime(Signature first, Signature second) {

@@ -7,7 +7,6 @@ import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.server.cache.entries.EntryPrefetcher;
-import java.nio.ByteBuffer;
 import java.util.Queue;
 
 /**
@@ -70,8 +69,7 @@ final class HitReader {
 
   /** Returns whether the reply has the value. */
   private static boolean sendReply(Connection connection, CacheMessage.Get get, BorrowedHit hit) {
-    ByteBuffer value = hit.value();
-    if (value != null && value.remaining() > get.maxValueBytes()) {
+    if (hit.valueBytes() > get.maxValueBytes()) {
       connection.send(new CacheMessage.LargeValue(get.callId()));
       return false;
     }

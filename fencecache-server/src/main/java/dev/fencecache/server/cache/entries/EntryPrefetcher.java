@@ -9,7 +9,6 @@ import dev.fencecache.core.data.Key;
  */
 public final class EntryPrefetcher {
   private static final int MAX_KEY_COUNT = 16;
-  private static final int CACHE_LINE_BYTES = 64;
 
   /** Beyond this length the hardware prefetcher keeps up with the copy. */
   private static final int MAX_PREFETCH_BYTES = 1536;
@@ -56,9 +55,7 @@ public final class EntryPrefetcher {
     for (int entryIndex = 0; entryIndex < entryCount; entryIndex++) {
       long address = addresses[entryIndex];
       int byteCount = Math.min(records.getSize(address), MAX_PREFETCH_BYTES);
-      for (int offset = CACHE_LINE_BYTES; offset < byteCount; offset += CACHE_LINE_BYTES) {
-        sum += records.readByte(address + offset);
-      }
+      sum += records.memory().loadCacheLines(address, byteCount);
     }
     checksum = sum;
     keyCount = 0;

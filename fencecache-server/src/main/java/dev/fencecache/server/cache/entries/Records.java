@@ -3,8 +3,6 @@ package dev.fencecache.server.cache.entries;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.BorrowedHit;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 
 /**
  * The layout of the records in the store's memory. An address is an offset into that memory.
@@ -78,10 +76,6 @@ record Records(StoreMemory memory) {
     return memory.getInt(address);
   }
 
-  byte readByte(long address) {
-    return memory.getByte(address);
-  }
-
   byte getKind(long address) {
     return memory.getByte(address + KIND_OFFSET);
   }
@@ -111,30 +105,32 @@ record Records(StoreMemory memory) {
   }
 
   boolean hasKey(long address, byte[] keyBytes) {
-    return Arrays.equals(readKeyBytes(address), keyBytes);
+    return getKeyLength(address) == keyBytes.length
+        && memory.matchesBytes(address + KEY_OFFSET, keyBytes);
   }
 
   Key readKey(long address) {
-    return Key.wrap(readKeyBytes(address));
+    return Key.wrap(memory.getBytes(address + KEY_OFFSET, getKeyLength(address)));
   }
 
   BorrowedHit borrowHit(long address, long callId, long historyId, long validThrough) {
     long version = memory.getLong(address + VERSION_OFFSET);
     long validFrom = memory.getLong(address + VALID_FROM_OFFSET);
     int valueOffset = KEY_OFFSET + getKeyLength(address);
-    ByteBuffer value =
-        version == Answer.NO_VERSION
-            ? null
-            : memory.createView(address + valueOffset, getSize(address) - valueOffset);
-    return new BorrowedHit(callId, historyId, version, validFrom, validThrough, value);
+    long valueAddress = address + valueOffset;
+    return new BorrowedHit(
+        callId,
+        historyId,
+        version,
+        validFrom,
+        validThrough,
+        version == Answer.NO_VERSION ? null : memory.getWindow(valueAddress),
+        memory.getOffset(valueAddress),
+        getSize(address) - valueOffset);
   }
 
   private int getKeyLength(long address) {
     return memory.getShort(address + KEY_LENGTH_OFFSET);
-  }
-
-  private byte[] readKeyBytes(long address) {
-    return memory.getBytes(address + KEY_OFFSET, getKeyLength(address));
   }
 
   private void writeHeader(long address, int size, byte kind, int slot) {

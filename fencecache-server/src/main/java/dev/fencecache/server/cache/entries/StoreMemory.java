@@ -12,6 +12,7 @@ import java.util.Arrays;
  */
 final class StoreMemory {
   private static final int DEFAULT_STRIDE_BITS = 29;
+  private static final int CACHE_LINE_BYTES = 64;
 
   private final MemorySegment segment;
   private final ByteBuffer[] windows;
@@ -80,8 +81,25 @@ final class StoreMemory {
     getWindow(address).put(getOffset(address), bytes);
   }
 
-  ByteBuffer createView(long address, int length) {
-    return getWindow(address).slice(getOffset(address), length);
+  boolean matchesBytes(long address, byte[] expected) {
+    ByteBuffer window = getWindow(address);
+    int offset = getOffset(address);
+    int difference = 0;
+    for (int index = 0; index < expected.length; index++) {
+      difference |= window.get(offset + index) ^ expected[index];
+    }
+    return difference == 0;
+  }
+
+  /** Reads a byte of each cache line in the range, and returns their sum. */
+  int loadCacheLines(long address, int length) {
+    ByteBuffer window = getWindow(address);
+    int offset = getOffset(address);
+    int sum = window.get(offset + length - 1);
+    for (int index = 0; index < length; index += CACHE_LINE_BYTES) {
+      sum += window.get(offset + index);
+    }
+    return sum;
   }
 
   /** Copies {@code length} bytes. The source and the target can overlap. */
@@ -93,11 +111,12 @@ final class StoreMemory {
     segment.asSlice(address, length).fill((byte) 0);
   }
 
-  private ByteBuffer getWindow(long address) {
+  ByteBuffer getWindow(long address) {
     return windows[(int) (address >>> strideBits)];
   }
 
-  private int getOffset(long address) {
+  /** Returns the index of {@code address} in its window. */
+  int getOffset(long address) {
     return (int) address & offsetMask;
   }
 }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -24,8 +23,12 @@ class StoreMemoryTest {
       int length = Math.min(STRIDE_BYTES, bytes.length - address);
       assertThat(memory.getBytes(address, length))
           .isEqualTo(Arrays.copyOfRange(bytes, address, address + length));
-      assertThat(memory.createView(address, length))
-          .isEqualTo(ByteBuffer.wrap(bytes, address, length));
+      byte[] expected = Arrays.copyOfRange(bytes, address, address + length);
+      assertThat(memory.matchesBytes(address, expected)).isTrue();
+      if (length > 0) {
+        expected[length - 1]++;
+        assertThat(memory.matchesBytes(address, expected)).isFalse();
+      }
       if (length >= Long.BYTES) {
         assertThat(memory.getLong(address))
             .isEqualTo(segment.get(ValueLayout.JAVA_LONG_UNALIGNED, address));
