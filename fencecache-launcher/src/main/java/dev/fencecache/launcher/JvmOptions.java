@@ -14,9 +14,6 @@ public final class JvmOptions {
           "-XX:-UsePerfData",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:+UseCompactObjectHeaders",
-          // Compilation yields to event loops when the processors are busy.
-          "-XX:ThreadPriorityPolicy=1",
-          "-XX:CompilerThreadPriority=19",
           // Profiling code is three times slower, and a lightly loaded node runs it for a minute.
           "-XX:CompileThresholdScaling=0.3",
           "-Dio.netty.leakDetection.level=disabled",
@@ -32,6 +29,7 @@ public final class JvmOptions {
 
   public static List<String> create(ClusterConfig config, Role role) {
     var options = new ArrayList<>(COMMON);
+    options.addAll(SharedHost.getCompilerOptions(config));
 
     options.addAll(
         switch (role) {
@@ -52,7 +50,12 @@ public final class JvmOptions {
               List.of(
                   "-XX:+UseSerialGC",
                   "-Xms64m",
-                  "-Xmn16m",
+                  // What survives one collection is long-lived; copying it again lengthens pauses.
+                  "-XX:MaxTenuringThreshold=1",
+                  SharedHost.isCrowded(config) ? "-Xmn6m" : "-Xmn16m",
+                  // A replayed profile keeps each method at the tier that it reached in training.
+                  "-XX:+UnlockDiagnosticVMOptions",
+                  "-XX:-AOTReplayTraining",
                   "-Xmx512m",
                   "-XX:ActiveProcessorCount=1");
         });
@@ -69,6 +72,7 @@ public final class JvmOptions {
               + "="
               + config.computeCacheThreads(Runtime.getRuntime().availableProcessors()));
     }
+    options.add(SharedHost.formatProcessorCountOption());
     options.addAll(config.jvmOptions().getOrDefault(role, List.of()));
     return options;
   }

@@ -149,7 +149,9 @@ public final class LocalCluster implements AutoCloseable {
           nodeId -> {
             List<String> jvmOptions =
                 JvmOptions.create(getConfig(), getConfig().getMember(nodeId).role());
-            boolean confined = 2 * establishedCount > cacheIds.size() && cacheIds.contains(nodeId);
+            boolean confined =
+                2 * establishedCount > cacheIds.size()
+                    && (cacheIds.contains(nodeId) || SharedHost.isCrowded(getConfig()));
             pids.put(nodeId, getProcess(nodeId).start(jvmOptions, lifetime, confined));
           });
     } finally {

@@ -1,5 +1,7 @@
 package dev.fencecache.launcher;
 
+import java.util.List;
+import dev.fencecache.launcher.process.CpuScheduling;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.MemberConfig;
@@ -14,7 +16,43 @@ public final class SharedHost {
   private static final int MAX_OPTIMIZED_NODES_PER_PROCESSOR = 3;
   private static final long SMALL_NODE_BYTES = 64L << 20;
 
+  // A node's own JVM reports only the processors that the node may use.
+  private static final String PROCESSOR_COUNT_PROPERTY = "fencecache.host.processors";
+  private static final int PROCESSOR_COUNT =
+      Integer.getInteger(PROCESSOR_COUNT_PROPERTY, Runtime.getRuntime().availableProcessors());
+
+  /** Less inlining and loop optimization: half the compilation time, for nearly the same speed. */
+  private static final List<String> FAST_COMPILATION_OPTIONS =
+      List.of(
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=700",
+          "-XX:LoopOptsCount=5",
+          "-XX:LoopUnrollLimit=0",
+          "-XX:-UseSuperWord");
+
   private SharedHost() {}
+
+  /** Returns whether the cache nodes on this machine outnumber its processors. */
+  static boolean isCrowded(ClusterConfig config) {
+    return countCacheNodesPerProcessor(config) > 1;
+  }
+
+  /** Returns the JIT options of every JVM on this machine. */
+  public static List<String> getCompilerOptions(ClusterConfig config) {
+    return isCrowded(config) ? FAST_COMPILATION_OPTIONS : List.of();
+  }
+
+  static String formatProcessorCountOption() {
+    return "-D" + PROCESSOR_COUNT_PROPERTY + "=" + PROCESSOR_COUNT;
+  }
+
+  /** Applies the scheduler hints of a thread that requests wait for to the current thread. */
+  public static void prioritizeCurrentThread(ClusterConfig config) {
+    CpuScheduling.requestShortSlice();
+    if (isCrowded(config)) {
+      CpuScheduling.avoidStartupCpus();
+    }
+  }
 
   /**
    * Returns whether the optimizing compilers of all cache nodes would occupy the machine for
@@ -27,7 +65,7 @@ public final class SharedHost {
   }
 
   public static void configureNodePacing(NettyRuntime runtime, ClusterConfig config, Role role) {
-    if (countCacheNodesPerProcessor(config) > 1) {
+    if (isCrowded(config)) {
       runtime.enablePacing(Duration.ofNanos(role == Role.CACHE ? 1_500_000 : 500_000), 1.8);
       enableDomainSockets(runtime, config);
     }
@@ -35,7 +73,7 @@ public final class SharedHost {
 
   /** A read waits for its client's poll at least twice, so a client needs a larger gain. */
   public static void configureClientPacing(NettyRuntime runtime, ClusterConfig config) {
-    if (countCacheNodesPerProcessor(config) > 1) {
+    if (isCrowded(config)) {
       runtime.enablePacing(Duration.ofMillis(1), 5);
       enableDomainSockets(runtime, config);
     }
@@ -52,6 +90,6 @@ public final class SharedHost {
   private static double countCacheNodesPerProcessor(ClusterConfig config) {
     return (double)
             config.getMembers(Role.CACHE).stream().filter(MemberConfig::isLoopbackOnly).count()
-        / Runtime.getRuntime().availableProcessors();
+        / PROCESSOR_COUNT;
   }
 }

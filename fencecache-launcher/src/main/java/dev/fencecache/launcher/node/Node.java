@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 /** A running node of any role, with its event loop and admin port. */
 final class Node implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+  private static final Duration WARM_UP_DURATION = Duration.ofMinutes(2);
   private static final long READINESS_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
   private final long startNanos = System.nanoTime();
@@ -76,11 +77,13 @@ final class Node implements AutoCloseable {
     adminServer = deployment.startAdminServer(member, member.adminPort(), createRoutes());
   }
 
-  /** Applies the scheduler hints of a node that has its own process. Blocks until it serves. */
+  /** Applies the scheduler hints of a node that has its own process. Blocks until it is warm. */
   void tuneScheduling() throws InterruptedException {
     servingLatch.await();
-    CpuScheduling.endConfinement();
-    runtime.execute(CpuScheduling::requestShortSlice);
+    CpuScheduling.endConfinementExceptForCompiler();
+    runtime.execute(() -> SharedHost.prioritizeCurrentThread(deployment.config()));
+    Thread.sleep(WARM_UP_DURATION);
+    CpuScheduling.endCompilerConfinement();
   }
 
   NodeState getState() {

@@ -7,9 +7,12 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.File;
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -20,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 
 /**
@@ -109,19 +113,45 @@ public final class CpuScheduling {
     }
   }
 
-  /** Gives this process all of its CPUs if {@link #startConfined} started it. */
-  public static void endConfinement() {
+  /** Undoes {@link #startConfined} for all threads of this process but the optimizing compiler. */
+  public static void endConfinementExceptForCompiler() {
+    endConfinement(threadId -> !isOptimizingCompiler(threadId));
+  }
+
+  public static void endCompilerConfinement() {
+    endConfinement(CpuScheduling::isOptimizingCompiler);
+  }
+
+  /** Keeps the current thread off the CPUs on which confined processes start and exit. */
+  public static void avoidStartupCpus() {
+    BitSet cpus = getAllowedCpus();
+    cpus.andNot(selectStartupCpus(cpus));
+    pinCurrentThread(cpus);
+  }
+
+  private static void endConfinement(IntPredicate threadFilter) {
     String mask = System.getenv(AFFINITY_VARIABLE);
     if (mask != null) {
       BitSet allCpus = BitSet.valueOf(HexFormat.of().parseHex(mask));
       forEachThread(
           ProcessHandle.current(),
           threadId -> {
-            setAffinity(threadId, allCpus);
+            if (threadFilter.test(threadId)) {
+              setAffinity(threadId, allCpus);
+            }
             if (Boolean.parseBoolean(System.getenv(IDLE_POLICY_VARIABLE))) {
               setPolicy(threadId, SCHED_OTHER);
             }
           });
+    }
+  }
+
+  private static boolean isOptimizingCompiler(int threadId) {
+    try {
+      return Files.readString(Path.of("/proc/self/task/" + threadId + "/comm")).startsWith("C2 ");
+    } catch (IOException e) {
+      // The thread has exited.
+      return false;
     }
   }
 

@@ -7,7 +7,6 @@ import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.SharedHost;
 import dev.fencecache.launcher.config.Deployment;
-import dev.fencecache.launcher.process.CpuScheduling;
 import dev.fencecache.server.admin.NodeState;
 import dev.fencecache.server.admin.NodeStatus;
 import dev.fencecache.transport.NettyRuntime;
@@ -79,8 +78,8 @@ public final class GeneratorMain {
     Workload workload = plan.options().parseWorkload();
     SharedHost.configureClientPacing(runtime, deployment.config());
     faultsReceived.join();
-    CpuScheduling.requestShortSlice();
-    runtime.execute(CpuScheduling::requestShortSlice);
+    SharedHost.prioritizeCurrentThread(deployment.config());
+    runtime.execute(() -> SharedHost.prioritizeCurrentThread(deployment.config()));
     SystemClient client =
         plan.options()
             .system()
