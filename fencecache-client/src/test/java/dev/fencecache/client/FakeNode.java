@@ -166,6 +166,9 @@ final class FakeNode implements ConnectionHandler {
       if (usable && entry.value() != null && entry.value().length > get.maxValueBytes()) {
         return new CacheMessage.LargeValue(get.callId());
       }
+      if (!usable && get.hitOnly()) {
+        return createFailure(get.callId(), ErrorCode.BEHIND);
+      }
       return usable
           ? new CacheMessage.Hit(get.callId(), entry)
           : new CacheMessage.LeaseGrant(get.callId(), get.callId(), get.floor(), get.floor());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.StreamMessage;
 import dev.fencecache.core.metrics.MetricId;
 import java.time.Duration;
@@ -141,6 +142,7 @@ class NearCacheTest {
         .forEach(index -> cluster.database.putRow("row:" + index, "v".repeat(index)));
     startSteadyReads();
     cluster.readText(client, "a");
+    cluster.readText(client, "a");
 
     for (int index = 0; index < 2000; index++) {
       cluster.readText(client, "row:" + index);
@@ -182,6 +184,68 @@ class NearCacheTest {
   }
 
   @Test
+  void sendsFewReadsOfHotKeyWhileItsNodesAreSlow() {
+    cluster.readText(client, "a");
+    cluster.listNodes(Role.CACHE).forEach(node -> node.replyDelay = Duration.ofMillis(60));
+
+    int remoteCount = 0;
+    for (int millis = 0; millis < 2000; millis++) {
+      remoteCount += client.getAsync("a").isDone() ? 0 : 1;
+      cluster.database.putRow("a", "new");
+      cluster.advanceMillis(1);
+    }
+
+    assertThat(remoteCount).isBetween(5, 30);
+  }
+
+  @Test
+  void refreshesInvalidatedEntryOncePerUse() {
+    FenceCacheClient writer = startRefreshScenario();
+
+    cluster.commitText(writer, "a", "second");
+    cluster.advanceMillis(300);
+    assertThat(client.getAsync("a").getNow(null).decode(Codec.UTF_8)).isEqualTo("second");
+
+    for (int index = 0; index < 5; index++) {
+      cluster.commitText(writer, "a", "edit " + index);
+      cluster.advanceMillis(300);
+    }
+    assertThat(cluster.listReceived(CacheMessage.Get.class))
+        .filteredOn(CacheMessage.Get::hitOnly)
+        .hasSize(2);
+    assertThat(cluster.readText(client, "a")).isEqualTo("edit 4");
+  }
+
+  @Test
+  void doesNotExtendRefreshThatArrivesAfterNextInvalidation() {
+    FenceCacheClient writer = startRefreshScenario();
+    FakeNode owner = cluster.getOwner("a", 0);
+    owner.refusalPolicy =
+        message -> {
+          boolean refresh = message instanceof CacheMessage.Get get && get.hitOnly();
+          owner.replyDelay = Duration.ofMillis(refresh ? 400 : 0);
+          return null;
+        };
+    cluster.commitText(writer, "a", "second");
+    cluster.advanceMillis(200);
+
+    cluster.commitText(writer, "a", "third");
+    cluster.advanceMillis(5000);
+
+    assertThat(client.getMetrics().getCounter("near_cache_refreshes_total").getCount()).isOne();
+    assertThat(cluster.readText(client, "a")).isEqualTo("third");
+  }
+
+  @Test
+  void replacesKeysReadOnceWithoutWaitingForSecondMiss() {
+    startSteadyReads();
+    IntStream.range(0, 1000).forEach(index -> cluster.readText(client, "row:" + index));
+
+    assertThat(client.getAsync("row:999")).isCompleted();
+    assertThat(client.getAsync("row:0")).isNotDone();
+  }
+
+  @Test
   void skipsLargeBacklogWithoutExtendingEntriesAcrossIt() {
     startSteadyReads();
     writeOtherKey(1000, 1);
@@ -205,6 +269,29 @@ class NearCacheTest {
           .forEach(index -> cluster.database.putRow("other", "value"));
       cluster.advanceMillis(100);
     }
+  }
+
+  /** Caches and uses "a", keeps messages flowing to its node, and returns another client. */
+  private FenceCacheClient startRefreshScenario() {
+    startSteadyReads();
+    var futures = new ArrayList<CompletableFuture<ReadResult>>();
+    FakeNode owner = cluster.getOwner("a", 0);
+    // The value is too large for the near cache.
+    String remoteKey =
+        IntStream.range(0, 100)
+            .mapToObj(index -> "row:" + index)
+            .filter(key -> cluster.getOwner(key, 0).equals(owner))
+            .findFirst()
+            .orElseThrow();
+    cluster.database.putRow(remoteKey, "v".repeat(MAX_BYTES / 4));
+    cluster
+        .network
+        .findProcess("client-1")
+        .scheduleRepeating(10_000_000, () -> futures.add(client.getAsync(remoteKey)));
+    FenceCacheClient writer = cluster.startClient();
+    cluster.readText(client, "a");
+    cluster.readText(client, "a");
+    return writer;
   }
 
   /** Reads another key often enough for the client to follow the stream. */

@@ -62,11 +62,11 @@ final class BatchRead {
     long nowNanos = engine.clock.readNanos();
     long nowWallMillis = engine.clock.readWallMillis();
     Operation reads = null;
-    for (int index = 0; index < outcomes.length; index++) {
+    for (int index = outcomes.length - 1; index >= 0; index--) {
       if (outcomes[index] == null || !tryRenewOutcome(index, nowNanos, nowWallMillis)) {
-        var read =
-            new ReadOperation(
-                engine, session, keys.get(index), requirement, startedAtNanos, new Element(index));
+        Operation read =
+            engine.createRead(
+                session, keys.get(index), requirement, startedAtNanos, new Element(index));
         read.next = reads;
         reads = read;
         pendingCount++;

@@ -98,19 +98,22 @@ public final class ClientEngine {
   /** Reads one key. */
   public void read(
       SessionState session, Key key, ReadRequirement requirement, ReadCallback callback) {
+    // A clock read waits for all earlier loads, so one between the lookups would serialize their
+    // cache misses.
     long nowNanos = components.clock.readNanos();
+    long nowWallMillis = components.clock.readWallMillis();
+    prefetcher.prefetchKey(session, key);
     Answer answer = components.findNearAnswer(key, requirement, nowNanos);
     if (answer != null) {
       long ageNanos =
-          components.acceptNearAnswer(
-              session, key, answer, requirement, nowNanos, components.clock.readWallMillis());
+          components.acceptNearAnswer(session, key, answer, requirement, nowNanos, nowWallMillis);
       if (ageNanos != FreshnessRule.REJECTED) {
         callback.onAnswer(answer, ageNanos);
         return;
       }
     }
     components.readQueue.submit(
-        new ReadOperation(components, session, key, requirement, nowNanos, callback));
+        components.createRead(session, key, requirement, nowNanos, callback));
   }
 
   /** Returns a near-cache answer that passes the freshness rule, or null. Calls no other node. */
@@ -199,8 +202,8 @@ public final class ClientEngine {
         operation.fail(new UnavailableException(SubmissionQueue.CLOSED_MESSAGE));
       }
     }
-    components.readQueue.failBacklog();
-    components.commitQueue.failBacklog();
+    components.readScheduler.failBacklog();
+    components.commitScheduler.failBacklog();
     viewWatcher.close();
     nearCacheFeed.close();
     components.prober.close();

@@ -56,8 +56,8 @@ final class CommitOperation extends Operation {
   }
 
   @Override
-  SubmissionQueue getQueue() {
-    return engine.commitQueue;
+  OperationScheduler getScheduler() {
+    return engine.commitScheduler;
   }
 
   @Override

@@ -4,10 +4,15 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of one engine that its operations share. */
 final class EngineComponents {
+  // Polling made reads slower and no cheaper; see journal/client-engine.md.
+  private static final Duration READ_POLL_INTERVAL = Duration.ZERO;
+  private static final Duration COMMIT_POLL_INTERVAL = Duration.ofMillis(1);
+
   final NodeContext context;
   final Clock clock;
   final long timeoutNanos;
@@ -22,6 +27,8 @@ final class EngineComponents {
   final LargeKeys largeKeys = new LargeKeys();
   final HedgeBudget hedgeBudget;
   final CacheUpdater cacheUpdater;
+  final OperationScheduler readScheduler;
+  final OperationScheduler commitScheduler;
   final SubmissionQueue readQueue;
   final SubmissionQueue commitQueue;
   private final NearHitReporter nearHitReporter;
@@ -34,17 +41,40 @@ final class EngineComponents {
     deadlines = new DeadlineQueue(context);
     prober = new Prober(context, settings);
     rule = new FreshnessRule(clock, prober);
-    nearCache = new NearCache(context, prober, settings);
+    nearCache =
+        new NearCache(
+            context, prober, settings, new NearCacheRefresher(this, settings.nearCache()));
     router = new Router(context, deadlines, settings.minHedgeDelay());
     hedgeBudget = new HedgeBudget(context.getMetrics());
     cacheUpdater = new CacheUpdater(clock, router);
     nearHitReporter = new NearHitReporter(context, router, counters.nearCacheHits);
-    readQueue =
-        new SubmissionQueue(
-            context, deadlines.clock, "max_pending_read_count", settings.maxPendingReadCount());
-    commitQueue =
-        new SubmissionQueue(
-            context, deadlines.clock, "max_pending_commit_bytes", settings.maxPendingCommitBytes());
+    readScheduler =
+        new OperationScheduler(
+            context,
+            deadlines.clock,
+            "max_pending_read_count",
+            settings.maxPendingReadCount(),
+            READ_POLL_INTERVAL);
+    commitScheduler =
+        new OperationScheduler(
+            context,
+            deadlines.clock,
+            "max_pending_commit_bytes",
+            settings.maxPendingCommitBytes(),
+            COMMIT_POLL_INTERVAL);
+    readQueue = readScheduler.queue;
+    commitQueue = commitScheduler.queue;
+  }
+
+  /** Returns a read of a key that the near cache did not answer, for submission. Thread-safe. */
+  Operation createRead(
+      SessionState session,
+      Key key,
+      ReadRequirement requirement,
+      long startedAtNanos,
+      ReadCallback callback) {
+    nearCache.recordFetch(key, startedAtNanos);
+    return new ReadOperation(this, session, key, requirement, startedAtNanos, callback);
   }
 
   /** Returns the near cache's answer, which has not passed the freshness rule yet. Thread-safe. */

@@ -49,6 +49,12 @@ final class KeyFloors {
         : SessionToken.summarize(historyId, tokenBaseFloor, listEntries(), stalenessFloor);
   }
 
+  /** Loads the key's entry into the processor's cache; the result is arbitrary. */
+  long prefetchEntry(long keyHash) {
+    long[] pairs = table;
+    return pairs[(int) keyHash & (pairs.length - 2)];
+  }
+
   void raiseBaseFloor(long position) {
     baseFloor = Math.max(baseFloor, position);
   }

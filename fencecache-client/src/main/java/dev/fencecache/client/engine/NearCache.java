@@ -19,18 +19,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: no write to a key has a position in {@code (fence(key), appliedPosition]}.
  *
- * <p>Any thread may call {@link #findCurrentAnswer}; the rest is confined to the event loop.
+ * <p>Any thread may call {@link #findCurrentAnswer} and {@link #recordFetch}; the rest is confined
+ * to the event loop.
  */
 final class NearCache {
   private static final int BYTES_PER_FENCE = 1024;
   private static final int MAX_FENCE_COUNT = 65_536;
+  private static final int EXTENSIONS_PER_REUSE = 4;
 
   /** Beyond this lag the cache nodes, which also get the writers' deletes, are likely fresher. */
   private static final long MAX_STREAM_LAG_NANOS = Duration.ofMillis(125).toNanos();
 
   private final Clock clock;
   private final Prober prober;
+  private final NearCacheRefresher refresher;
   private final NearTable table;
+  private final NearIndex entries;
   private final long reuseNanos;
 
   // Indexed by key hash. Keys that collide share the higher fence, so none is ever forgotten.
@@ -39,16 +43,19 @@ final class NearCache {
   private NearEntry.@Nullable StreamProgress stream;
   private long historyId = LogPosition.NO_HISTORY;
 
-  NearCache(NodeContext context, Prober prober, ClientSettings settings) {
+  NearCache(
+      NodeContext context, Prober prober, ClientSettings settings, NearCacheRefresher refresher) {
     long maxBytes = settings.nearCache().maxBytes();
     this.clock = context.getClock();
     this.prober = prober;
+    this.refresher = refresher;
     fences =
         new long
             [Integer.highestOneBit(
                 (int) Math.min(MAX_FENCE_COUNT, 1 + maxBytes / BYTES_PER_FENCE))];
     long fenceBytes = (long) fences.length * Long.BYTES;
     table = new NearTable(maxBytes - fenceBytes);
+    entries = table.index;
     reuseNanos = settings.nearCache().reuseDuration().toNanos();
 
     context.getMetrics().registerGauge("near_cache_entries", table::getEntryCount);
@@ -61,7 +68,7 @@ final class NearCache {
 
   /** Returns the key's answer if it is recent enough to be preferred to a cache node's. */
   @Nullable Answer findCurrentAnswer(Key key, long nowNanos) {
-    NearEntry entry = table.findEntry(key);
+    NearEntry entry = entries.findEntry(key);
     if (entry == null) {
       return null;
     }
@@ -75,26 +82,67 @@ final class NearCache {
     return current ? answer : null;
   }
 
+  /**
+   * Records that a caller is fetching the key. If its entry has only just expired, others go on
+   * using it briefly. All reads of a hot key would otherwise go remote until a reply came, and the
+   * slowest nodes would get the most load.
+   */
+  void recordFetch(Key key, long nowNanos) {
+    NearEntry entry = entries.findEntry(key);
+    long extensionNanos = reuseNanos / EXTENSIONS_PER_REUSE;
+    if (entry != null
+        && !entry.isReusable(nowNanos)
+        && entry.isReusable(nowNanos - extensionNanos)) {
+      entry.setReuseEnd(nowNanos + extensionNanos);
+    }
+  }
+
   /** Returns the key's answer, even one known to be outdated. */
   @Nullable Answer findAnswer(Key key) {
-    NearEntry entry = table.findEntry(key);
+    NearEntry entry = entries.findEntry(key);
     return entry == null ? null : entry.toAnswer();
   }
 
   /** Offers an answer of the current history for storage. */
   void offerAnswer(Key key, Answer answer) {
     enterHistory(answer.historyId());
-    NearEntry previous = table.findEntry(key);
+    NearEntry previous = entries.findEntry(key);
     if (previous != null) {
       replaceEntry(key, previous, answer);
-    } else if (table.tryAdmit(key, NearEntry.computeByteCount(key.getBytes(), answer.value()))) {
-      table.addEntry(createEntry(key, answer, null));
+      return;
+    }
+    int byteCount = NearEntry.computeByteCount(key.getBytes(), answer.value());
+    if (table.isTooLarge(byteCount)) {
+      return;
+    }
+    boolean missedRecently = table.recordMiss(key);
+    if (missedRecently || table.tryFitSpeculativeEntry(byteCount)) {
+      NearEntry entry = createEntry(key, answer, null);
+      entry.useCount = missedRecently ? 0 : NearEntry.SPECULATIVE;
+      table.addEntry(entry);
+    }
+  }
+
+  /**
+   * Returns whether the entry that {@code record} outdated should be refreshed. Each refresh spends
+   * one recorded use, so refreshes never outnumber reads.
+   */
+  boolean tryJustifyRefresh(OutboxRecord record) {
+    NearEntry entry = entries.findEntry(record.key());
+    return entry != null && entry.computeValidThrough() < record.position() && entry.trySpendUse();
+  }
+
+  /** Replaces the key's entry, if it still has one in the answer's history. */
+  void refreshEntry(Key key, Answer answer) {
+    NearEntry previous = entries.findEntry(key);
+    if (previous != null && answer.historyId() == historyId) {
+      replaceEntry(key, previous, answer);
     }
   }
 
   /** Makes this client's own write visible to all of its sessions at once. */
   void applyWrite(Write write, int index, Receipt receipt) {
-    NearEntry previous = table.findEntry(write.key());
+    NearEntry previous = entries.findEntry(write.key());
     if (previous != null && receipt.exact() && receipt.historyId() == historyId) {
       replaceEntry(write.key(), previous, receipt.toAnswer(index, write));
     } else if (previous != null) {
@@ -126,17 +174,18 @@ final class NearCache {
       startStream(new LogPosition(historyId, batch.completeThrough()));
       return;
     }
-    long reuseEndNanos = clock.readNanos() + reuseNanos;
+    long nowNanos = clock.readNanos();
     boolean lagging =
-        prober.getWindow().estimateLagNanos(batch.completeThrough(), clock.readNanos())
+        prober.getWindow().estimateLagNanos(batch.completeThrough(), nowNanos)
             > MAX_STREAM_LAG_NANOS;
     for (OutboxRecord record : batch.records()) {
       fences[getFenceIndex(record.key())] = record.position();
-      NearEntry entry = table.findEntry(record.key());
+      NearEntry entry = entries.findEntry(record.key());
       if (entry != null && entry.isTracked() && entry.computeValidThrough() < record.position()) {
         if (!lagging) {
           // A key that is edited often would otherwise be fetched once per edit and client.
-          entry.setReuseEnd(reuseEndNanos);
+          entry.setReuseEnd(nowNanos + reuseNanos);
+          refresher.scheduleRefresh(record, nowNanos);
         }
         entry.detach();
       }
@@ -145,7 +194,7 @@ final class NearCache {
   }
 
   NearCachePrefetcher createPrefetcher() {
-    return new NearCachePrefetcher(table);
+    return new NearCachePrefetcher(entries);
   }
 
   void clear() {

@@ -7,24 +7,32 @@ import org.jspecify.annotations.Nullable;
 /**
  * Loads the memory that the near-cache reads of several keys will need. One read is a chain of
  * dependent cache misses: bucket, entry, key, value. Taking each step for all keys before the next
- * lets the processor overlap them. Confined to the event loop.
+ * lets the processor overlap them. Confined to the event loop, except where stated.
  */
 final class NearCachePrefetcher {
-  private final NearTable table;
+  private final NearIndex nearIndex;
 
   /** Keeps the compiler from removing the loads. */
   long checksum;
 
-  NearCachePrefetcher(NearTable table) {
-    this.table = table;
+  NearCachePrefetcher(NearIndex nearIndex) {
+    this.nearIndex = nearIndex;
+  }
+
+  /** Overlaps the cache misses of one key's session floor, entry and value. Thread-safe. */
+  void prefetchKey(SessionState session, Key key) {
+    // The condition keeps the loads without a write, which would contend between threads.
+    if (session.prefetchFloor(key) + nearIndex.prefetchEntry(key) == Long.MIN_VALUE) {
+      checksum++;
+    }
   }
 
   void prefetchKeys(SessionState session, List<Key> keys) {
     var entries = new @Nullable NearEntry[keys.size()];
     long sum = 0;
     for (int index = 0; index < entries.length; index++) {
-      entries[index] = table.getFirstInBucket(keys.get(index));
-      sum += session.peekFloor(keys.get(index));
+      entries[index] = nearIndex.getFirstInBucket(keys.get(index).getHash());
+      sum += session.prefetchFloor(keys.get(index));
     }
     for (NearEntry entry : entries) {
       sum += entry == null ? 0 : entry.loadFields();

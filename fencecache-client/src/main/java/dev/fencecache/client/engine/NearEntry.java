@@ -9,11 +9,15 @@ import org.jspecify.annotations.Nullable;
  * An answer in the near cache. While it is attached to a stream, it is proven through that stream's
  * position. It is detached at most once, and then stays frozen at the position proven so far.
  *
- * <p>Any thread may read an entry; only the event loop changes it, apart from {@link #useCount}.
+ * <p>Any thread may read an entry; only the event loop changes it, apart from {@link #useCount} and
+ * the end of its reuse, which prove nothing.
  */
 final class NearEntry {
   /** This object, two array headers with padding, and the eviction list's reference. */
   private static final int OVERHEAD_BYTES = 144;
+
+  /** The {@link #useCount} of an entry whose key has been read only once. */
+  static final int SPECULATIVE = -1;
 
   private static final int MAX_USE_COUNT = 3;
   private static final int CACHE_LINE_BYTES = 64;
@@ -131,9 +135,18 @@ final class NearEntry {
     stream = null;
   }
 
+  boolean trySpendUse() {
+    int count = useCount;
+    if (count > 0) {
+      useCount = count - 1;
+    }
+    return count > 0;
+  }
+
   void recordUse() {
-    if (useCount < MAX_USE_COUNT) {
-      useCount++;
+    int count = useCount;
+    if (count < MAX_USE_COUNT) {
+      useCount = Math.max(0, count) + 1;
     }
   }
 }

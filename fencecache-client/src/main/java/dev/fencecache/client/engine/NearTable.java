@@ -3,33 +3,34 @@ package dev.fencecache.client.engine;
 import dev.fencecache.core.data.Key;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The near cache's entries, bounded in bytes: a chained hash table with CLOCK eviction. Once it is
- * full, a key is admitted only on its second recent miss, so a scan evicts nothing.
- *
- * <p>Only the event loop changes the table. Any thread may call {@link #findEntry}, which takes no
- * lock and writes nothing; journal/near-cache.md compares it with Caffeine.
+ * The near cache's entries, bounded in bytes by CLOCK eviction. A key's first recent miss makes a
+ * speculative entry, which may take only free space or that of another. So a scan evicts nothing
+ * that was read twice, and a new cache does not stay full of keys read once. Confined to the event
+ * loop, except {@link #index}.
  */
 final class NearTable {
   private static final int BYTES_PER_BUCKET = 256;
   private static final int BUCKETS_PER_RECENT_MISS = 4;
   private static final int MIN_ENTRY_COUNT = 8;
 
-  private final AtomicReferenceArray<@Nullable NearEntry> buckets;
+  final NearIndex index;
+
   private final int[] recentMisses;
   private final List<NearEntry> evictionList = new ArrayList<>();
   private final long maxBytes;
   private long usedBytes;
   private int clockIndex;
+  // The search for speculative entries stops after one pass without success.
+  private int searchIndex;
+  private int remainingSearchCount;
 
   NearTable(long maxBytes) {
     int bucketCount =
         Integer.highestOneBit((int) Math.max(BUCKETS_PER_RECENT_MISS, maxBytes / BYTES_PER_BUCKET));
     this.maxBytes = maxBytes;
-    buckets = new AtomicReferenceArray<>(bucketCount);
+    index = new NearIndex(bucketCount);
     recentMisses = new int[bucketCount / BUCKETS_PER_RECENT_MISS];
     usedBytes = (long) Integer.BYTES * (bucketCount + recentMisses.length);
   }
@@ -42,31 +43,33 @@ final class NearTable {
     return evictionList.size();
   }
 
-  @Nullable NearEntry getFirstInBucket(Key key) {
-    return buckets.get(getBucketIndex(key.getHash()));
+  boolean isTooLarge(int byteCount) {
+    return byteCount > maxBytes / MIN_ENTRY_COUNT;
   }
 
-  @Nullable NearEntry findEntry(Key key) {
-    NearEntry entry = getFirstInBucket(key);
-    while (entry != null && !entry.hasKey(key)) {
-      entry = entry.nextInBucket;
-    }
-    return entry;
-  }
-
-  /** Records a miss, and returns whether an entry of {@code byteCount} should be added for it. */
-  boolean tryAdmit(Key key, int byteCount) {
-    if (byteCount > maxBytes / MIN_ENTRY_COUNT) {
-      return false;
-    }
-    if (usedBytes + byteCount <= maxBytes) {
-      return true;
-    }
-    int index = (int) key.getHash() & (recentMisses.length - 1);
+  /** Records a miss, and returns whether the key had another one recently. */
+  boolean recordMiss(Key key) {
     int fingerprint = (int) (key.getHash() >>> Integer.SIZE);
-    boolean missedRecently = recentMisses[index] == fingerprint;
-    recentMisses[index] = missedRecently ? 0 : fingerprint;
+    boolean missedRecently = recentMisses[getMissIndex(key)] == fingerprint;
+    recentMisses[getMissIndex(key)] = missedRecently ? 0 : fingerprint;
     return missedRecently;
+  }
+
+  /** Returns whether {@code byteCount} fits, after evicting at most one speculative entry. */
+  boolean tryFitSpeculativeEntry(int byteCount) {
+    if (usedBytes + byteCount > maxBytes && remainingSearchCount > 0 && !evictionList.isEmpty()) {
+      remainingSearchCount--;
+      searchIndex = searchIndex + 1 < evictionList.size() ? searchIndex + 1 : 0;
+      NearEntry candidate = evictionList.get(searchIndex);
+      if (candidate.useCount == NearEntry.SPECULATIVE) {
+        removeEntry(candidate);
+      }
+    }
+    boolean fits = usedBytes + byteCount <= maxBytes;
+    if (fits) {
+      remainingSearchCount = evictionList.size();
+    }
+    return fits;
   }
 
   /** Adds an entry for a key that has none. */
@@ -103,16 +106,14 @@ final class NearTable {
     while (usedBytes > maxBytes && !evictionList.isEmpty()) {
       clockIndex = clockIndex + 1 < evictionList.size() ? clockIndex + 1 : 0;
       NearEntry candidate = evictionList.get(clockIndex);
-      if (candidate.useCount-- <= 0) {
+      if (!candidate.trySpendUse()) {
         removeEntry(candidate);
       }
     }
   }
 
   private void linkEntry(NearEntry entry) {
-    int index = getBucketIndex(entry.keyHash);
-    entry.nextInBucket = buckets.get(index);
-    buckets.set(index, entry);
+    index.linkEntry(entry);
     usedBytes += entry.getByteCount();
   }
 
@@ -120,19 +121,10 @@ final class NearTable {
     // A reader can still hold the entry, which no invalidation will find from now on.
     entry.detach();
     usedBytes -= entry.getByteCount();
-    int index = getBucketIndex(entry.keyHash);
-    if (buckets.compareAndSet(index, entry, entry.nextInBucket)) {
-      return;
-    }
-    for (NearEntry other = buckets.get(index); other != null; other = other.nextInBucket) {
-      if (entry.equals(other.nextInBucket)) {
-        other.nextInBucket = entry.nextInBucket;
-        return;
-      }
-    }
+    index.unlinkEntry(entry);
   }
 
-  private int getBucketIndex(long keyHash) {
-    return (int) keyHash & (buckets.length() - 1);
+  private int getMissIndex(Key key) {
+    return (int) key.getHash() & (recentMisses.length - 1);
   }
 }

@@ -20,7 +20,7 @@ abstract class Operation extends DeadlineQueue.Entry implements Prober.Waiter {
   final SessionState session;
   final long startedAtNanos;
 
-  /** The link of the {@link SubmissionQueue}. */
+  /** Links operations that are submitted together. */
   @Nullable Operation next;
 
   /** The result of the latest probe that was sent after this operation began. */
@@ -39,7 +39,7 @@ abstract class Operation extends DeadlineQueue.Entry implements Prober.Waiter {
     this.timeoutNanos = timeoutNanos;
   }
 
-  abstract SubmissionQueue getQueue();
+  abstract OperationScheduler getScheduler();
 
   /** Returns the operation's share of its queue's limit. */
   int getWeight() {
@@ -111,7 +111,7 @@ abstract class Operation extends DeadlineQueue.Entry implements Prober.Waiter {
     finished = true;
     engine.deadlines.cancel(this);
     engine.prober.removeWaiter(this);
-    getQueue().releaseWeight(getWeight());
+    getScheduler().recordFinish(this);
     return true;
   }
 

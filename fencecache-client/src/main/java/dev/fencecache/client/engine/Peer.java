@@ -8,6 +8,7 @@ import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.function.Predicate;
 
 /** The connection to one node, with the calls in progress on it. Confined to the event loop. */
@@ -15,6 +16,8 @@ final class Peer implements ConnectionHandler {
 
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
   private static final int MAX_CALL_COUNT = 131_072;
+  private static final int MAX_PIGGYBACKED_CALL_COUNT = 1024;
+  private static final int PIGGYBACKED_CALLS_PER_MESSAGE = 2;
 
   final Member member;
   final CongestionEstimator congestion = new CongestionEstimator();
@@ -28,6 +31,7 @@ final class Peer implements ConnectionHandler {
   private final PeerHealth health;
   private final DeferredMessages deferredMessages;
   private final CallTable calls = new CallTable();
+  private final ArrayDeque<Call> piggybackedCalls = new ArrayDeque<>();
   private long repliedAtNanos;
   private long backoffEndNanos;
 
@@ -98,6 +102,13 @@ final class Peer implements ConnectionHandler {
     } else {
       deferredMessages.sendMessages();
       link.send(message);
+      for (int count = 0;
+          count < PIGGYBACKED_CALLS_PER_MESSAGE && !piggybackedCalls.isEmpty();
+          count++) {
+        Call call = piggybackedCalls.remove();
+        registerCall(call, CALL_TIMEOUT_NANOS);
+        link.send(call.createRequest());
+      }
     }
   }
 
@@ -113,6 +124,13 @@ final class Peer implements ConnectionHandler {
   void sendCall(Call call) {
     registerCall(call, latency.getSlowNanos());
     sendMessage(call.createRequest());
+  }
+
+  /** Sends {@code call} behind a later urgent message, or discards it if too many are waiting. */
+  void piggybackCall(Call call) {
+    if (piggybackedCalls.size() < MAX_PIGGYBACKED_CALL_COUNT) {
+      piggybackedCalls.add(call);
+    }
   }
 
   /** Sends a call whose reply is expected to have a large value. */

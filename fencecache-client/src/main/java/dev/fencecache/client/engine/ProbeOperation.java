@@ -18,8 +18,8 @@ final class ProbeOperation extends Operation {
   }
 
   @Override
-  SubmissionQueue getQueue() {
-    return engine.readQueue;
+  OperationScheduler getScheduler() {
+    return engine.readScheduler;
   }
 
   @Override

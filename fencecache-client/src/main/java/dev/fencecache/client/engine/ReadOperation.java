@@ -70,8 +70,8 @@ final class ReadOperation extends Operation {
   }
 
   @Override
-  SubmissionQueue getQueue() {
-    return engine.readQueue;
+  OperationScheduler getScheduler() {
+    return engine.readScheduler;
   }
 
   @Override
@@ -264,7 +264,8 @@ final class ReadOperation extends Operation {
     @Override
     Message createRequest() {
       int maxValueBytes = large ? Limits.MAX_VALUE_BYTES : LargeValueLink.MAX_SMALL_VALUE_BYTES;
-      return new CacheMessage.Get(callId, key, floor.historyId(), floor.position(), maxValueBytes);
+      return new CacheMessage.Get(
+          callId, key, floor.historyId(), floor.position(), maxValueBytes, /* hitOnly= */ false);
     }
 
     @Override

@@ -65,9 +65,9 @@ public final class SessionState {
     }
   }
 
-  /** Returns the key's floor without the lock, so the result proves nothing. */
-  long peekFloor(Key key) {
-    return floors.getFloor(key.getHash());
+  /** Loads the key's floor into the processor's cache; the result is arbitrary. */
+  long prefetchFloor(Key key) {
+    return floors.prefetchEntry(key.getHash());
   }
 
   long getFloor(Key key) {

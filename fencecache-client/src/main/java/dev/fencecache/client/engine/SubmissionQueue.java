@@ -3,150 +3,126 @@ package dev.fencecache.client.engine;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.client.exception.UnavailableException;
-import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Hands operations to the event loop, and bounds the weight of those in progress. All that is
- * submitted before the loop runs shares one task, and so one write per connection. Thread-safe.
+ * Hands operations from callers to an {@link OperationScheduler}, and bounds the weight of those in
+ * progress. The event loop touches it once per batch, so its memory stays in the caller's CPU
+ * cache. Thread-safe.
  */
 final class SubmissionQueue {
   static final String CLOSED_MESSAGE = "the client is closed";
-
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
-  private static final int CHUNK_SIZE = 256;
-  private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
 
-  private final NodeContext context;
-  private final BatchClock clock;
   private final String limitName;
   private final long maxWeight;
-  private final AtomicLong pendingWeight = new AtomicLong();
-  private final AtomicReference<@Nullable Operation> newest = new AtomicReference<>();
-  private final Runnable takeTask = this::takeOperations;
-  private final Runnable startTask = this::startOperations;
-  private final ArrayDeque<Operation> backlog = new ArrayDeque<>();
-  private volatile boolean saturated;
-  private volatile boolean closed;
+  private final LongSupplier finishedWeightSource;
+  private final Runnable wakeUp;
+  private List<Operation> operations = new ArrayList<>();
+  private long submittedWeight;
+  // A lower bound, which is read again only when the limit appears to be reached.
+  private long finishedWeight;
+  private boolean wakeUpNeeded = true;
+  private boolean saturated;
+  private boolean closed;
 
-  SubmissionQueue(NodeContext context, BatchClock clock, String limitName, long maxWeight) {
-    this.context = context;
-    this.clock = clock;
+  SubmissionQueue(
+      String limitName, long maxWeight, LongSupplier finishedWeightSource, Runnable wakeUp) {
     this.limitName = limitName;
     this.maxWeight = maxWeight;
+    this.finishedWeightSource = finishedWeightSource;
+    this.wakeUp = wakeUp;
   }
 
   /**
-   * Submits {@code head} and the older operations linked from it. Either all of them start on the
-   * event loop, or all fail on one thread.
+   * Submits {@code head} and the operations linked from it. Either all of them start on the event
+   * loop, or all fail on one thread.
    */
   void submit(Operation head) {
-    if (saturated && !closed) {
-      refuseOperations(
-          head, () -> new OverloadedException("the client's event loop is saturated", RETRY_DELAY));
+    long weight = 0;
+    for (Operation operation = head; operation != null; operation = operation.next) {
+      weight += operation.getWeight();
+    }
+    Supplier<FenceCacheException> refusal;
+    synchronized (this) {
+      refusal = findRefusal(weight);
+      if (refusal == null) {
+        submittedWeight += weight;
+        addOperations(head);
+        if (!wakeUpNeeded) {
+          return;
+        }
+        wakeUpNeeded = false;
+      }
+    }
+    if (refusal == null) {
+      wakeUp.run();
       return;
     }
-    Operation tail = head;
-    long weight = head.getWeight();
-    while (tail.next != null) {
-      tail = tail.next;
-      weight += tail.getWeight();
-    }
-    if (!closed && pendingWeight.addAndGet(weight) > maxWeight) {
-      releaseWeight(weight);
-      refuseOperations(
-          head,
-          () ->
-              new OverloadedException(
-                  "the client has reached " + limitName + "=" + maxWeight, RETRY_DELAY));
-      return;
-    }
-    Operation previous;
-    do {
-      previous = newest.get();
-      tail.next = previous;
-    } while (!newest.compareAndSet(previous, head));
-    if (closed) {
-      // The event loop may have stopped.
-      close();
-    } else if (previous == null) {
-      context.execute(takeTask);
-    }
-  }
-
-  void releaseWeight(long weight) {
-    pendingWeight.addAndGet(-weight);
-  }
-
-  /** Fails the operations that have not started, and all later ones. */
-  void close() {
-    closed = true;
-    refuseOperations(newest.getAndSet(null), () -> new UnavailableException(CLOSED_MESSAGE));
-  }
-
-  /** Fails the operations that the event loop has taken but not started. Call it on the loop. */
-  void failBacklog() {
-    while (!backlog.isEmpty()) {
-      backlog.remove().fail(new UnavailableException(CLOSED_MESSAGE));
-    }
-  }
-
-  private void takeOperations() {
-    if (closed) {
-      close();
-      return;
-    }
-    boolean chunkScheduled = !backlog.isEmpty();
-    Operation oldest = null;
-    for (Operation operation = newest.getAndSet(null); operation != null; ) {
-      Operation older = operation.next;
-      operation.next = oldest;
-      oldest = operation;
-      operation = older;
-    }
-    while (oldest != null) {
-      Operation operation = oldest;
-      oldest = operation.next;
-      operation.next = null;
-      backlog.add(operation);
-    }
-    if (!chunkScheduled) {
-      startChunk();
+    for (Operation operation = head; operation != null; operation = operation.next) {
+      operation.deliverFailure(refusal.get());
     }
   }
 
   /**
-   * Starts some operations and lets the loop handle replies before it starts more. A saturated loop
-   * that started them all would take so long per round trip that none finished in time.
+   * Removes and returns the submitted operations, oldest first.
+   *
+   * @param minPollingCount with at least this many, the caller must call again without a wake-up
    */
-  private void startChunk() {
-    clock.runBatch(startTask);
-    boolean overdue =
-        !backlog.isEmpty()
-            && clock.readNanos() - backlog.element().startedAtNanos > MAX_BACKLOG_NANOS;
-    if (saturated != overdue) {
-      saturated = overdue;
+  synchronized List<Operation> takeOperations(int minPollingCount) {
+    List<Operation> taken = operations;
+    operations = new ArrayList<>(2 * taken.size());
+    wakeUpNeeded = taken.size() < minPollingCount;
+    return taken;
+  }
+
+  /** While the event loop is saturated, new operations are refused. */
+  synchronized void setSaturated(boolean saturated) {
+    this.saturated = saturated;
+  }
+
+  /** Fails the operations that have not been taken, and all later ones. */
+  void close() {
+    synchronized (this) {
+      closed = true;
     }
-    if (!backlog.isEmpty()) {
-      context.schedule(0, this::startChunk);
+    for (Operation operation : takeOperations(0)) {
+      operation.deliverFailure(new UnavailableException(CLOSED_MESSAGE));
     }
   }
 
-  private void startOperations() {
-    for (int count = 0; count < CHUNK_SIZE && !backlog.isEmpty(); count++) {
-      backlog.remove().start();
+  private boolean hasCapacity(long weight) {
+    long requiredFinishedWeight = submittedWeight + weight - maxWeight;
+    if (finishedWeight < requiredFinishedWeight) {
+      finishedWeight = finishedWeightSource.getAsLong();
+    }
+    return finishedWeight >= requiredFinishedWeight;
+  }
+
+  private void addOperations(Operation head) {
+    for (Operation operation = head; operation != null; ) {
+      Operation next = operation.next;
+      operation.next = null;
+      operations.add(operation);
+      operation = next;
     }
   }
 
-  private static void refuseOperations(
-      @Nullable Operation head, Supplier<FenceCacheException> errorFactory) {
-    for (Operation operation = head; operation != null; operation = operation.next) {
-      operation.deliverFailure(errorFactory.get());
+  private @Nullable Supplier<FenceCacheException> findRefusal(long weight) {
+    if (closed) {
+      return () -> new UnavailableException(CLOSED_MESSAGE);
+    } else if (saturated) {
+      return () -> new OverloadedException("the client's event loop is saturated", RETRY_DELAY);
+    } else if (!hasCapacity(weight)) {
+      return () ->
+          new OverloadedException(
+              "the client has reached " + limitName + "=" + maxWeight, RETRY_DELAY);
     }
+    return null;
   }
 }

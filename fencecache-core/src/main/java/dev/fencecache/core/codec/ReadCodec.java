@@ -58,11 +58,12 @@ public final class ReadCodec {
         .writeKey(get.key())
         .writeLong(get.historyId())
         .writeLong(get.floor())
-        .writeInt(get.maxValueBytes());
+        .writeInt(get.maxValueBytes())
+        .writeBoolean(get.hitOnly());
   }
 
   static CacheMessage.Get readGet(WireReader in) {
     return new CacheMessage.Get(
-        in.readLong(), in.readKey(), in.readLong(), in.readLong(), in.readInt());
+        in.readLong(), in.readKey(), in.readLong(), in.readLong(), in.readInt(), in.readBoolean());
   }
 }

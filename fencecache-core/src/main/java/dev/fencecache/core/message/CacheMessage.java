@@ -29,12 +29,13 @@ public sealed interface CacheMessage extends Message {
    *
    * @param maxValueBytes an entry with a longer value is answered with {@link LargeValue}; the
    *     limit does not apply to a deferred reply
+   * @param hitOnly whether a miss fails at once, without taking or awaiting a lease
    */
-  record Get(long callId, Key key, long historyId, long floor, int maxValueBytes)
+  record Get(long callId, Key key, long historyId, long floor, int maxValueBytes, boolean hitOnly)
       implements Request, ReaderMessage {
-    /** Creates a request that accepts a value of any length. */
+    /** Creates a request that accepts a lease, or a value of any length. */
     public Get(long callId, Key key, long historyId, long floor) {
-      this(callId, key, historyId, floor, Limits.MAX_VALUE_BYTES);
+      this(callId, key, historyId, floor, Limits.MAX_VALUE_BYTES, /* hitOnly= */ false);
     }
 
     @Override

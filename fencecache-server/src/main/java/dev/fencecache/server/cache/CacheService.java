@@ -3,6 +3,7 @@ package dev.fencecache.server.cache;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
@@ -22,6 +23,9 @@ import java.util.Queue;
 
 /** Serves requests within one history. A new history replaces the whole service. */
 final class CacheService {
+
+  private static final RequestError MISS_ERROR =
+      RequestError.of(ErrorCode.BEHIND, "the node has no entry that meets the floor");
 
   private final NodeContext context;
   private final Signer signer;
@@ -115,7 +119,12 @@ final class CacheService {
   private void handleGet(Connection connection, CacheMessage.Get get) {
     repairer.recordRead(get.slot());
     // No other event runs at the same time, so any reader is free.
-    if (!readers[0].serveRead(connection, get)) {
+    if (readers[0].serveRead(connection, get)) {
+      return;
+    }
+    if (get.hitOnly()) {
+      connection.send(new ControlMessage.Failure(get.callId(), MISS_ERROR));
+    } else {
       leases.handleMiss(connection, get);
     }
   }

@@ -126,6 +126,17 @@ class LeaseTest {
   }
 
   @Test
+  void refusesHitOnlyMissWithoutGrantingOrAwaitingLease() {
+    var leasedKeyGet = new CacheMessage.Get(1, KEY, upstream.historyId, 2, 100, true);
+    var unleasedKeyGet = new CacheMessage.Get(1, Key.of("other"), upstream.historyId, 2, 100, true);
+
+    assertThat(node.sendMessage(leasedKeyGet).getErrorCode()).isEqualTo(ErrorCode.BEHIND);
+    assertThat(node.sendMessage(unleasedKeyGet).getErrorCode()).isEqualTo(ErrorCode.BEHIND);
+    node.fillLease(holder, KEY, 1);
+    assertThat(node.sendMessage(leasedKeyGet).getValue()).isEqualTo("v1");
+  }
+
+  @Test
   void refusesMissesAtLeaseLimitUntilAbandonedLeasesExpire() {
     SAME_SLOT_KEYS.forEach(key -> node.sendGet(key, 2));
     assertThat(node.sendGet(Key.of("new"), 2).getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);

@@ -1,0 +1,67 @@
+package dev.fencecache.client.engine;
+
+import dev.fencecache.core.data.Key;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A chained hash table of near entries. Only the event loop changes it. Any thread may search it,
+ * which takes no lock and writes nothing; journal/near-cache.md compares it with Caffeine.
+ *
+ * <p>It has no mutable field, whose writes would remove it from the readers' CPU caches.
+ */
+final class NearIndex {
+  private static final VarHandle BUCKET = MethodHandles.arrayElementVarHandle(NearEntry[].class);
+
+  private final @Nullable NearEntry[] buckets;
+
+  /** {@code bucketCount} must be a power of two. */
+  NearIndex(int bucketCount) {
+    buckets = new NearEntry[bucketCount];
+  }
+
+  @Nullable NearEntry getFirstInBucket(long keyHash) {
+    return (NearEntry) BUCKET.getVolatile(buckets, getBucketIndex(keyHash));
+  }
+
+  /** Loads the key's entry with its arrays into the processor's cache; the result is arbitrary. */
+  int prefetchEntry(Key key) {
+    NearEntry entry = getFirstInBucket(key.getHash());
+    while (entry != null && entry.keyHash != key.getHash()) {
+      entry = entry.nextInBucket;
+    }
+    return entry == null ? 0 : entry.getByteCount() + entry.loadValueStart();
+  }
+
+  @Nullable NearEntry findEntry(Key key) {
+    NearEntry entry = getFirstInBucket(key.getHash());
+    while (entry != null && !entry.hasKey(key)) {
+      entry = entry.nextInBucket;
+    }
+    return entry;
+  }
+
+  void linkEntry(NearEntry entry) {
+    entry.nextInBucket = getFirstInBucket(entry.keyHash);
+    BUCKET.setVolatile(buckets, getBucketIndex(entry.keyHash), entry);
+  }
+
+  void unlinkEntry(NearEntry entry) {
+    if (BUCKET.compareAndSet(buckets, getBucketIndex(entry.keyHash), entry, entry.nextInBucket)) {
+      return;
+    }
+    for (NearEntry other = getFirstInBucket(entry.keyHash);
+        other != null;
+        other = other.nextInBucket) {
+      if (entry.equals(other.nextInBucket)) {
+        other.nextInBucket = entry.nextInBucket;
+        return;
+      }
+    }
+  }
+
+  private int getBucketIndex(long keyHash) {
+    return (int) keyHash & (buckets.length - 1);
+  }
+}

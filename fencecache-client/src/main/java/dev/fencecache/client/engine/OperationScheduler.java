@@ -1,0 +1,101 @@
+package dev.fencecache.client.engine;
+
+import dev.fencecache.client.exception.UnavailableException;
+import dev.fencecache.core.runtime.NodeContext;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Starts submitted operations in batches, each of which costs one write per connection. A wake-up
+ * costs as much as tens of operations, so while many are in progress, callers do not wake the loop
+ * and it polls for their operations instead. Confined to the event loop, except {@link #queue}.
+ */
+final class OperationScheduler {
+  private static final int MIN_POLLING_OPERATION_COUNT = 16;
+  private static final int CHUNK_SIZE = 256;
+  private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
+
+  final SubmissionQueue queue;
+
+  private final NodeContext context;
+  private final BatchClock clock;
+  private final long pollIntervalNanos;
+  private final Runnable takeTask = this::takeOperations;
+  private final Runnable startTask = this::startOperations;
+  private final ArrayDeque<Operation> backlog = new ArrayDeque<>();
+
+  private int unfinishedCount;
+  private final AtomicLong finishedWeight = new AtomicLong();
+  private boolean saturated;
+
+  /** With a {@code pollInterval} of zero, the loop never polls. */
+  OperationScheduler(
+      NodeContext context,
+      BatchClock clock,
+      String limitName,
+      long maxWeight,
+      Duration pollInterval) {
+    this.context = context;
+    this.clock = clock;
+    this.pollIntervalNanos = pollInterval.toNanos();
+    this.queue =
+        new SubmissionQueue(
+            limitName, maxWeight, finishedWeight::get, () -> context.execute(takeTask));
+  }
+
+  void recordFinish(Operation operation) {
+    unfinishedCount--;
+    finishedWeight.lazySet(finishedWeight.get() + operation.getWeight());
+  }
+
+  /** Fails the operations that have been taken but not started. */
+  void failBacklog() {
+    while (!backlog.isEmpty()) {
+      backlog.remove().fail(new UnavailableException(SubmissionQueue.CLOSED_MESSAGE));
+    }
+  }
+
+  private void takeOperations() {
+    int minPollingCount =
+        pollIntervalNanos == 0
+            ? Integer.MAX_VALUE
+            : Math.max(1, MIN_POLLING_OPERATION_COUNT - unfinishedCount);
+    List<Operation> taken = queue.takeOperations(minPollingCount);
+    if (taken.size() >= minPollingCount) {
+      context.schedule(pollIntervalNanos, takeTask);
+    }
+    unfinishedCount += taken.size();
+    boolean chunkScheduled = !backlog.isEmpty();
+    backlog.addAll(taken);
+    if (!chunkScheduled) {
+
+      startChunk();
+    }
+  }
+
+  /**
+   * Starts some operations and lets the loop handle replies before it starts more. A saturated loop
+   * that started them all would take so long per round trip that none finished in time.
+   */
+  private void startChunk() {
+    clock.runBatch(startTask);
+    boolean overdue =
+        !backlog.isEmpty()
+            && clock.readNanos() - backlog.element().startedAtNanos > MAX_BACKLOG_NANOS;
+    if (saturated != overdue) {
+      saturated = overdue;
+      queue.setSaturated(overdue);
+    }
+    if (!backlog.isEmpty()) {
+      context.schedule(0, this::startChunk);
+    }
+  }
+
+  private void startOperations() {
+    for (int count = 0; count < CHUNK_SIZE && !backlog.isEmpty(); count++) {
+      backlog.remove().start();
+    }
+  }
+}
