@@ -84,6 +84,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} cannot write a snapshot, so its log keeps growing."
 
+      - alert: FenceCacheStandbyExcluded
+        expr: fencecache_postgres_excluded_instances > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} would not notice the promotion of an excluded PostgreSQL server."
+
       - alert: FenceCacheInternalErrors
         expr: fencecache_internal_errors_total > (fencecache_internal_errors_total offset 10m or 0 * fencecache_ready)
         labels: {severity: warning}

@@ -173,6 +173,18 @@ tests:
           - exp_labels: {severity: critical, node: primary-1}
             exp_annotations: {summary: "primary-1 cannot write a snapshot, so its log keeps growing."}
 
+  - name: StandbyExcluded
+    interval: 10s
+    input_series:
+      - {series: 'fencecache_postgres_excluded_instances{node="primary-1"}', values: 0x30 1x90}
+    alert_rule_test:
+      - {alertname: FenceCacheStandbyExcluded, eval_time: 15m}
+      - alertname: FenceCacheStandbyExcluded
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: primary-1}
+            exp_annotations: {summary: "primary-1 would not notice the promotion of an excluded PostgreSQL server."}
+
   - name: InternalErrors
     interval: 10s
     input_series:

@@ -143,9 +143,9 @@ class LocalCommandsIT {
       }
     }
 
-    // The excluded metrics exist only in the canary, with TLS, or after an error.
+    // The excluded metrics exist only in the canary, with TLS or PostgreSQL, or after an error.
     List<String> expectedNames =
-        Pattern.compile("fencecache_(?!canary_|certificate_|internal_errors_)\\w+")
+        Pattern.compile("fencecache_(?!canary_|certificate_|internal_errors_|postgres_)\\w+")
             .matcher(Files.readString(Path.of("../monitoring/alerts.yml")))
             .results()
             .map(match -> "\n" + match.group() + "{")
