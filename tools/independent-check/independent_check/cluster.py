@@ -21,6 +21,7 @@ DRIVER_SOURCE = TOOL_DIRECTORY / "src/main/java/dev/fencecache/independentcheck/
 NEAR_CACHE_BYTES = {"client-1": 32 << 20, "client-2": 0}
 DRIVERS = list(NEAR_CACHE_BYTES)
 GATEWAYS = ["gateway-1", "gateway-2"]
+DEFAULT_SETTINGS = {"cache_threads": 2}
 
 
 def find_free_port() -> int:
@@ -62,7 +63,7 @@ class Cluster:
     def start_nodes(self, *options: str) -> None:
         settings = {"uncached_prefixes": [UNCACHED_PREFIX], "fault_injection": True}
         path = self.directory / "settings.json"
-        path.write_text(json.dumps(self.settings | settings))
+        path.write_text(json.dumps(DEFAULT_SETTINGS | self.settings | settings))
         self.run_command("up", "--config", str(path), "--relays=2", "--gateways=2", *options)
 
     def start_driver(self, name: str) -> None:
