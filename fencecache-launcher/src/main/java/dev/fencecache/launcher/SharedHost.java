@@ -1,12 +1,12 @@
 package dev.fencecache.launcher;
 
-import java.util.List;
-import dev.fencecache.launcher.process.CpuScheduling;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.process.CpuScheduling;
 import dev.fencecache.transport.NettyRuntime;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * Settings for a cluster whose cache nodes all run on this machine and outnumber its processors.

@@ -116,11 +116,12 @@ public final class InitCommand implements Runnable {
             host ->
                 portsByHost.computeIfAbsent(
                     host, _ -> IntStream.iterate(firstPort, port -> port + 1).iterator()));
+    ClusterConfig config =
+        clusterOptions.overrideSettings(ClusterConfig.builder()).members(members).build();
+    config.checkPrimaryGroup();
+    checkReachability(members);
     clusterOptions.getPostgresOptions().saveUrls(configFile);
-    Deployment deployment =
-        Deployment.save(
-            configFile,
-            clusterOptions.overrideSettings(ClusterConfig.builder()).members(members).build());
+    Deployment deployment = Deployment.save(configFile, config);
     console.printLine(
         "Wrote %s with %d members, and its secrets to %s",
         configFile, members.size(), deployment.secrets().directory());
@@ -130,6 +131,19 @@ public final class InitCommand implements Runnable {
       console.printLine(
           "Copy %s/HOST to each host, and run there for each of its nodes:%n  fencecache node --config %s --id NODE_ID",
           HostBundle.getBundlesDirectory(deployment), ConfigFile.DEFAULT_NAME);
+    }
+  }
+
+  private static void checkReachability(List<MemberConfig> members) {
+    // No node connects to a gateway.
+    List<MemberConfig> servers =
+        members.stream().filter(member -> member.role() != Role.GATEWAY).toList();
+    List<String> loopbackIds =
+        servers.stream().filter(MemberConfig::isLoopbackOnly).map(MemberConfig::id).toList();
+    if (!loopbackIds.isEmpty() && loopbackIds.size() < servers.size()) {
+      throw new IllegalArgumentException(
+          "node_ids=%s have a loopback address, which the other hosts cannot reach; set --hosts or the host list of their role"
+              .formatted(loopbackIds));
     }
   }
 

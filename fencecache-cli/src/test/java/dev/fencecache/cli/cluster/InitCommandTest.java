@@ -75,6 +75,32 @@ class InitCommandTest {
   }
 
   @Test
+  void refusesRoleThatOtherHostsCannotReach() {
+    Path outputDirectory = directory.resolve("other");
+
+    CommandResult.runCommand(
+            "init",
+            "--output",
+            outputDirectory,
+            "--primary-hosts=a.example,b.example,c.example",
+            "--replica-hosts=a.example",
+            "--cache-hosts=cache.example")
+        .assertError(2, "node_ids=[relay-1] have a loopback address");
+    assertThat(outputDirectory).doesNotExist();
+  }
+
+  @Test
+  void refusesPrimaryGroupOfTwoHosts() {
+    CommandResult.runCommand(
+            "init",
+            "--output",
+            directory.resolve("other"),
+            "--hosts=a.example",
+            "--primary-hosts=a.example,b.example")
+        .assertError(2, "the built-in store needs 3");
+  }
+
+  @Test
   void refusesToOverwriteACluster() {
     CommandResult.runCommand("init", "--output", directory).assertError(2, "already holds");
   }
