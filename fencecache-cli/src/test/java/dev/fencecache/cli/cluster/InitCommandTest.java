@@ -85,7 +85,7 @@ class InitCommandTest {
             "--primary-hosts=a.example,b.example,c.example",
             "--replica-hosts=a.example",
             "--cache-hosts=cache.example")
-        .assertError(2, "node_ids=[relay-1] have a loopback address");
+        .assertError(2, "node_ids=[relay-1, relay-2, relay-3] have a loopback address");
     assertThat(outputDirectory).doesNotExist();
   }
 
