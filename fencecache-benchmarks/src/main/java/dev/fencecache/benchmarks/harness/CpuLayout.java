@@ -20,7 +20,11 @@ public final class CpuLayout {
   }
 
   public BitSet getClientCpus() {
-    return selectCpus(0, getClientCpuCount());
+    return getClientCpus(getClientCpuCount());
+  }
+
+  public BitSet getClientCpus(int cpuCount) {
+    return selectCpus(0, cpuCount);
   }
 
   public BitSet getDatabaseCpus() {

@@ -23,7 +23,7 @@ import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSample
 public final class ApplicationMain<R> {
   private static final double ZIPF_EXPONENT = 0.99;
   private static final double WRITES_PER_READ = 0.015;
-  private static final int MAX_READS_IN_FLIGHT = 128;
+
   private static final int MAX_WRITES_IN_FLIGHT = 2048;
   private static final int TRACE_IDS_PER_ROW = 16;
   private static final int READS_PER_CLOCK_CHECK = 64;
@@ -46,14 +46,18 @@ public final class ApplicationMain<R> {
             .toArray();
   }
 
-  /** Takes the library, its port or configuration file, the row count and the local entry count. */
+  /**
+   * Takes the library, its port or configuration file, the row count, the local entry count and the
+   * limit on reads in flight.
+   */
   public static void main(String[] arguments) {
     try {
       serveRuns(
           ClientLibrary.valueOf(arguments[0]),
           arguments[1],
           PeerBenchmark.createRows(Integer.parseInt(arguments[2])),
-          Integer.parseInt(arguments[3]));
+          Integer.parseInt(arguments[3]),
+          Integer.parseInt(arguments[4]));
       System.exit(0);
     } catch (IOException | RuntimeException e) {
       System.err.println("library=" + arguments[0] + " failed: " + e);
@@ -62,7 +66,8 @@ public final class ApplicationMain<R> {
   }
 
   private static void serveRuns(
-      ClientLibrary library, String address, Dataset rows, int localEntryCount) throws IOException {
+      ClientLibrary library, String address, Dataset rows, int localEntryCount, int readsInFlight)
+      throws IOException {
     RowClient<?> client =
         switch (library) {
           case FENCECACHE ->
@@ -81,7 +86,8 @@ public final class ApplicationMain<R> {
       Duration duration = Duration.ofMillis(Long.parseLong(line));
       long previousHitCount = client.getLocalHitCount();
       long previousDatabaseReadCount = client.getDatabaseReadCount();
-      long readCount = LoadThreads.sumResults(threadCount, () -> application.runLoad(duration));
+      long readCount =
+          LoadThreads.sumResults(threadCount, () -> application.runLoad(duration, readsInFlight));
       var counts =
           new Counts(
               readCount,
@@ -92,8 +98,8 @@ public final class ApplicationMain<R> {
     }
   }
 
-  private long runLoad(Duration duration) {
-    var reads = new InFlightWindow(MAX_READS_IN_FLIGHT);
+  private long runLoad(Duration duration, int readsInFlight) {
+    var reads = new InFlightWindow(readsInFlight);
     var writes = new InFlightWindow(MAX_WRITES_IN_FLIGHT);
     int traceIndex = ThreadLocalRandom.current().nextInt(trace.length);
     long readCount = 0;

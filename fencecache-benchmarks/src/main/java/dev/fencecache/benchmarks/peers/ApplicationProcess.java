@@ -2,7 +2,6 @@ package dev.fencecache.benchmarks.peers;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.fencecache.benchmarks.harness.CpuLayout;
 import dev.fencecache.benchmarks.harness.CpuMeter;
 import dev.fencecache.launcher.process.CpuScheduling;
 import dev.fencecache.launcher.process.JavaCommand;
@@ -11,6 +10,7 @@ import dev.fencecache.server.admin.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.LockSupport;
@@ -21,7 +21,7 @@ final class ApplicationProcess implements AutoCloseable {
   private static final Duration DRAIN_DELAY = Duration.ofMillis(100);
 
   private final ClientLibrary library;
-  private final CpuLayout layout;
+
   private final Process process;
 
   ApplicationProcess(
@@ -48,9 +48,14 @@ final class ApplicationProcess implements AutoCloseable {
                         library.name(),
                         address,
                         String.valueOf(settings.rowCount()),
-                        String.valueOf(localEntryCount)))
+                        String.valueOf(localEntryCount),
+                        String.valueOf(settings.readsInFlight())))
                 .redirectError(ProcessBuilder.Redirect.INHERIT));
-    this.layout = settings.layout();
+    pinProcess(settings.layout().getClientCpus());
+  }
+
+  void pinProcess(BitSet cpus) {
+    CpuScheduling.pinProcess(process.toHandle(), cpus);
   }
 
   /** Returns a contender that is charged for this process and {@code servers}. */
@@ -58,7 +63,6 @@ final class ApplicationProcess implements AutoCloseable {
     return new Contender(
         library.label,
         duration -> {
-          CpuScheduling.pinProcess(process.toHandle(), layout.getClientCpus());
           var clientMeter = new CpuMeter(List.of(process.toHandle()));
           var serverMeter = new CpuMeter(servers);
           var databaseMeter = new CpuMeter(database);

@@ -7,6 +7,7 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.workload.peer.PeerProgram;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -123,6 +124,8 @@ public final class PeerBenchmark {
                 : application.createContender(List.of(valkey.getEndpoint().process()), List.of()));
       }
       contenders.forEach(contender -> contender.warmUp(settings.warmupDuration()));
+      BitSet applicationCpus = settings.layout().getClientCpus(settings.applicationCpuCount());
+      applications.forEach(application -> application.pinProcess(applicationCpus));
       cluster.pinNodes(1);
       return Comparison.measureContenders(kind, contenders, settings);
     } finally {

@@ -10,6 +10,8 @@ import java.util.Set;
  *
  * @param rowCount the table size; a near cache holds a tenth of it
  * @param runCount how often each contender is measured, in alternation with the others
+ * @param applicationCpuCount the CPUs of the application in the client comparisons
+ * @param readsInFlight the limit on the asynchronous reads of that application
  */
 public record PeerSettings(
     Set<ComparisonKind> kinds,
@@ -17,5 +19,7 @@ public record PeerSettings(
     int runCount,
     Duration runDuration,
     Duration warmupDuration,
+    int applicationCpuCount,
+    int readsInFlight,
     CpuLayout layout,
     Path outputDirectory) {}

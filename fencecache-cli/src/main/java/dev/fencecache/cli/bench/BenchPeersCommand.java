@@ -49,13 +49,21 @@ public final class BenchPeersCommand implements Callable<Integer> {
   int rowCount = 1_000_000;
 
   @Option(names = "--runs", description = "Number of alternating runs of each system.")
-  int runCount = 5;
+  int runCount = 9;
 
   @Option(names = "--run-ms", description = "Length of each run.")
-  int runMillis = 2000;
+  int runMillis = 1500;
 
   @Option(names = "--warmup-ms", description = "Length of each system's warm-up.")
   int warmupMillis = 8000;
+
+  @Option(
+      names = "--application-cores",
+      description = "CPUs of the application in the client comparisons.")
+  int applicationCpuCount = 1;
+
+  @Option(names = "--reads-in-flight", description = "Concurrent reads of that application.")
+  int readsInFlight = 128;
 
   @Override
   public Integer call() throws IOException {
@@ -63,6 +71,9 @@ public final class BenchPeersCommand implements Callable<Integer> {
     Limits.checkRange("--runs", runCount, 3, 100);
     Limits.checkRange("--run-ms", runMillis, 100, 600_000);
     Limits.checkRange("--warmup-ms", warmupMillis, 100, 600_000);
+    var layout = new CpuLayout();
+    Limits.checkRange("--application-cores", applicationCpuCount, 1, layout.getClientCpuCount());
+    Limits.checkRange("--reads-in-flight", readsInFlight, 1, 16_384);
     Files.createDirectories(outputDirectory);
     var settings =
         new PeerSettings(
@@ -71,7 +82,9 @@ public final class BenchPeersCommand implements Callable<Integer> {
             runCount,
             Duration.ofMillis(runMillis),
             Duration.ofMillis(warmupMillis),
-            new CpuLayout(),
+            applicationCpuCount,
+            readsInFlight,
+            layout,
             outputDirectory);
     var comparisons = new ArrayList<Comparison>();
     PeerBenchmark.runComparisons(
