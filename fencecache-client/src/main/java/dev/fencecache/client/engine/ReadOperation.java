@@ -179,8 +179,19 @@ final class ReadOperation extends Operation {
     if (isFinished()) {
       return;
     }
-    long ageNanos = engine.rule.accept(session, key, answer, requirement, ownProbe, firstFloor);
+    long nowNanos = engine.clock.readNanos();
+    long ageNanos =
+        engine.rule.accept(
+            session,
+            key,
+            answer,
+            requirement,
+            ownProbe,
+            firstFloor,
+            nowNanos,
+            engine.clock.readWallMillis());
     if (ageNanos != FreshnessRule.REJECTED && tryFinish()) {
+      engine.overloadReuse.recordRemoteRead(nowNanos - startedAtNanos);
       if (cacheNode == null) {
         engine.counters.databaseReads.increment();
       } else {
