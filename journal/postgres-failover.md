@@ -16,23 +16,58 @@ go to the new one, and readers would be stale without limit. None of the rejecte
 
 ## A standby that does not answer
 
-Silence cannot be told from "cut off and promoted", so by default it stops the proofs, and with them the reads. Two
-cases keep that from being needlessly strict:
+Silence cannot be told from "cut off and promoted", so it stops the proofs, and with them the reads. The first design
+made an exception: a refused connection at the server's own address meant "stopped", if the checks had no gap of 3 s.
+That was wrong. A refusal shows that the server takes no writes now, not that it took none. A test that promoted a standby,
+updated a row and killed it within a fraction of a second left the old primary answering probes.
 
-- A refused connection means that the server is not running. It counts only if the URL was last seen to be the
-  server's own address and port, since a dead proxy refuses too. At first any earlier contact was enough. A review found
-  that a standby could then be promoted, written to and stopped while the origin was cut off or paused. The checks must
-  now have had no gap of 3 s.
-- A replaced primary is not waited for until it has been seen as a standby again. Otherwise no failover could complete.
+What could the promoted server have acknowledged? Commits through the cache could be held back by our own origin. Plain DML
+fires our trigger. DDL, such as `ALTER TABLE ... USING` or dropping a partition, runs no code of ours at all.
 
-The loss of a failover candidate's host still stops reads until the operator declares it unpromotable. That is the
-cost of closing the hole with no help from the failover tool.
+| Evidence | Verdict |
+|---|---|
+| Refusal after shorter gaps | Any sampling has a gap. A firewall, or the server on another port, also refuses. |
+| SQLSTATE 57P03 | A smart shutdown sends it while open sessions keep writing. |
+| A held session that receives the shutdown message | The message does not give the role, and the server can start, be promoted and stop again. |
+| The primary's `pg_stat_replication` | A promotion and a stop both end the stream. |
+| Let the trigger sleep 3 s on a newly promoted server, so that the old assumption holds | It covers DML only, and keeps the first two faults. |
+| A majority of origins, which a new primary must win | It would tolerate a lost host, but only if plain SQL waited for the vote. |
+| **The data directory** | Chosen. Promotion removes `standby.signal` and writes a history file before the first write, so the evidence is durable and involves no clock. |
+
+The cost: where no origin may read the directory, a stopped candidate now stops reads, which it did not before.
+`postgres exclude` ends that without a restart. The directory is identified through the connection's own backend
+process, since another host can have a standby at the same path. It is not stored, because the server could move
+while the origin is down.
+
+Two more holes turned up on the way:
+
+- "In recovery" was not enough. A failover tool can restart a crashed new primary in recovery and promote it again, with
+  its writes intact. The timeline is now compared too.
+- An old primary that could not reach the promoted standby refused probes but accepted commits without limit. A commit now
+  needs a verification from the last second.
+
+A replaced primary is excluded until it is seen as a standby again; otherwise no failover could complete. A first draft
+polled the exclusions every 250 ms. A review showed that a paused origin could then skip a candidate, so each probe's own
+round returns them.
+
+## Restarting the primary's origin
+
+With one origin per primary, no probe, commit or uncached read succeeded during its restart, and its crash was an outage.
+
+| Option | Verdict |
+|---|---|
+| Start the new process first and hand over the port | Not built. It helps neither after a crash nor under a service manager that stops first. |
+| Let a standby's origin stand in | Not built. A cluster without standbys has none. |
+| Elect a leader with a session-level advisory lock | Not built. It fails through a transaction pooler, and a paused holder keeps the lock. |
+| **A backup origin that serves whenever the primary's origin answers no probe** | Chosen. Rounds were already serialized in the database, so overlap is safe. |
 
 ## A restored copy
 
 A file-level copy of a cleanly stopped server has the same timeline and unlogged tables as the original, so restoring
 it looks like a restart while positions go back. Treating every restart as a new history would empty the caches at each
 minor upgrade. The history survives a restart only if the origin saw the log before it and finds its last position again.
+The backup origin broke that argument: a paused origin can miss a whole run of the server, and so the commits that a restore
+removes. Now only the server's own origin vouches for a history, and only if the database records the last run that it saw.
 
 ## Violations that were the checker's
 

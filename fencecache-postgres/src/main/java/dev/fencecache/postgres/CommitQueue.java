@@ -7,7 +7,6 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -22,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitQueue {
   private static final int MAX_GROUP_COUNT = 12;
-  private static final int MAX_GROUP_ROW_COUNT = 128;
-  private static final int MAX_GROUP_BYTES = 1024 * 1024;
+  private static final int TARGET_GROUP_ROW_COUNT = 96;
+  private static final int MAX_GROUP_ROW_COUNT = 256;
   private static final int MAX_QUEUED_COMMIT_COUNT = 8192;
   private static final long MAX_QUEUED_BYTES = 64L * 1024 * 1024;
   private static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(2);
@@ -93,42 +92,40 @@ final class CommitQueue {
 
   private void startGroups() {
     isStartScheduled = false;
-    while (groupCount < MAX_GROUP_COUNT) {
-      List<PendingCommit> group = takeGroup();
-      if (group.isEmpty()) {
-        return;
-      }
-      startGroup(group);
+    long nowNanos = context.getClock().readNanos();
+    while (!entries.isEmpty()
+        && nowNanos - entries.getFirst().queuedAtNanos > MAX_QUEUE_TIME.toNanos()) {
+      queuedBytes -= entries.getFirst().byteCount;
+      refuseCommit(entries.removeFirst().commit);
     }
+    int newGroupCount = countNewGroups();
+    if (newGroupCount == 0) {
+      return;
+    }
+    var planner =
+        new GroupPlanner<PendingCommit>(
+            newGroupCount, retryQueue == null ? 1 : MAX_GROUP_ROW_COUNT, keysInFlight);
+    for (int remainingCount = entries.size(); remainingCount > 0; remainingCount--) {
+      Entry entry = entries.removeFirst();
+      if (planner.tryAddCommit(entry.commit, entry.commit.getKeys(), entry.byteCount)) {
+        queuedBytes -= entry.byteCount;
+      } else {
+        entries.addLast(entry);
+      }
+    }
+    planner.listGroups().forEach(this::startGroup);
   }
 
-  /** Takes the oldest commits that share no key with a group in flight or a skipped commit. */
-  private List<PendingCommit> takeGroup() {
-    var group = new ArrayList<PendingCommit>();
-    var skippedEntries = new ArrayList<Entry>();
-    var skippedKeys = new HashSet<Key>();
-    long nowNanos = context.getClock().readNanos();
-    int remainingRowCount = retryQueue == null ? 1 : MAX_GROUP_ROW_COUNT;
-    long remainingBytes = MAX_GROUP_BYTES;
-    while (!entries.isEmpty() && remainingRowCount > 0 && remainingBytes > 0) {
-      Entry entry = entries.removeFirst();
-      List<Key> keys = entry.commit.getKeys();
-      if (nowNanos - entry.queuedAtNanos > MAX_QUEUE_TIME.toNanos()) {
-        queuedBytes -= entry.byteCount;
-        refuseCommit(entry.commit);
-      } else if (Collections.disjoint(keysInFlight, keys)
-          && Collections.disjoint(skippedKeys, keys)) {
-        queuedBytes -= entry.byteCount;
-        remainingBytes -= entry.byteCount;
-        remainingRowCount -= keys.size();
-        group.add(entry.commit);
-      } else {
-        skippedEntries.add(entry);
-        skippedKeys.addAll(keys);
-      }
-    }
-    skippedEntries.reversed().forEach(entries::addFirst);
-    return group;
+  private int countNewGroups() {
+    int readyRowCount =
+        entries.stream()
+            .map(entry -> entry.commit.getKeys())
+            .filter(keys -> Collections.disjoint(keysInFlight, keys))
+            .mapToInt(List::size)
+            .sum();
+    return Math.min(
+        MAX_GROUP_COUNT - groupCount,
+        Math.ceilDiv(readyRowCount, retryQueue == null ? 1 : TARGET_GROUP_ROW_COUNT));
   }
 
   private void startGroup(List<PendingCommit> group) {

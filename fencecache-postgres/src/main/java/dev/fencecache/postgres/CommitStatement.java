@@ -64,7 +64,9 @@ final class CommitStatement {
   private static final String SQL =
       Sql.wrapInTransaction(
           """
-          SELECT set_config('lock_timeout', ?, true);
+          SELECT set_config('lock_timeout', ?, true),
+                 set_config('fencecache.offset_sum', sum(version_offset)::text, true)
+            FROM fencecache.cached_table;
           SELECT r.*
             FROM (SELECT array_agg((transaction_index, request_id, request_digest, step, key_prefix,
                                     primary_key, value, expected_version)::fencecache.api_write

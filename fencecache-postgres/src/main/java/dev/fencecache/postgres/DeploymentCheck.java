@@ -102,6 +102,12 @@ public final class DeploymentCheck {
       checkTable(connection, catalog, name);
     }
     if (catalog.isInstalled()) {
+      if (catalog.isOutdated()) {
+        addFinding(
+            Severity.WARNING,
+            "schema fencecache has the older format_version=%d; \"fencecache postgres install\" upgrades it"
+                .formatted(catalog.formatVersion()));
+      }
       checkGrowth(Sql.queryRow(connection, GROWTH_QUERY));
       for (Exclusion exclusion : Exclusion.loadAll(connection)) {
         addFinding(

@@ -14,6 +14,7 @@ import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.SlotCounts;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -137,6 +138,30 @@ class CommitIT extends PostgresFixture {
 
     assertThatThrownBy(blocked::join).hasMessageContainingAll("UNAVAILABLE", "lock timeout");
     assertThat(origin.readText("product:2")).isNull();
+  }
+
+  @Test
+  void returnsCurrentVersionIfVersionsRiseDuringCommit() throws SQLException {
+    runSql(
+        """
+        CREATE TYPE color AS ENUM ('red');
+        CREATE TABLE item (id integer PRIMARY KEY, color color);
+        CREATE FUNCTION await_lock() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0
+        AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NEW; END';
+        CREATE TRIGGER await_lock BEFORE INSERT ON item FOR EACH ROW EXECUTE FUNCTION await_lock()
+        """);
+    installTable("item");
+    origin.commit(createWrite("item:2", "{}"));
+    Connection blocker = beginTransaction("SELECT pg_advisory_xact_lock(1)");
+    var commit = origin.startCommit(createTransaction(createWrite("item:1", "{}")));
+    TestOrigin.waitUntil(
+        () -> queryLong(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);
+
+    runSql("ALTER TYPE color RENAME VALUE 'red' TO 'crimson'");
+    origin.probe();
+    blocker.commit();
+
+    assertThat(commit.join().versions()).containsExactly(origin.read("item:1").version());
   }
 
   @Test

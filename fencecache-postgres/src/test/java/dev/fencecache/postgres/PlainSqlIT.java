@@ -77,6 +77,47 @@ class PlainSqlIT extends PostgresFixture {
     assertThat(origin.read("part:1").validThrough()).isGreaterThanOrEqualTo(start.position());
   }
 
+  /** The trigger function runs with its owner's rights and the writer's search path. */
+  @Test
+  void ignoresObjectsThatShadowBuiltInsOnWritersSearchPath() throws SQLException {
+    installTable("product", "price");
+    runSql(
+        """
+        CREATE DOMAIN public.text AS pg_catalog.text CHECK (false);
+        DO $$
+        DECLARE
+          f record;
+        BEGIN
+          FOR f IN
+            SELECT * FROM pg_proc p LEFT JOIN pg_operator o ON o.oprcode = p.oid AND o.oprkind = 'b'
+             WHERE proargtypes::oid[] <@ '{text,int4,int8,bool,xid8,regclass,record}'::regtype[]::oid[]
+               AND prorettype = ANY ('{text,int4,int8,bool,xid8}'::regtype[])
+               AND pronamespace = 'pg_catalog'::regnamespace
+          LOOP
+            EXECUTE format('CREATE OR REPLACE FUNCTION public.%I(%s) RETURNS %s LANGUAGE plpgsql AS %L',
+                           f.proname, oidvectortypes(f.proargtypes), f.prorettype::regtype,
+                           'BEGIN RAISE insufficient_privilege; END');
+            IF f.oprname IS NOT NULL THEN
+              EXECUTE format('CREATE OPERATOR public.%s (FUNCTION = public.%I, LEFTARG = %s, RIGHTARG = %s)',
+                             f.oprname, f.proname, f.oprleft::regtype, f.oprright::regtype);
+            END IF;
+          END LOOP;
+        END $$
+        """);
+    LogPosition installed = origin.probe();
+
+    server.runSql(
+        "SET search_path = public, pg_catalog",
+        "UPDATE product SET id = pg_catalog.int4pl(id, 10)");
+
+    assertThat(origin.listInvalidations(installed))
+        .containsExactly("product:1", "product:11", "product:2", "product:12");
+    server.runSql(
+        "SET search_path = public, pg_catalog",
+        "INSERT INTO product SELECT pg_catalog.generate_series(20, 60000)");
+    assertThat(origin.listInvalidations(installed)).containsExactly("*");
+  }
+
   @Test
   void recordsCopy() throws SQLException, IOException {
     connection

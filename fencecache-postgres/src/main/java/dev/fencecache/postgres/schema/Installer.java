@@ -19,8 +19,8 @@ import java.util.Objects;
  * that cannot be met.
  */
 public final class Installer {
-  private static final List<String> SCHEMA_FILES =
-      List.of("tables.sql", "fingerprint.sql", "log.sql", "commit.sql", "cleanup.sql");
+  private static final List<String> UPGRADE_FILES =
+      List.of("format-2.sql", "fingerprint.sql", "log.sql", "commit.sql", "cleanup.sql");
   private static final String PUBLISH_DEFINITIONS =
       "UPDATE fencecache.installation SET definition_id = gen_random_uuid();\n";
 
@@ -41,15 +41,21 @@ public final class Installer {
   }
 
   /**
-   * Returns the script that installs or repairs the tables. A table that is already installed keeps
-   * each option that the request leaves out.
+   * Returns the script that installs or repairs the tables, and upgrades an older schema. A table
+   * that is already installed keeps each option that the request leaves out.
    */
   public String planInstall(List<TableOptions> requests) throws SQLException {
     TableCatalog catalog = TableCatalog.load(connection);
     var parts = new ArrayList<String>();
     var tables = new ArrayList<>(catalog.tables());
     if (!catalog.isInstalled()) {
-      SCHEMA_FILES.forEach(fileName -> parts.add(readResource(fileName)));
+      parts.add(readResource("tables.sql"));
+    }
+    if (catalog.isOutdated()) {
+      UPGRADE_FILES.forEach(fileName -> parts.add(readResource(fileName)));
+      tables.forEach(table -> parts.add(TableScripts.createTriggerFunction(table)));
+    }
+    if (!catalog.isInstalled()) {
       parts.add(TableScripts.createInstallScript(CachedTable.RESERVED));
       tables.add(CachedTable.RESERVED);
     }

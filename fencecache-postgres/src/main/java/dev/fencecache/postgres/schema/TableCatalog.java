@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param definitionId changes with every installation and removal of a table
  */
-public record TableCatalog(String definitionId, List<CachedTable> tables) {
+public record TableCatalog(long formatVersion, String definitionId, List<CachedTable> tables) {
   /** The catalog of a database in which nothing is installed. */
-  public static final TableCatalog EMPTY = new TableCatalog("", List.of());
+  public static final TableCatalog EMPTY = new TableCatalog(0, "", List.of());
 
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
 
   /** The table and the primary key that a key names. */
   public record RowAddress(CachedTable table, String primaryKey) {}
@@ -41,18 +41,24 @@ public record TableCatalog(String definitionId, List<CachedTable> tables) {
             Sql.wrapInTransaction(
                 "SELECT * FROM fencecache.installation, fencecache.cached_table ORDER BY key_prefix"));
     long formatVersion = rows.getFirst().getLong("format_version");
-    if (formatVersion != FORMAT_VERSION) {
+    if (formatVersion > FORMAT_VERSION) {
       throw new SQLException(
-          "schema fencecache has format_version=%d, but this release supports only %d"
+          "schema fencecache has format_version=%d, but this release supports at most %d"
               .formatted(formatVersion, FORMAT_VERSION));
     }
     return new TableCatalog(
+        formatVersion,
         rows.getFirst().getString("definition_id"),
         rows.stream().map(TableCatalog::decodeTable).toList());
   }
 
   public boolean isInstalled() {
     return !tables.isEmpty();
+  }
+
+  /** An older schema has the same interface, so origins can use it until it is upgraded. */
+  public boolean isOutdated() {
+    return formatVersion < FORMAT_VERSION;
   }
 
   /** Returns the tables other than {@link CachedTable#RESERVED}. */

@@ -11,57 +11,90 @@ final class TableScripts {
 
   private TableScripts() {}
 
-  static String createInstallScript(CachedTable table) {
-    String keyColumn = quoteIdentifier(table.keyColumn());
+  /**
+   * Returns the statement that creates the table's trigger function. The function runs with its
+   * owner's rights and the writer's {@code search_path}, because setting that costs a quarter of
+   * its time. Every type, function and operator in it must therefore be schema-qualified.
+   */
+  static String createTriggerFunction(CachedTable table) {
     String dynamicQuery =
-        "SELECT ($1).%1$s::text, ($2).%1$s::text, %2$s"
-            .formatted(keyColumn, createChangeTest(table, "($1).", "($2)."));
+        "SELECT %s, %s, %s"
+            .formatted(
+                createKeyExpression(table, "($1)."),
+                createKeyExpression(table, "($2)."),
+                createChangeTest(table, "($1).", "($2)."));
     // A migration must not make the user's writes fail. PL/pgSQL keeps a field's type in its cached
     // plan, so sessions that outlive a column's retype evaluate the fields dynamically. After a
-    // rename
-    // or drop, the fingerprint is NULL, nothing is served, and so nothing needs recording.
+    // rename or drop, the fingerprint is NULL, nothing is served, and so nothing needs recording.
+    // The common case inlines record_write.
     String body =
         """
 
       DECLARE
-        old_key text;
-        new_key text;
+        old_key pg_catalog.text;
+        new_key pg_catalog.text;
         is_changed boolean;
+        new_write_number bigint;
       BEGIN
+        IF pg_catalog.texteq(pg_catalog.current_setting('fencecache.has_bulk_write', true), 'on') THEN
+          IF EXISTS (SELECT FROM fencecache.bulk_write WHERE key_prefix OPERATOR(pg_catalog.=) %5$s
+                        AND transaction_id OPERATOR(pg_catalog.=) pg_catalog.pg_current_xact_id()) THEN
+            RETURN NULL;
+          END IF;
+        END IF;
         BEGIN
-          old_key := OLD.%1$s::text;
-          new_key := NEW.%1$s::text;
-          is_changed := %2$s;
+          old_key := %1$s;
+          new_key := %2$s;
+          is_changed := %3$s;
         EXCEPTION WHEN datatype_mismatch OR undefined_column THEN
           BEGIN
-            EXECUTE %3$s
+            EXECUTE %4$s
             INTO old_key, new_key, is_changed USING OLD, NEW;
           EXCEPTION WHEN undefined_column THEN
             RETURN NULL;
           END;
         END;
-        IF TG_OP = 'DELETE' OR old_key <> new_key THEN
-          PERFORM fencecache.record_write(%4$s || old_key, true);
+        IF new_key IS NULL OR pg_catalog.textne(old_key, new_key) THEN
+          new_write_number := fencecache.record_write(old_key, true);
         END IF;
-        IF TG_OP <> 'DELETE' AND is_changed THEN
-          PERFORM fencecache.record_write(%4$s || new_key, false);
+        IF is_changed AND pg_catalog.octet_length(new_key) OPERATOR(pg_catalog.<=) 1024 THEN
+          WITH recorded AS (
+            INSERT INTO fencecache.key_version
+            VALUES (pg_catalog.nextval('fencecache.write_number'), pg_catalog.pg_current_xact_id(),
+                    false, new_key)
+            ON CONFLICT (key) DO UPDATE
+               SET write_number = pg_catalog.nextval('fencecache.write_number'),
+                   transaction_id = excluded.transaction_id, is_deleted = false
+            RETURNING transaction_id, write_number, key)
+          INSERT INTO fencecache.outbox TABLE recorded RETURNING write_number INTO new_write_number;
+        END IF;
+        IF pg_catalog.int8mod(new_write_number, 4099) OPERATOR(pg_catalog.=) 0 THEN
+          PERFORM fencecache.detect_bulk_write(%5$s);
         END IF;
         RETURN NULL;
       END
       """
             .formatted(
-                keyColumn,
+                createKeyExpression(table, "OLD."),
+                createKeyExpression(table, "NEW."),
                 createChangeTest(table, "OLD.", "NEW."),
                 quoteLiteral(dynamicQuery),
                 quoteLiteral(table.keyPrefix()));
+    return """
+      CREATE OR REPLACE FUNCTION fencecache.%s() RETURNS trigger
+      LANGUAGE plpgsql SECURITY DEFINER AS %s;
+      """
+        .formatted(table.getTriggerFunction(), quoteBody(body));
+  }
+
+  static String createInstallScript(CachedTable table) {
     String columnArray =
         table.columnNames().stream()
             .map(Sql::quoteLiteral)
             .collect(Collectors.joining(", ", "ARRAY[", "]"));
     // ENABLE ALWAYS also covers logical replication and session_replication_role = replica.
     return """
-      CREATE OR REPLACE FUNCTION fencecache.%1$s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER
-      SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS %2$s;
+      %2$s
       CREATE OR REPLACE TRIGGER fencecache_record_write AFTER INSERT OR UPDATE OR DELETE ON %3$s
       FOR EACH ROW EXECUTE FUNCTION fencecache.%1$s();
       ALTER TABLE %3$s ENABLE ALWAYS TRIGGER fencecache_record_write;
@@ -73,7 +106,7 @@ final class TableScripts {
       """
         .formatted(
             table.getTriggerFunction(),
-            quoteBody(body),
+            createTriggerFunction(table).strip(),
             table.getSqlName(),
             String.join(
                 ", ",
@@ -97,11 +130,16 @@ final class TableScripts {
         .formatted(quoteLiteral(table.keyPrefix()));
   }
 
+  private static String createKeyExpression(CachedTable table, String row) {
+    return "pg_catalog.textcat(%s, %s%s::pg_catalog.text)"
+        .formatted(quoteLiteral(table.keyPrefix()), row, quoteIdentifier(table.keyColumn()));
+  }
+
   /** Compares bytes: {@code json} has no equality, and 1.0 equals 1.00 but prints differently. */
   private static String createChangeTest(CachedTable table, String oldRow, String newRow) {
     return table.columnNames().isEmpty()
         ? "true"
-        : "record_image_ne(ROW(%s), ROW(%s))"
+        : "pg_catalog.record_image_ne(ROW(%s), ROW(%s))"
             .formatted(
                 Sql.joinIdentifiers(oldRow, table.columnNames()),
                 Sql.joinIdentifiers(newRow, table.columnNames()));

@@ -1,6 +1,6 @@
 -- Deletes a chunk of the log before the checkpoint, and of the expired request ids. Returns whether
 -- more remains.
-CREATE FUNCTION fencecache.truncate_log(chunk_size integer, request_retention interval)
+CREATE OR REPLACE FUNCTION fencecache.truncate_log(chunk_size integer, request_retention interval)
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   checkpoint fencecache.batch;
@@ -25,7 +25,7 @@ END $$;
 -- Deletes a chunk of the key_version rows whose table row is gone: tombstones, and after a
 -- fingerprint change also rows that TRUNCATE or a dropped partition orphaned. Returns whether more
 -- remains.
-CREATE FUNCTION fencecache.collect_versions(prefix text, chunk_size integer) RETURNS boolean
+CREATE OR REPLACE FUNCTION fencecache.collect_versions(prefix text, chunk_size integer) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
   cached fencecache.cached_table;

@@ -1,18 +1,5 @@
--- One write of an API transaction. Writes are applied in the order of step, and the writes of one
--- step have distinct keys.
-CREATE TYPE fencecache.api_write AS (
-  transaction_index integer,
-  request_id uuid,
-  request_digest bytea,
-  step integer,
-  key_prefix text,
-  primary_key text,
-  value bytea,              -- NULL deletes the row.
-  expected_version bigint   -- -1 for any version, 0 for an absent row.
-);
-
 -- Validates a JSON value and returns the names of its fields.
-CREATE FUNCTION fencecache.list_fields(key_column name, primary_key text, value bytea)
+CREATE OR REPLACE FUNCTION fencecache.list_fields(key_column name, primary_key text, value bytea)
 RETURNS text[] LANGUAGE plpgsql STABLE AS $$
 DECLARE
   document CONSTANT json := convert_from(value, 'UTF8')::json;
@@ -29,7 +16,7 @@ END $$;
 
 -- Returns the quoted columns that JSON values with these fields set, and a query that takes the
 -- columns from w.value; both NULL if they set none.
-CREATE FUNCTION fencecache.map_fields(
+CREATE OR REPLACE FUNCTION fencecache.map_fields(
   cached fencecache.cached_table, field_names text[], OUT column_list text, OUT source_query text)
 LANGUAGE plpgsql AS $$
 DECLARE
@@ -58,7 +45,7 @@ END $$;
 
 -- Updates or inserts rows. Returns whether reads will yield exactly the bytes of row_values.
 -- INSERT ON CONFLICT DO UPDATE would reject a value that omits a NOT NULL column of an existing row.
-CREATE FUNCTION fencecache.upsert_rows(
+CREATE OR REPLACE FUNCTION fencecache.upsert_rows(
   cached fencecache.cached_table, field_names text[], primary_keys text[], row_values bytea[],
   must_insert boolean) RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
@@ -123,7 +110,7 @@ BEGIN
 END $$;
 
 -- Locks one row against writers and returns whether it exists.
-CREATE FUNCTION fencecache.lock_row(cached fencecache.cached_table, primary_key text)
+CREATE OR REPLACE FUNCTION fencecache.lock_row(cached fencecache.cached_table, primary_key text)
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   is_present boolean;
@@ -136,7 +123,7 @@ END $$;
 
 -- Locks the row of a conditional write and returns whether it has the expected version. An absent
 -- row cannot be locked, so its write fails if the row has been inserted by then.
-CREATE FUNCTION fencecache.meets_condition(write fencecache.api_write) RETURNS boolean
+CREATE OR REPLACE FUNCTION fencecache.meets_condition(write fencecache.api_write) RETURNS boolean
 LANGUAGE plpgsql AS $$
 DECLARE
   cached fencecache.cached_table;
@@ -151,7 +138,7 @@ BEGIN
 END $$;
 
 -- Records a write that changed nothing, since its receipt needs a version and a position.
-CREATE FUNCTION fencecache.record_unchanged_row(
+CREATE OR REPLACE FUNCTION fencecache.record_unchanged_row(
   cached fencecache.cached_table, primary_key text, is_delete boolean)
 RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
@@ -166,7 +153,7 @@ BEGIN
 END $$;
 
 -- Applies the writes with as few statements as possible. The results are parallel to writes.
-CREATE FUNCTION fencecache.apply_writes(
+CREATE OR REPLACE FUNCTION fencecache.apply_writes(
   writes fencecache.api_write[],
   OUT write_numbers bigint[], OUT versions bigint[], OUT has_same_values boolean)
 LANGUAGE plpgsql AS $$
@@ -218,7 +205,7 @@ END $$;
 
 -- Applies API transactions, none of whose conditions depends on another's writes. Only the outcome
 -- APPLIED changes anything, so they need no savepoints. has_same_values is as for upsert_rows.
-CREATE FUNCTION fencecache.apply_transactions(writes fencecache.api_write[])
+CREATE OR REPLACE FUNCTION fencecache.apply_transactions(writes fencecache.api_write[])
 RETURNS TABLE (index integer, outcome text, write_numbers bigint[], versions bigint[],
                has_same_values boolean) LANGUAGE plpgsql AS $$
 DECLARE
@@ -273,14 +260,21 @@ BEGIN
   END LOOP;
 END $$;
 
--- Aborts the transaction unless the versions of the tables with these prefixes can be trusted.
-CREATE FUNCTION fencecache.require_current_tables(known_definition_id uuid, key_prefixes text[])
+-- Aborts the transaction unless the versions of the tables with these prefixes can be trusted. The
+-- setting fencecache.offset_sum holds the sum of the version offsets at the transaction's start.
+CREATE OR REPLACE FUNCTION fencecache.require_current_tables(known_definition_id uuid, key_prefixes text[])
 RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   changed_name name;
 BEGIN
   IF known_definition_id <> (SELECT definition_id FROM fencecache.installation) THEN
     RAISE serialization_failure USING MESSAGE = 'the set of cached tables has changed';
+  END IF;
+  -- The offsets cannot rise between this lock and the commit.
+  PERFORM pg_advisory_xact_lock_shared('fencecache.cached_table'::regclass::integer, 0);
+  IF current_setting('fencecache.offset_sum')::numeric
+     <> (SELECT sum(version_offset) FROM fencecache.cached_table) THEN
+    RAISE serialization_failure USING MESSAGE = 'the versions of a table rose during the commit';
   END IF;
   SELECT table_name INTO changed_name FROM fencecache.cached_table t
    WHERE key_prefix = ANY (key_prefixes)

@@ -1,5 +1,5 @@
 -- Describes what the JSON form of a user-defined type depends on: enum labels and field names.
-CREATE FUNCTION fencecache.describe_type(type_id oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+CREATE OR REPLACE FUNCTION fencecache.describe_type(type_id oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN (
     SELECT concat_ws(' ',
@@ -12,8 +12,9 @@ END $$;
 
 -- Hashes the catalog rows through which a table's values can change without firing its trigger:
 -- TRUNCATE, ALTER TABLE, partition changes, and the trigger itself being disabled for a while.
+-- It also covers the committed bulk writes that are in no batch yet.
 -- Returns NULL while writes are not being recorded. It takes no lock on the table.
-CREATE FUNCTION fencecache.compute_fingerprint(cached fencecache.cached_table) RETURNS text
+CREATE OR REPLACE FUNCTION fencecache.compute_fingerprint(cached fencecache.cached_table) RETURNS text
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
   first_user_oid CONSTANT oid := 16384;
@@ -55,5 +56,10 @@ BEGIN
               FROM pg_class c WHERE c.oid = ANY (table_ids) OFFSET 0) member (id, state)
     HAVING count(*) = count(member.state);
   END LOOP;
+  description := description || (
+    SELECT coalesce(string_agg(';' || transaction_id, '' ORDER BY transaction_id), '')
+      FROM fencecache.bulk_write
+     WHERE key_prefix = cached.key_prefix
+       AND transaction_id IS DISTINCT FROM pg_current_xact_id_if_assigned());
   RETURN encode(sha256(convert_to(description, 'UTF8')), 'base64');
 END $$;

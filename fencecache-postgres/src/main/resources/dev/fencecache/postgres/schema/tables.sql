@@ -77,3 +77,16 @@ CREATE INDEX request_expiry ON fencecache.request (committed_at);
 
 -- The cluster's own rows, such as its member list.
 CREATE TABLE fencecache.reserved_row (name text COLLATE "C" PRIMARY KEY, value bytea NOT NULL);
+
+-- One write of an API transaction. Writes are applied in the order of step, and the writes of one
+-- step have distinct keys.
+CREATE TYPE fencecache.api_write AS (
+  transaction_index integer,
+  request_id uuid,
+  request_digest bytea,
+  step integer,
+  key_prefix text,
+  primary_key text,
+  value bytea,              -- NULL deletes the row.
+  expected_version bigint   -- -1 for any version, 0 for an absent row.
+);

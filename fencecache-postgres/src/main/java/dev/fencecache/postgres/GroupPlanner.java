@@ -1,0 +1,75 @@
+package dev.fencecache.postgres;
+
+import dev.fencecache.core.data.Key;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Distributes commits over groups with disjoint keys, keeping the order of each key's commits. The
+ * writes to one key are serial, so frequently written keys must not collect in one group: a commit
+ * with new keys goes to the smallest group.
+ */
+final class GroupPlanner<T> {
+  private static final int MAX_GROUP_BYTES = 1024 * 1024;
+
+  private static final class Group<T> {
+    final List<T> commits = new ArrayList<>();
+    int rowCount;
+    long byteCount;
+  }
+
+  private final List<Group<T>> groups;
+  private final int maxRowCount;
+  private final Set<Key> keysInFlight;
+  private final Set<Key> skippedKeys = new HashSet<>();
+  private final Map<Key, Group<T>> groupsByKey = new HashMap<>();
+
+  GroupPlanner(int groupCount, int maxRowCount, Set<Key> keysInFlight) {
+    this.groups = Stream.generate(Group<T>::new).limit(groupCount).toList();
+    this.maxRowCount = maxRowCount;
+    this.keysInFlight = keysInFlight;
+  }
+
+  /** Returns false if {@code commit} must wait for a later group. */
+  boolean tryAddCommit(T commit, List<Key> keys, long byteCount) {
+    Group<T> group = selectGroup(keys);
+    if (group == null || group.rowCount >= maxRowCount || group.byteCount >= MAX_GROUP_BYTES) {
+      skippedKeys.addAll(keys);
+      return false;
+    }
+    group.commits.add(commit);
+    group.rowCount += keys.size();
+    group.byteCount += byteCount;
+    keys.forEach(key -> groupsByKey.put(key, group));
+    return true;
+  }
+
+  List<List<T>> listGroups() {
+    return groups.stream().map(group -> group.commits).filter(list -> !list.isEmpty()).toList();
+  }
+
+  private @Nullable Group<T> selectGroup(List<Key> keys) {
+    Group<T> selected = null;
+    for (Key key : keys) {
+      Group<T> owner = groupsByKey.get(key);
+      if (keysInFlight.contains(key)
+          || skippedKeys.contains(key)
+          || (owner != null && selected != null && !owner.equals(selected))) {
+        return null;
+      } else if (owner != null) {
+        selected = owner;
+      }
+    }
+    return selected != null
+        ? selected
+        : Collections.min(groups, Comparator.comparingInt(group -> group.rowCount));
+  }
+}
