@@ -26,7 +26,7 @@ floors and near cache. It did not read the cache node, relay or origin, which th
 ## Open
 
 - A PostgreSQL standby that is promoted and also stopped within 3 s still counts as never promoted
-  ([Failover](../docs/postgres.md#failover)).
+  ([Failover](../docs/postgres-failover.md)).
 - Ratis does not sync the directory after it creates or renames a log segment, and the store adds that sync
   only for votes and snapshots. The store thus relies on the file system to persist a new file's name with
   its first sync, which POSIX does not promise. No test covers a file system that does not.

@@ -48,9 +48,9 @@ public final class PostgresCommand {
     @Option(
         names = "--table",
         paramLabel = "TABLE",
-        required = true,
         showDefaultValue = CommandLine.Help.Visibility.NEVER,
-        description = "A table name as in SQL. Repeatable.")
+        description =
+            "A table name as in SQL. Repeatable. Without one, check covers every installed table.")
     private List<String> tableNames = new ArrayList<>();
   }
 
@@ -158,6 +158,9 @@ public final class PostgresCommand {
   }
 
   private void runScript(TargetOptions target, Planner planner, boolean dryRun, String result) {
+    if (target.tableNames.isEmpty()) {
+      throw new IllegalArgumentException("--table is required");
+    }
     var url = new JdbcUrl(target.url);
     try (Connection connection = url.openConnection(Duration.ZERO)) {
       var installer = new Installer(connection);
