@@ -63,7 +63,9 @@ public record Deployment(Path configFile, ClusterConfig config, Secrets secrets)
   public TransportSettings createTransportSettings(Permission permission) {
     boolean anonymous =
         !config.authentication()
-            && (permission == Permission.READ || permission == Permission.COMMIT);
+            && (permission == Permission.READ || permission == Permission.COMMIT)
+            // Another cluster on the same ports would accept an anonymous client.
+            && !secrets.canReadCredential(permission);
     return TransportSettings.createDefault()
         .withCredential(anonymous ? AccessPolicy.ANONYMOUS : secrets.readCredential(permission))
         .withTls(

@@ -47,6 +47,10 @@ public record Secrets(Path directory) {
     return Files.exists(directory.resolve(formatCredentialName(Permission.NODE)));
   }
 
+  boolean canReadCredential(Permission permission) {
+    return Files.isReadable(directory.resolve(formatCredentialName(permission)));
+  }
+
   public byte[] readSigningSecret() {
     return readSecret(SIGNING_SECRET).getBytes(UTF_8);
   }
