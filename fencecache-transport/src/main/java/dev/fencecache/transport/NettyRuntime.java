@@ -189,6 +189,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
     }
     SocketAddress domainAddress = domainSocketsEnabled ? Sockets.findDomainAddress(address) : null;
     SocketAddress target = domainAddress != null ? domainAddress : address;
+    Runnable closeTask = connection::close;
     new Bootstrap()
         .group(eventLoop)
         .channelFactory((ChannelFactory<Channel>) () -> Sockets.createChannel(target))
@@ -212,7 +213,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
         .addListener(
             result -> {
               if (!result.isSuccess()) {
-                execute(connection::close);
+                execute(closeTask);
               }
             });
   }

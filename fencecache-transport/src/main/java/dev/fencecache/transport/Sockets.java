@@ -18,6 +18,7 @@ import io.netty.channel.unix.DomainSocketAddress;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and configures channels: epoll where it is available, otherwise NIO. */
@@ -25,7 +26,29 @@ final class Sockets {
   private static final int MIN_UNPRIVILEGED_PORT = 1024;
   private static final int DOMAIN_SEND_BUFFER_BYTES = 2 * 1024 * 1024;
 
+  // Loading these classes at the first connection failure would stall the event loop for 5-10 ms.
+  static {
+    Stream.of(
+            "io.netty.channel.StacklessClosedChannelException",
+            "io.netty.channel.AbstractChannel$AnnotatedConnectException",
+            "io.netty.util.ReferenceCountUtil",
+            "javax.net.ssl.SSLException")
+        .forEach(Sockets::preloadClass);
+    if (Epoll.isAvailable()) {
+      preloadClass("io.netty.channel.unix.Errors");
+      preloadClass("io.netty.channel.unix.Errors$NativeIoException");
+    }
+  }
+
   private Sockets() {}
+
+  private static void preloadClass(String name) {
+    try {
+      Class.forName(name);
+    } catch (ClassNotFoundException e) {
+      // The application's version of Netty lacks the class, and so never loads it.
+    }
+  }
 
   static IoHandler createIoHandler(ThreadAwareExecutor executor) {
     return Epoll.isAvailable()

@@ -13,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 final class CallTable {
   private static final int MIN_CAPACITY = 16;
 
+  // Linked in advance: doing so at the first node failure stalls the event loop for milliseconds.
+  private static final Comparator<Call> BY_CALL_ID = Comparator.comparingLong(call -> call.callId);
+  static final Predicate<Call> ANY_CALL = call -> true;
+
   // At most half full.
   private @Nullable Call[] calls = new Call[MIN_CAPACITY];
   private int callCount;
@@ -47,10 +51,14 @@ final class CallTable {
 
   /** Removes and returns the calls that meet {@code condition}, oldest first. */
   List<Call> removeCalls(Predicate<Call> condition) {
-    List<Call> removed = listCalls();
-    removed.removeIf(condition.negate());
-    removed.sort(Comparator.comparingLong(call -> call.callId));
-    removed.forEach(call -> removeCall(call.callId));
+    var removed = new ArrayList<Call>();
+    for (Call call : listCalls()) {
+      if (condition.test(call)) {
+        removeCall(call.callId);
+        removed.add(call);
+      }
+    }
+    removed.sort(BY_CALL_ID);
     return removed;
   }
 

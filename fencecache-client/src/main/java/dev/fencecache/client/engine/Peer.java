@@ -163,7 +163,7 @@ final class Peer implements ConnectionHandler {
     deferredMessages.sendMessages();
     link.close();
     largeLink.close();
-    abandonCalls(call -> true, "is no longer used");
+    abandonCalls(CallTable.ANY_CALL, "is no longer used");
   }
 
   void handleDeadline(Call call) {
@@ -225,6 +225,6 @@ final class Peer implements ConnectionHandler {
   public void onClose(Connection connection) {
     connected = false;
     largeLink.close();
-    abandonCalls(call -> true, "is disconnected");
+    abandonCalls(CallTable.ANY_CALL, "is disconnected");
   }
 }

@@ -1,5 +1,6 @@
 package dev.fencecache.client.engine;
 
+import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.database.Callback;
@@ -32,7 +33,7 @@ final class Revalidator {
     }
   }
 
-  private final class RevalidationCall extends Call {
+  private final class RevalidationCall extends Call implements Callback<Answer> {
     private final EngineComponents engine;
     private final Key key;
     private final ProbeWindow window;
@@ -59,11 +60,21 @@ final class Revalidator {
                 window.historyId,
                 grant,
                 OriginMessage.ReadPriority.BACKGROUND,
-                Callback.of(answer -> pendingKeys.remove(key), this::onError))
+                this)
             .start();
       } else {
         pendingKeys.remove(key);
       }
+    }
+
+    @Override
+    public void onSuccess(Answer filledAnswer) {
+      pendingKeys.remove(key);
+    }
+
+    @Override
+    public void onFailure(RequestError fillError) {
+      onError(fillError);
     }
 
     @Override
