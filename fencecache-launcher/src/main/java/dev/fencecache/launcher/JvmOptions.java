@@ -25,6 +25,14 @@ public final class JvmOptions {
   /** The event loop count of a cache node, whose own JVM is told that it has one processor. */
   public static final String CACHE_THREADS_PROPERTY = "fencecache.cache.threads";
 
+  /** Thresholds of the optimizing compiler that only the request path reaches. */
+  private static final List<String> LATE_OPTIMIZATION_OPTIONS =
+      List.of(
+          "-XX:Tier4InvocationThreshold=15000",
+          "-XX:Tier4MinInvocationThreshold=3000",
+          "-XX:Tier4CompileThreshold=40000",
+          "-XX:Tier4BackEdgeThreshold=300000");
+
   private JvmOptions() {}
 
   public static List<String> create(ClusterConfig config, Role role) {
@@ -56,6 +64,8 @@ public final class JvmOptions {
                   // A replayed profile keeps each method at the tier that it reached in training.
                   "-XX:+UnlockDiagnosticVMOptions",
                   "-XX:-AOTReplayTraining",
+                  // Lower thresholds would spend seconds on compiling start-up code.
+                  "-XX:CompileThresholdScaling=1",
                   "-Xmx512m",
                   "-XX:ActiveProcessorCount=1");
         });
@@ -64,6 +74,8 @@ public final class JvmOptions {
       // occupies the machine for minutes, and no node receives enough requests to repay it.
       if (SharedHost.isTooCrowdedToOptimize(config)) {
         options.add("-XX:TieredStopAtLevel=1");
+      } else if (SharedHost.isCrowded(config)) {
+        options.addAll(LATE_OPTIMIZATION_OPTIONS);
       }
       options.addAll(AotCache.getOptions(List.copyOf(options), config.tls()));
       options.add(

@@ -46,6 +46,18 @@ public final class SharedHost {
     return "-D" + PROCESSOR_COUNT_PROPERTY + "=" + PROCESSOR_COUNT;
   }
 
+  /**
+   * Like {@link #prioritizeCurrentThread(ClusterConfig)}, in one of many equally loaded processes.
+   *
+   * @param processIndex the process's index among those of its role
+   */
+  public static void prioritizeCurrentThread(ClusterConfig config, int processIndex) {
+    prioritizeCurrentThread(config);
+    if (isCrowded(config)) {
+      CpuScheduling.pinToCpuGroup(processIndex);
+    }
+  }
+
   /** Applies the scheduler hints of a thread that requests wait for to the current thread. */
   public static void prioritizeCurrentThread(ClusterConfig config) {
     CpuScheduling.requestShortSlice();

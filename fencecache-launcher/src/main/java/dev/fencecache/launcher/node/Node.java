@@ -1,8 +1,10 @@
 package dev.fencecache.launcher.node;
 
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.launcher.SharedHost;
+import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.PemFiles;
@@ -81,7 +83,7 @@ final class Node implements AutoCloseable {
   void tuneScheduling() throws InterruptedException {
     servingLatch.await();
     CpuScheduling.endConfinementExceptForCompiler();
-    runtime.execute(() -> SharedHost.prioritizeCurrentThread(deployment.config()));
+    runtime.execute(this::prioritizeEventLoop);
     Thread.sleep(WARM_UP_DURATION);
     CpuScheduling.endCompilerConfinement();
   }
@@ -101,6 +103,15 @@ final class Node implements AutoCloseable {
     }
     monitor.close();
     LOGGER.info("node_id={} has stopped", member.id());
+  }
+
+  private void prioritizeEventLoop() {
+    ClusterConfig config = deployment.config();
+    if (member.role() == Role.CACHE) {
+      SharedHost.prioritizeCurrentThread(config, config.getMembers(Role.CACHE).indexOf(member));
+    } else {
+      SharedHost.prioritizeCurrentThread(config);
+    }
   }
 
   // Readiness is never withdrawn for lag or an outage of the primary, which affect all nodes at

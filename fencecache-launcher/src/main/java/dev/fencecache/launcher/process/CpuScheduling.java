@@ -40,6 +40,7 @@ public final class CpuScheduling {
   private static final int SCHED_IDLE = 5;
   private static final long IDLE_STARTUP_MILLIS = 3000;
   private static final long IDLE_EXIT_MILLIS = 400;
+  private static final int MIN_GROUP_CPU_COUNT = 3;
   private static final int AFFINITY_MASK_BYTES = 128;
   private static final int CURRENT_THREAD = 0;
   private static final long SLICE_NANOS = 300_000;
@@ -120,6 +121,27 @@ public final class CpuScheduling {
 
   public static void endCompilerConfinement() {
     endConfinement(CpuScheduling::isOptimizingCompiler);
+  }
+
+  /**
+   * Restricts the current thread to one of the small groups into which its CPUs divide, so that it
+   * finds its code and data in their caches. Consecutive {@code index} values get different groups.
+   */
+  public static void pinToCpuGroup(int index) {
+    pinCurrentThread(selectCpuGroup(getAllowedCpus(), index));
+  }
+
+  static BitSet selectCpuGroup(BitSet allCpus, int index) {
+    int[] cpus = allCpus.stream().toArray();
+    int groupCount = Math.max(1, cpus.length / MIN_GROUP_CPU_COUNT);
+    int groupIndex = index % groupCount;
+    var group = new BitSet();
+    Arrays.stream(
+            cpus,
+            groupIndex * cpus.length / groupCount,
+            (groupIndex + 1) * cpus.length / groupCount)
+        .forEach(group::set);
+    return group;
   }
 
   /** Keeps the current thread off the CPUs on which confined processes start and exit. */

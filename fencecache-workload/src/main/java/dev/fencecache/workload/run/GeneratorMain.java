@@ -78,8 +78,6 @@ public final class GeneratorMain {
     Workload workload = plan.options().parseWorkload();
     SharedHost.configureClientPacing(runtime, deployment.config());
     faultsReceived.join();
-    SharedHost.prioritizeCurrentThread(deployment.config());
-    runtime.execute(() -> SharedHost.prioritizeCurrentThread(deployment.config()));
     SystemClient client =
         plan.options()
             .system()
@@ -87,6 +85,11 @@ public final class GeneratorMain {
             .connectClient(workload, plan.memory(), deployment, runtime, clientIndex);
     TransactionWriter sqlWriter =
         plan.options().database().createSqlWriter(workload, deployment).orElse(client);
+    // A thread inherits its creator's CPUs, so this follows the start of all other threads.
+    Runnable prioritizer =
+        () -> SharedHost.prioritizeCurrentThread(deployment.config(), clientIndex);
+    runtime.execute(prioritizer);
+    prioritizer.run();
     GeneratorProtocol.writeLine(System.out, GeneratorProtocol.READY, "");
     var generator =
         new LoadGenerator(
