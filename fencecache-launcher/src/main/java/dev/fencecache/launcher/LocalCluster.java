@@ -140,23 +140,38 @@ public final class LocalCluster implements AutoCloseable {
     checkNodeIds(nodeIds);
     var pids = new ConcurrentHashMap<String, Long>();
     List<String> cacheIds = getNodeIds(Role.CACHE);
-    // While most cache nodes serve, their latency matters more than the others' start-up time.
-    long establishedCount =
-        cacheIds.stream().filter(id -> getProcess(id).hasRunFor(Duration.ofSeconds(5))).count();
+    CpuScheduling.Confinement confinement = selectConfinement(cacheIds);
     try {
       runConcurrently(
           nodeIds,
           nodeId -> {
             List<String> jvmOptions =
                 JvmOptions.create(getConfig(), getConfig().getMember(nodeId).role());
-            boolean confined =
-                2 * establishedCount > cacheIds.size()
-                    && (cacheIds.contains(nodeId) || SharedHost.isCrowded(getConfig()));
-            pids.put(nodeId, getProcess(nodeId).start(jvmOptions, lifetime, confined));
+            boolean confined = cacheIds.contains(nodeId) || SharedHost.isCrowded(getConfig());
+            pids.put(
+                nodeId,
+                getProcess(nodeId).start(jvmOptions, lifetime, confined ? confinement : null));
           });
     } finally {
       ProcessList.recordPids(directory, getConfig().members(), pids);
     }
+  }
+
+  /**
+   * In a running cluster, the latency of requests matters more than start-up time, and most of all
+   * while most cache nodes serve.
+   */
+  private CpuScheduling.@Nullable Confinement selectConfinement(List<String> cacheIds) {
+    if (2 * countEstablishedNodes(cacheIds) > cacheIds.size()) {
+      return CpuScheduling.Confinement.QUARTER;
+    }
+    return countEstablishedNodes(getNodeIds(Role.RELAY)) > 0
+        ? CpuScheduling.Confinement.HALF
+        : null;
+  }
+
+  private long countEstablishedNodes(List<String> nodeIds) {
+    return nodeIds.stream().filter(id -> getProcess(id).hasRunFor(Duration.ofSeconds(5))).count();
   }
 
   /** Throws {@link IllegalStateException}, with the end of its log, if a node exits or is late. */

@@ -63,9 +63,10 @@ final class NodeProcess {
   /**
    * Starts the process unless it is running, and returns its pid.
    *
-   * @param confined whether the node leaves most CPUs to other processes until it serves
+   * @param confinement the CPUs that the node uses until it serves, or null for all
    */
-  synchronized long start(List<String> jvmOptions, Lifetime lifetime, boolean confined) {
+  synchronized long start(
+      List<String> jvmOptions, Lifetime lifetime, CpuScheduling.@Nullable Confinement confinement) {
     Optional<ProcessHandle> running = findHandle();
     if (running.isPresent()) {
       return running.get().pid();
@@ -86,7 +87,9 @@ final class NodeProcess {
       Function<ProcessBuilder, Process> starter =
           lifetime == Lifetime.OWNED ? OwnedProcesses::start : NodeProcess::startDetached;
       handle =
-          (confined ? CpuScheduling.startConfined(builder, starter) : starter.apply(builder))
+          (confinement == null
+                  ? starter.apply(builder)
+                  : CpuScheduling.startConfined(builder, starter, confinement))
               .toHandle();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -82,6 +82,7 @@ final class Node implements AutoCloseable {
   /** Applies the scheduler hints of a node that has its own process. Blocks until it is warm. */
   void tuneScheduling() throws InterruptedException {
     servingLatch.await();
+    Thread.sleep(CpuScheduling.getConfinedServingDuration());
     CpuScheduling.endConfinementExceptForCompiler();
     runtime.execute(this::prioritizeEventLoop);
     Thread.sleep(WARM_UP_DURATION);

@@ -13,6 +13,7 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -35,7 +36,7 @@ public final class CpuScheduling {
   private static final boolean LINUX = "Linux".equals(System.getProperty("os.name"));
   private static final String AFFINITY_VARIABLE = "FENCECACHE_SERVING_AFFINITY";
   private static final String IDLE_POLICY_VARIABLE = "FENCECACHE_STARTS_IDLE";
-  private static final int STARTUP_CPU_DIVISOR = 4;
+  private static final String SERVING_SECONDS_VARIABLE = "FENCECACHE_CONFINED_SERVING_S";
   private static final int SCHED_OTHER = 0;
   private static final int SCHED_IDLE = 5;
   private static final long IDLE_STARTUP_MILLIS = 3000;
@@ -50,6 +51,22 @@ public final class CpuScheduling {
   // The number of sched_getattr is the next one. Older C libraries wrap neither.
   private static final Map<String, Long> SCHED_SETATTR_NUMBERS =
       Map.of("amd64", 314L, "aarch64", 274L);
+
+  /** The share of the CPUs on which a process starts or exits. */
+  public enum Confinement {
+    /** For a few nodes, whose slots others serve meanwhile. */
+    QUARTER(4, 0),
+    /** For most cache nodes at once, whose first requests would saturate every CPU. */
+    HALF(2, 10);
+
+    private final int cpuDivisor;
+    private final int servingSeconds;
+
+    Confinement(int cpuDivisor, int servingSeconds) {
+      this.cpuDivisor = cpuDivisor;
+      this.servingSeconds = servingSeconds;
+    }
+  }
 
   private CpuScheduling() {}
 
@@ -76,22 +93,23 @@ public final class CpuScheduling {
   }
 
   /**
-   * Starts a process on a quarter of the CPUs, and at idle priority if that can be undone, until it
+   * Starts a process on a share of the CPUs, and at idle priority if that can be undone, until it
    * calls {@link #endConfinement}.
    */
   public static Process startConfined(
-      ProcessBuilder builder, Function<ProcessBuilder, Process> starter) {
+      ProcessBuilder builder, Function<ProcessBuilder, Process> starter, Confinement confinement) {
     BitSet allCpus = getAllowedCpus();
-    BitSet startupCpus = selectStartupCpus(allCpus);
+    BitSet startupCpus = selectStartupCpus(allCpus, confinement);
     if (startupCpus.isEmpty()) {
       return starter.apply(builder);
     }
 
     builder.environment().put(AFFINITY_VARIABLE, HexFormat.of().formatHex(allCpus.toByteArray()));
+    builder.environment().put(SERVING_SECONDS_VARIABLE, String.valueOf(confinement.servingSeconds));
     // The child inherits the affinity of the thread that starts it.
     setAffinity(CURRENT_THREAD, startupCpus);
     try {
-      boolean idlePolicy = canLeaveIdlePolicy();
+      boolean idlePolicy = confinement.servingSeconds == 0 && canLeaveIdlePolicy();
       builder.environment().put(IDLE_POLICY_VARIABLE, String.valueOf(idlePolicy));
       Process process = starter.apply(builder);
       if (idlePolicy) {
@@ -105,13 +123,19 @@ public final class CpuScheduling {
 
   /** Confines a process that is about to be killed, because freeing its memory occupies a CPU. */
   public static void confineBeforeKill(ProcessHandle process) {
-    BitSet cpus = selectStartupCpus(getAllowedCpus());
+    BitSet cpus = selectStartupCpus(getAllowedCpus(), Confinement.QUARTER);
     if (!cpus.isEmpty()) {
       if (canLeaveIdlePolicy()) {
         applyIdlePolicy(process, IDLE_EXIT_MILLIS);
       }
       pinProcess(process, cpus);
     }
+  }
+
+  /** Returns how long this process should stay confined once it serves. */
+  public static Duration getConfinedServingDuration() {
+    return Duration.ofSeconds(
+        Integer.parseInt(System.getenv().getOrDefault(SERVING_SECONDS_VARIABLE, "0")));
   }
 
   /** Undoes {@link #startConfined} for all threads of this process but the optimizing compiler. */
@@ -147,7 +171,7 @@ public final class CpuScheduling {
   /** Keeps the current thread off the CPUs on which confined processes start and exit. */
   public static void avoidStartupCpus() {
     BitSet cpus = getAllowedCpus();
-    cpus.andNot(selectStartupCpus(cpus));
+    cpus.andNot(selectStartupCpus(cpus, Confinement.QUARTER));
     pinCurrentThread(cpus);
   }
 
@@ -194,9 +218,9 @@ public final class CpuScheduling {
         : new BitSet();
   }
 
-  /** Returns the last quarter of {@code allCpus}, or none if that is less than two. */
-  private static BitSet selectStartupCpus(BitSet allCpus) {
-    int selectedCount = allCpus.cardinality() / STARTUP_CPU_DIVISOR;
+  /** Returns the last share of {@code allCpus}, or none if that is less than two. */
+  private static BitSet selectStartupCpus(BitSet allCpus, Confinement confinement) {
+    int selectedCount = allCpus.cardinality() / confinement.cpuDivisor;
     var selected = new BitSet();
     if (selectedCount >= 2) {
       allCpus.stream().skip(allCpus.cardinality() - selectedCount).forEach(selected::set);
