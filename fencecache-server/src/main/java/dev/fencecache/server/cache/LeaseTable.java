@@ -64,7 +64,12 @@ final class LeaseTable {
 
   /** A deferred {@link CacheMessage.Get}, with the key's {@code fence} when it arrived. */
   private record Waiter(
-      Connection connection, long callId, long floor, long fence, long arrivedAtNanos) {}
+      Connection connection,
+      long callId,
+      long floor,
+      int maxValueBytes,
+      long fence,
+      long arrivedAtNanos) {}
 
   LeaseTable(NodeContext context, CacheState state, CacheSettings settings) {
     this.context = context;
@@ -84,7 +89,13 @@ final class LeaseTable {
 
   void handleMiss(Connection connection, CacheMessage.Get get) {
     var waiter =
-        new Waiter(connection, get.callId(), get.floor(), state.getFence(get.key()), readNanos());
+        new Waiter(
+            connection,
+            get.callId(),
+            get.floor(),
+            get.maxValueBytes(),
+            state.getFence(get.key()),
+            readNanos());
     if (leaseCount >= maxLeaseCount || waiterCount >= maxLeaseCount) {
       refuseWaiter(waiter, FULL_ERROR);
       return;
@@ -255,11 +266,23 @@ final class LeaseTable {
                     ? answer
                     : state.readEntry(key, waiter.floor());
             if (reply != null) {
-              coalescedCounter.increment();
-              waiter.connection().send(new CacheMessage.Hit(waiter.callId(), reply));
+              sendAnswer(waiter, reply);
             }
             return reply != null;
           });
+    }
+
+    /** A large value that was not stored is sent anyway, since a second request would miss. */
+    private void sendAnswer(Waiter waiter, Answer answer) {
+      byte[] value = answer.value();
+      if (value != null
+          && value.length > waiter.maxValueBytes()
+          && state.getEntryBytes(key) >= value.length) {
+        waiter.connection().send(new CacheMessage.LargeValue(waiter.callId()));
+      } else {
+        coalescedCounter.increment();
+        waiter.connection().send(new CacheMessage.Hit(waiter.callId(), answer));
+      }
     }
 
     void refuseWaiters(long minWaitNanos, RequestError error) {

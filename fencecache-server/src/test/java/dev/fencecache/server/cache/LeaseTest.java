@@ -92,6 +92,21 @@ class LeaseTest {
   }
 
   @Test
+  void sendsValueAboveWaitersLimitOnlyIfItWasNotStored() {
+    var limitedGet = new CacheMessage.Get(1, KEY, upstream.historyId, 2, 1, /* hitOnly= */ false);
+    var voidedWaiter = node.sendMessage(limitedGet);
+    node.sendDelete(upstream.commitWrite(KEY, "v2"));
+    var successor = node.sendGet(KEY, 2);
+    var laterWaiter = node.sendMessage(limitedGet);
+
+    node.fillLease(holder, KEY, 1);
+    node.fillLease(successor, KEY, 3);
+
+    assertThat(voidedWaiter.getValue()).isEqualTo("v1");
+    assertThat(laterWaiter.getReply(CacheMessage.LargeValue.class).callId()).isEqualTo(1);
+  }
+
+  @Test
   void answersWaiterFromFillWithoutLease() {
     node.fillWithoutLease(KEY, 1);
 
