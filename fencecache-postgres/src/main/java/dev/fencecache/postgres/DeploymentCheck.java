@@ -132,7 +132,8 @@ public final class DeploymentCheck {
       addFinding(
           Severity.ERROR,
           ("standby_count=%d standbys are streaming, but only %d of them are given as replica URLs;"
-                  + " the promotion of another would go unnoticed")
+                  + " the promotion of another would go unnoticed. Give each with --postgres-replica-url or"
+                  + " --unpromotable-replica-url")
               .formatted(connectedStandbyCount, listedStandbyStartTimes.size()));
     }
   }

@@ -39,6 +39,11 @@ public final class PostgresAdapter implements AutoCloseable {
     return database;
   }
 
+  /** Returns whether this node's instance is down, and excluded or unpromotable. */
+  public boolean isDispensable() {
+    return guard.isOwnInstanceDispensable();
+  }
+
   /** Returns a handler that also answers other origins' {@link StandbyStatusRequest}s. */
   public ConnectionHandler wrapHandler(ConnectionHandler origin) {
     return new MessageRouter(

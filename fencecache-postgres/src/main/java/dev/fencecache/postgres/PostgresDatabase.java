@@ -261,9 +261,16 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   }
 
   private void handleFailure(SQLException exception) {
-    logProblem(Sql.describeFailure(exception));
     timeline = 0;
-    publishState(Mode.UNAVAILABLE, guard.findSuccessorId(instanceId, timeline));
+    String primaryId = guard.findSuccessorId(instanceId, timeline);
+    logProblem(
+        Sql.describeFailure(exception)
+            + (primaryId == null
+                ? ""
+                : " (to go on without this server, run \"fencecache postgres exclude "
+                    + instanceId
+                    + "\")"));
+    publishState(Mode.UNAVAILABLE, primaryId);
   }
 
   private void logProblem(String problem) {
@@ -274,8 +281,8 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   }
 
   private void runMaintenance() {
-    if (getState().mode() == Mode.REPLICA) {
-      guard.loadExclusions(executor);
+    if (timeline == 0) {
+      guard.loadExclusions(instanceId);
     } else if (isPrimary()) {
       guard.deleteEndedExclusions(executor);
       Outbox outbox = getOutbox();

@@ -98,7 +98,10 @@ class PostgresCommandsIT {
           standby.runSql("SELECT pg_promote()", "UPDATE product SET title = 'Shelf'");
           waitForTitle(client, "Shelf");
         }
+        server.crash();
+        cluster.runCommand("restart", "primary-1", "replica-1").assertSuccess();
         assertThat(readValue(cluster, "product:42")).contains("Shelf");
+        server.start();
         assertSecretIsHidden(url.substring(url.lastIndexOf('=') + 1));
       }
       runPostgres("uninstall", url).assertSuccess();

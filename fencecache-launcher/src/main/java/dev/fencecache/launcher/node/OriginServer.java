@@ -14,6 +14,7 @@ import dev.fencecache.server.origin.Origin;
 import dev.fencecache.server.origin.OriginSettings;
 import dev.fencecache.transport.NettyRuntime;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 
@@ -23,12 +24,14 @@ final class OriginServer implements RoleServer {
    * An open database instance.
    *
    * @param handlerDecorator adds the database's own messages to those that the origin serves
+   * @param isDispensable whether the cluster's start must not wait for the unavailable database
    * @param closeAction called off the event loop, after the origin has drained
    */
   record Instance(
       Database database,
       UnaryOperator<ConnectionHandler> handlerDecorator,
       Consumer<ClusterView> viewListener,
+      BooleanSupplier isDispensable,
       Runnable closeAction) {}
 
   private final NodeEnvironment environment;
@@ -74,7 +77,7 @@ final class OriginServer implements RoleServer {
 
   @Override
   public boolean isReady() {
-    return origin.isReady();
+    return origin.isReady() || instance.isDispensable().getAsBoolean();
   }
 
   @Override

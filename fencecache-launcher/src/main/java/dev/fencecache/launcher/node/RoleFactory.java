@@ -48,12 +48,16 @@ final class RoleFactory {
                         nodeId -> environment.getConfig().getMember(nodeId).toMember()));
     environment.runtime().execute(adapter::start);
     return new OriginServer.Instance(
-        adapter.getDatabase(), adapter::wrapHandler, _ -> {}, adapter::close);
+        adapter.getDatabase(),
+        adapter::wrapHandler,
+        _ -> {},
+        adapter::isDispensable,
+        adapter::close);
   }
 
   static OriginServer.Instance adaptStore(StoreNode store) {
     return new OriginServer.Instance(
-        store.getDatabase(), store::wrapHandler, store::updateView, store::close);
+        store.getDatabase(), store::wrapHandler, store::updateView, () -> false, store::close);
   }
 
   private static StoreNode startStore(NodeEnvironment environment) {

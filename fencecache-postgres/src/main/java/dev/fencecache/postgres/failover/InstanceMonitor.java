@@ -62,6 +62,10 @@ final class InstanceMonitor implements AutoCloseable {
     return instance;
   }
 
+  SqlExecutor getExecutor() {
+    return executor;
+  }
+
   DirectoryReader getDirectoryReader() {
     return directoryReader;
   }

@@ -71,7 +71,13 @@ public final class PromotionGuard implements AutoCloseable {
   }
 
   public boolean isReachable(String nodeId) {
-    return Objects.requireNonNull(monitors.get(nodeId)).getQueryFailure() == null;
+    return getMonitor(nodeId).getQueryFailure() == null;
+  }
+
+  /** Returns whether this node's own instance is down, and the cluster can run without it. */
+  public boolean isOwnInstanceDispensable() {
+    InstanceMonitor monitor = monitors.get(context.getNodeId());
+    return monitor != null && monitor.getQueryFailure() != null && !monitor.isCandidate();
   }
 
   /**
@@ -103,11 +109,15 @@ public final class PromotionGuard implements AutoCloseable {
   }
 
   /**
-   * Loads a standby's lagging copy of the exclusions, so that after its promotion this guard knows
-   * which of them have ended.
+   * Loads the exclusions on an origin that runs no rounds: from its own instance, or from the
+   * primary while that is down. After a promotion, a standby's origin thus knows which exclusions
+   * of its lagging copy have ended.
    */
-  public void loadExclusions(SqlExecutor standby) {
-    submitIfIdle(standby, Exclusion::loadAll, this::setExclusions);
+  public void loadExclusions(String nodeId) {
+    String sourceId = isReachable(nodeId) ? nodeId : findSuccessorId(nodeId, 0);
+    if (sourceId != null) {
+      submitIfIdle(getMonitor(sourceId).getExecutor(), Exclusion::loadAll, this::setExclusions);
+    }
   }
 
   public void deleteEndedExclusions(SqlExecutor primary) {
@@ -144,6 +154,10 @@ public final class PromotionGuard implements AutoCloseable {
       executor.submitTask(
           task, successHandler.andThen(_ -> isTaskRunning = false), _ -> isTaskRunning = false);
     }
+  }
+
+  private InstanceMonitor getMonitor(String nodeId) {
+    return Objects.requireNonNull(monitors.get(nodeId));
   }
 
   private Stream<InstanceMonitor> streamOtherMonitors(String nodeId) {
