@@ -39,17 +39,26 @@ final class PeerRefill {
   private static final int MAX_SOURCE_COUNT = 4;
   private static final int MAX_EXCESS_SKIPPED_COUNT = 7;
 
-  // Longer than clients' reconnect backoff: a delete that misses this node after the copy would
-  // leave a gap to be read from the primary.
-  private static final long START_DELAY_NANOS = Duration.ofMillis(600).toNanos();
+  // Longer than clients' reconnect backoff. Until then deletes can miss this node and leave gaps to
+  // be read from the primary, so fences that were copied earlier are copied again.
+  private static final long RECONNECT_NANOS = Duration.ofMillis(600).toNanos();
 
   // Bounds the time for which unreachable sources keep slots out of service.
   private static final long MAX_SILENT_NANOS = Duration.ofSeconds(8).toNanos();
+
+  private enum Content {
+    FENCES,
+    /** Fences, and then entries. */
+    ENTRIES,
+    /** Fences again, which does not change whether the slot is in service. */
+    NEWER_FENCES
+  }
 
   private final NodeContext context;
   private final CacheState state;
   private final PeerCaller caller;
   private final BitSet pendingSlots = new BitSet();
+  private final BitSet earlySlots = new BitSet();
   private final Deque<SlotCopy> queue = new ArrayDeque<>();
   private final Set<Member> skippedSources = new HashSet<>();
   private final Set<Member> answeringSources = new HashSet<>();
@@ -57,6 +66,7 @@ final class PeerRefill {
   private SlotSet storedSlots = SlotSet.of();
   private int concurrency;
   private int activeCount;
+  private int pendingRefreshCount;
   private long lastReplyNanos;
   private boolean starting = true;
   private boolean closed;
@@ -92,7 +102,7 @@ final class PeerRefill {
       List<Member> sources = findSources(assignment, slot);
       if ((withEntries || !trackedSlots.contains(slot)) && !sources.isEmpty()) {
         pendingSlots.set(slot);
-        queue.add(new SlotCopy(slot, withEntries, sources.iterator()));
+        queue.add(new SlotCopy(slot, withEntries ? Content.ENTRIES : Content.FENCES, sources));
       }
     }
     starting = starting && !isFinished();
@@ -100,13 +110,28 @@ final class PeerRefill {
     storedSlots = newStoredSlots;
     concurrency = Math.max(MIN_CONCURRENCY, queue.size() / SLOTS_PER_CONCURRENT_COPY);
     lastReplyNanos = context.getClock().readNanos();
-    context.schedule(START_DELAY_NANOS, this::startCopies);
+    pendingRefreshCount++;
+    context.schedule(RECONNECT_NANOS, () -> refreshFences(assignment));
+    startCopies();
   }
 
   void close() {
     closed = true;
     queue.clear();
     caller.cancelCalls();
+  }
+
+  private void refreshFences(SlotAssignment assignment) {
+    if (--pendingRefreshCount > 0 || closed) {
+      return;
+    }
+    for (int slot : trackedSlots.toArray()) {
+      if (earlySlots.get(slot)) {
+        queue.addFirst(new SlotCopy(slot, Content.NEWER_FENCES, findSources(assignment, slot)));
+      }
+    }
+    earlySlots.clear();
+    startCopies();
   }
 
   private List<Member> findSources(SlotAssignment assignment, int slot) {
@@ -128,8 +153,8 @@ final class PeerRefill {
       activeCount++;
       queue.removeFirst().tryNextSource();
     }
+    starting = starting && !isFinished();
     if (activeCount == 0) {
-      starting = false;
       skippedSources.clear();
       answeringSources.clear();
       caller.cancelCalls();
@@ -138,13 +163,13 @@ final class PeerRefill {
 
   private final class SlotCopy {
     private final int slot;
-    private final boolean withEntries;
+    private final Content content;
     private final Iterator<Member> sources;
 
-    SlotCopy(int slot, boolean withEntries, Iterator<Member> sources) {
+    SlotCopy(int slot, Content content, List<Member> sources) {
       this.slot = slot;
-      this.withEntries = withEntries;
-      this.sources = sources;
+      this.content = content;
+      this.sources = sources.iterator();
     }
 
     void tryNextSource() {
@@ -183,7 +208,7 @@ final class PeerRefill {
       if (closed) {
         return;
       }
-      if (withEntries && cursor >= 0) {
+      if (content == Content.ENTRIES && cursor >= 0) {
         callSource(
             source,
             callId ->
@@ -198,6 +223,7 @@ final class PeerRefill {
     private int importReply(Message reply) {
       if (reply instanceof CacheMessage.SlotFences fences) {
         state.importFences(slot, fences);
+        earlySlots.set(slot, pendingRefreshCount > 0);
         return 0;
       }
       var page = (CacheMessage.SlotEntries) reply;
@@ -215,8 +241,10 @@ final class PeerRefill {
     }
 
     private void finishCopy(String outcome) {
-      context.getMetrics().getCounter("slot_refills_total", "outcome", outcome).increment();
-      pendingSlots.clear(slot);
+      if (content != Content.NEWER_FENCES) {
+        context.getMetrics().getCounter("slot_refills_total", "outcome", outcome).increment();
+        pendingSlots.clear(slot);
+      }
       activeCount--;
     }
   }

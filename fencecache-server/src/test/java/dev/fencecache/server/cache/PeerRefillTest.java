@@ -10,6 +10,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import java.util.ArrayList;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -34,14 +35,13 @@ class PeerRefillTest {
     String value = "x".repeat(40_000);
     SAME_SLOT_KEYS.forEach(
         key -> peer.fillWithoutLease(key, upstream.commitWrite(key, value).position()));
-    CacheFixture.Node node = fixture.startNode(2, SETTINGS);
-    fixture.advanceMillis(300);
+    CacheFixture.Node node = startNodeWhilePeerIsPaused();
     assertThat(node.sendGet(KEY, 1).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
 
     assertThat(node.sendMessage(new ControlMessage.Ping(1)).getErrorCode())
         .isEqualTo(ErrorCode.UNAVAILABLE);
 
-    node.waitUntilReady();
+    finishCopy(node);
 
     assertThat(
             node.sendMessage(new ControlMessage.Ping(2))
@@ -65,12 +65,30 @@ class PeerRefillTest {
   }
 
   @Test
-  void rejectsEntryThatPeerHasNotInvalidatedYet() {
+  void servesAtOnceAndLaterCopiesDeletesThatItMissed() {
     CacheFixture.Node node = fixture.startNode(2, SETTINGS);
-    fixture.advanceMillis(300);
+    Key firstSlotKey =
+        IntStream.iterate(0, index -> index + 1)
+            .mapToObj(index -> Key.of("key:" + index))
+            .filter(key -> key.getSlot() == 0)
+            .findFirst()
+            .orElseThrow();
+    fixture.advanceMillis(100);
+    node.fillWithoutLease(firstSlotKey, 1);
+    assertThat(node.sendGet(firstSlotKey, 1).getAnswer().validThrough()).isEqualTo(1);
+
+    peer.sendDelete(upstream.commitWrite(firstSlotKey, "x"));
+    fixture.advanceMillis(3000);
+
+    assertThat(node.sendGet(firstSlotKey, 1).getLease().leaseFloor()).isEqualTo(2);
+  }
+
+  @Test
+  void rejectsEntryThatPeerHasNotInvalidatedYet() {
+    CacheFixture.Node node = startNodeWhilePeerIsPaused();
     node.sendDelete(upstream.commitWrite(KEY, "v2"));
 
-    assertThat(node.waitUntilReady().sendGet(KEY, 1).getLease().leaseFloor()).isEqualTo(2);
+    assertThat(finishCopy(node).sendGet(KEY, 1).getLease().leaseFloor()).isEqualTo(2);
   }
 
   @Test
@@ -78,11 +96,10 @@ class PeerRefillTest {
     peer.sendDelete(upstream.commitWrite(KEY, "v2"));
     SAME_SLOT_KEYS.forEach(key -> peer.sendDelete(upstream.commitWrite(key, "x")));
     upstream.sendHeartbeats();
-    CacheFixture.Node node = fixture.startNode(2, SETTINGS);
-    fixture.advanceMillis(300);
+    CacheFixture.Node node = startNodeWhilePeerIsPaused();
     node.fillWithoutLease(KEY, 1);
 
-    assertThat(node.waitUntilReady().sendGet(KEY, 1).getAnswer().validThrough()).isEqualTo(1);
+    assertThat(finishCopy(node).sendGet(KEY, 1).getAnswer().validThrough()).isEqualTo(1);
   }
 
   @Test
@@ -113,5 +130,17 @@ class PeerRefillTest {
     fixture.advanceMillis(3000);
 
     assertThat(node.sendGet(KEY, 1).getLease().leaseFloor()).isEqualTo(1);
+  }
+
+  private CacheFixture.Node startNodeWhilePeerIsPaused() {
+    peer.process.pause();
+    CacheFixture.Node node = fixture.startNode(2, SETTINGS);
+    fixture.advanceMillis(300);
+    return node;
+  }
+
+  private CacheFixture.Node finishCopy(CacheFixture.Node node) {
+    peer.process.resume();
+    return node.waitUntilReady();
   }
 }
