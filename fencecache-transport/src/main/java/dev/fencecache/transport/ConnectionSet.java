@@ -26,6 +26,7 @@ final class ConnectionSet {
   private final ArrayDeque<NettyConnection> flushQueue = new ArrayDeque<>();
 
   private final BufferCache buffers = new BufferCache();
+  private final SlicePolicy slicePolicy = new SlicePolicy(System.nanoTime());
   private long maxBufferedBytes;
   // The sum of each connection's last measurement; an overestimate, since sockets drain unobserved.
   private long bufferedBytes;
@@ -46,6 +47,10 @@ final class ConnectionSet {
 
   PacedEventLoop getEventLoop() {
     return eventLoop;
+  }
+
+  SlicePolicy getSlicePolicy() {
+    return slicePolicy;
   }
 
   int getLoopIndex() {

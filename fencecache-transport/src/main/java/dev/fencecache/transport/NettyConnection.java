@@ -53,7 +53,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   /** After this many bytes of replies, the event loop's other connections get a turn. */
   private static final int MAX_TURN_REPLY_BYTES = 256 * 1024;
 
-  private static final int MAX_TURN_READ_COUNT = 4;
+  private static final int MAX_TURN_READ_COUNT = 2;
 
   private enum State {
     HANDSHAKE,
@@ -100,7 +100,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     this.accepted = accepted;
     this.peerId = peerId;
     plaintext = settings.tls() == null;
-    sendQueue = new SendQueue(context, settings.codec(), connections.getBuffers());
+    sendQueue =
+        new SendQueue(
+            context, settings.codec(), connections.getBuffers(), connections.getSlicePolicy());
     receiveBuffer = new ReceiveBuffer(settings.codec(), connections.getBuffers());
     handshakeTimer = context.schedule(Handshake.TIMEOUT.toNanos(), this::close);
     if (!accepted) {

@@ -23,7 +23,7 @@ final class ReceiveBuffer {
     FAILED
   }
 
-  private static final int MAX_LOOKAHEAD_COUNT = 16;
+  private static final int MAX_LOOKAHEAD_COUNT = 32;
 
   /** Keeps the decoded messages, which no buffer limit counts, to a few KiB. */
   private static final int MAX_LOOKAHEAD_FRAME_BYTES = 192;

@@ -25,11 +25,13 @@ final class SendQueue {
   /** From this length, a system call of its own costs a value less than a copy. */
   private static final int MIN_UNCOPIED_VALUE_BYTES = 64 * 1024;
 
-  private record Chunk(ByteBuf frames, boolean delayed, long dueNanos) {}
+  /** Bytes to write. A {@code slice} of a large value ends the turn of its connection. */
+  private record Chunk(ByteBuf frames, boolean slice, boolean delayed, long dueNanos) {}
 
   private final NodeContext context;
   private final MessageCodec codec;
   private final BufferCache buffers;
+  private final SlicePolicy slicePolicy;
   private final ArrayDeque<Chunk> sealedChunks = new ArrayDeque<>(2);
   private @Nullable ByteBuf openChunk;
 
@@ -37,10 +39,11 @@ final class SendQueue {
   private long totalByteCount;
   private @Nullable DirectSocket socket;
 
-  SendQueue(NodeContext context, MessageCodec codec, BufferCache buffers) {
+  SendQueue(NodeContext context, MessageCodec codec, BufferCache buffers, SlicePolicy slicePolicy) {
     this.context = context;
     this.codec = codec;
     this.buffers = buffers;
+    this.slicePolicy = slicePolicy;
   }
 
   long getByteCount() {
@@ -92,6 +95,7 @@ final class SendQueue {
       chunk.writerIndex(index + valueBytes);
     }
     completeFrame(chunk, Integer.BYTES + length);
+    slicePolicy.recordSmallHit();
   }
 
   /** The common case of {@link #flushTo}. Returns whether the queue is empty now. */
@@ -122,7 +126,8 @@ final class SendQueue {
           chunk.delayed() ? Math.max(0, chunk.dueNanos() - context.getClock().readNanos()) : 0;
       if (waitNanos == 0) {
         byteCount -= sealedChunks.remove().frames().readableBytes();
-        writeFrames(channel, chunk.frames());
+        writeChunk(channel, chunk);
+        waitNanos = chunk.slice() && !sealedChunks.isEmpty() ? 1 : 0;
       }
     }
 
@@ -154,7 +159,8 @@ final class SendQueue {
 
   private void addLargeValue(ByteBuf chunk, ByteBuffer value) {
     DirectSocket target = findUnobstructedSocket();
-    if (target != null) {
+    boolean sliced = slicePolicy.shouldSlice(value.remaining(), context.getClock().readNanos());
+    if (target != null && !sliced) {
       boolean complete = target.writeBytes(chunk, value);
       byteCount = chunk.readableBytes();
       if (byteCount == 0) {
@@ -167,8 +173,12 @@ final class SendQueue {
     }
     sealChunk();
     byteCount += value.remaining();
-    openChunk = buffers.allocateBuffer(value.remaining()).writeBytes(value);
-    sealChunk();
+    ByteBuf copy = buffers.allocateBuffer(value.remaining()).writeBytes(value);
+    int sliceBytes = sliced ? SlicePolicy.SLICE_BYTES : copy.readableBytes();
+    while (copy.isReadable()) {
+      addChunk(copy.readRetainedSlice(Math.min(sliceBytes, copy.readableBytes())), true);
+    }
+    copy.release();
   }
 
   /**
@@ -184,10 +194,15 @@ final class SendQueue {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The void promise reports to the pipeline.
-  private void writeFrames(Channel channel, ByteBuf frames) {
+  private void writeChunk(Channel channel, Chunk chunk) {
+    ByteBuf frames = chunk.frames();
     if (socket != null) {
       if (socket.writeBytes(frames)) {
-        buffers.recycleSendBuffer(frames);
+        if (chunk.slice()) {
+          frames.release();
+        } else {
+          buffers.recycleSendBuffer(frames);
+        }
         return;
       }
       socket.recordChannelWrite();
@@ -197,12 +212,16 @@ final class SendQueue {
 
   private void sealChunk() {
     if (openChunk != null) {
-      long delayNanos = TimeUnit.MILLISECONDS.toNanos(context.getFaults().sendDelayMillis());
-      boolean delayed = delayNanos > 0;
-      sealedChunks.add(
-          new Chunk(openChunk, delayed, delayed ? context.getClock().readNanos() + delayNanos : 0));
-
+      addChunk(openChunk, false);
       openChunk = null;
     }
+  }
+
+  private void addChunk(ByteBuf frames, boolean slice) {
+    long delayNanos = TimeUnit.MILLISECONDS.toNanos(context.getFaults().sendDelayMillis());
+    boolean delayed = delayNanos > 0;
+    sealedChunks.add(
+        new Chunk(
+            frames, slice, delayed, delayed ? context.getClock().readNanos() + delayNanos : 0));
   }
 }

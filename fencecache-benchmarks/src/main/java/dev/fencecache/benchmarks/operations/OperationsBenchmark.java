@@ -99,17 +99,23 @@ public final class OperationsBenchmark {
     cluster.readRows(largeRows);
     try (FenceCacheClient otherClient =
         BenchmarkCluster.connectClient(cluster.getDeployment(), 0)) {
-      for (boolean sameClient : List.of(false, true)) {
-        Operation largeGet =
-            new ClientOperations(sameClient ? client : otherClient, largeRows).createGet("get");
-        var background = largeGet.repeatInBackground(settings.duration());
-        measureCalls(
-            new ClientOperations(client, smallRows)
-                .createGet(sameClient ? "get_beside_own_1m" : "get_beside_1m"),
-            SMALL_VALUE_BYTES);
-        background.join();
-      }
+      var smallReads = new ClientOperations(client, smallRows);
+      var ownLargeReads = new ClientOperations(client, largeRows);
+      measureCalls(smallReads.createGet("get_alone"), SMALL_VALUE_BYTES);
+      measureBeside(
+          smallReads.createGet("get_beside_1m"),
+          new ClientOperations(otherClient, largeRows).createGet("get"));
+      measureBeside(smallReads.createGet("get_beside_own_1m"), ownLargeReads.createGet("get"));
+      measureBeside(
+          smallReads.createGet("get_beside_own_4x1m"),
+          ownLargeReads.createAsyncGet("get_async", largeRows::drawUniformId));
     }
+  }
+
+  private void measureBeside(Operation smallRead, Operation largeRead) {
+    var background = largeRead.repeatInBackground(settings.duration());
+    measureCalls(smallRead, SMALL_VALUE_BYTES);
+    background.join();
   }
 
   private Dataset commitRows(String label, int rowCount, int valueBytes) {
