@@ -12,7 +12,7 @@ import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.gateway.command.ClusterClient;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /** One session of the Java client's engine, which all connections of a gateway share. */
 public final class EngineClient implements ClusterClient {
@@ -31,13 +31,9 @@ public final class EngineClient implements ClusterClient {
   }
 
   @Override
-  public @Nullable Answer readNearCache(Key key, ReadRequirement requirement) {
-    return engine.readNearCache(session, key, requirement);
-  }
-
-  @Override
-  public void prefetchKeys(List<Key> keys) {
-    engine.prefetchKeys(session, keys);
+  public int readNearCache(
+      List<Key> keys, ReadRequirement requirement, Predicate<Answer> consumer) {
+    return engine.readNearCache(session, keys, requirement, consumer);
   }
 
   @Override

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** A client over an in-memory table. While it is paused, the test completes calls in any order. */
 final class ScriptedClient implements ClusterClient {
@@ -74,10 +75,19 @@ final class ScriptedClient implements ClusterClient {
   }
 
   @Override
-  public Answer readNearCache(Key key, ReadRequirement requirement) {
-    return nearCacheKeys.contains(key) && requirement.minimum().historyId() == historyId
-        ? findRow(key)
-        : null;
+  public int readNearCache(
+      List<Key> keys, ReadRequirement requirement, Predicate<Answer> consumer) {
+    int count = 0;
+    for (Key key : keys) {
+      if (!nearCacheKeys.contains(key) || requirement.minimum().historyId() != historyId) {
+        break;
+      }
+      count++;
+      if (!consumer.test(findRow(key))) {
+        break;
+      }
+    }
+    return count;
   }
 
   @Override

@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 
 /**
  * A gateway connection has no internal error, releases its buffers, and makes the same calls
@@ -116,11 +117,21 @@ record GatewayTarget(BiConsumer<ConnectionRegistry, Channel> initializer, List<S
 
     @Override
     public void read(Key key, ReadRequirement requirement, ReadCallback callback) {
-      callback.onAnswer(readNearCache(key, requirement), 0);
+      callback.onAnswer(recordRead(key, requirement), 0);
     }
 
     @Override
-    public Answer readNearCache(Key key, ReadRequirement requirement) {
+    public int readNearCache(
+        List<Key> keys, ReadRequirement requirement, Predicate<Answer> consumer) {
+      for (int index = 0; index < keys.size(); index++) {
+        if (!consumer.test(recordRead(keys.get(index), requirement))) {
+          return index + 1;
+        }
+      }
+      return keys.size();
+    }
+
+    private Answer recordRead(Key key, ReadRequirement requirement) {
       calls.add(Arrays.toString(key.getBytes()) + requirement);
       return new Answer(1, key.getBytes(), 1, 1, 1);
     }

@@ -13,6 +13,7 @@ import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.runtime.NodeContext;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -116,23 +117,36 @@ public final class ClientEngine {
         components.createRead(session, key, requirement, nowNanos, callback));
   }
 
-  /** Returns a near-cache answer that passes the freshness rule, or null. Calls no other node. */
-  public @Nullable Answer readNearCache(
-      SessionState session, Key key, ReadRequirement requirement) {
-    long nowNanos = components.clock.readNanos();
-    Answer answer = components.findNearAnswer(key, requirement, nowNanos);
-    if (answer == null) {
-      return null;
+  /**
+   * Passes the near-cache answers of a few {@code keys} to {@code consumer}, until one has none
+   * that passes the freshness rule or the consumer returns false. The clocks are read once, so the
+   * consumer must not block. Call it on the event loop.
+   *
+   * @return the number of answers passed
+   */
+  public int readNearCache(
+      SessionState session,
+      List<Key> keys,
+      ReadRequirement requirement,
+      Predicate<Answer> consumer) {
+    if (keys.size() > 1) {
+      prefetcher.prefetchKeys(session, keys);
     }
-    long ageNanos =
-        components.acceptNearAnswer(
-            session, key, answer, requirement, nowNanos, components.clock.readWallMillis());
-    return ageNanos == FreshnessRule.REJECTED ? null : answer;
-  }
-
-  /** Speeds up the near-cache reads of {@code keys} that follow. Call it on the event loop. */
-  public void prefetchKeys(SessionState session, List<Key> keys) {
-    prefetcher.prefetchKeys(session, keys);
+    long nowNanos = components.clock.readNanos();
+    long nowWallMillis = components.clock.readWallMillis();
+    for (int index = 0; index < keys.size(); index++) {
+      Key key = keys.get(index);
+      Answer answer = components.findNearAnswer(key, requirement, nowNanos);
+      if (answer == null
+          || components.acceptNearAnswer(session, key, answer, requirement, nowNanos, nowWallMillis)
+              == FreshnessRule.REJECTED) {
+        return index;
+      }
+      if (!consumer.test(answer)) {
+        return index + 1;
+      }
+    }
+    return keys.size();
   }
 
   /** Reads several keys, and delivers an outcome for each, in order. */

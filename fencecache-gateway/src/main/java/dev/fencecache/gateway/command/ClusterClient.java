@@ -9,7 +9,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * The calls of the Java client that the gateway makes, all in one session. Every decision about
@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 public interface ClusterClient {
   void read(Key key, ReadRequirement requirement, ReadCallback callback);
 
-  /** Returns the answer of a {@link #read} that needs no other node, or null. */
-  @Nullable Answer readNearCache(Key key, ReadRequirement requirement);
-
-  /** Hints that {@code keys} are about to be read. */
-  default void prefetchKeys(List<Key> keys) {}
+  /**
+   * Passes the answers of the leading {@code keys} that need no other node to {@code consumer},
+   * until it returns false. Returns their count.
+   */
+  int readNearCache(List<Key> keys, ReadRequirement requirement, Predicate<Answer> consumer);
 
   void commit(Transaction transaction, ResultCallback<Receipt> callback);
 

@@ -6,7 +6,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import java.util.ArrayDeque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 
 /**
  * Runs one connection's commands so that they take effect, and are answered, in the order sent.
@@ -49,26 +49,25 @@ public final class CommandQueue {
     advance();
   }
 
-  /** Hints that plain reads of {@code keys} follow. */
-  public void prefetchKeys(List<Key> keys) {
-    client.prefetchKeys(keys);
-  }
-
   /**
-   * Returns the answer of a plain read if it is a near-cache hit and no earlier reply is pending.
-   * The caller writes it at once, so it needs no command and no second check.
+   * Answers the plain reads of the leading {@code keys} that are near-cache hits, if no earlier
+   * reply is pending, and returns their count. Each is written at once, so it needs no command and
+   * no second check.
    */
-  public @Nullable Answer tryReadNow(Key key) {
+  public int tryReadNow(List<Key> keys, Consumer<Answer> replyWriter) {
     ReadRequirement requirement = floor.findRequirement();
-    Answer answer =
-        requirement != null && isEmpty() && output.isWritable()
-            ? client.readNearCache(key, requirement)
-            : null;
-    if (answer != null) {
-      floor.observePosition(answer.historyId(), answer.validFrom());
-      replyCount++;
+    if (keys.isEmpty() || requirement == null || !isEmpty() || !output.isWritable()) {
+      return 0;
     }
-    return answer;
+    return client.readNearCache(
+        keys,
+        requirement,
+        answer -> {
+          floor.observePosition(answer.historyId(), answer.validFrom());
+          replyCount++;
+          replyWriter.accept(answer);
+          return output.isWritable();
+        });
   }
 
   /** Writes the replies that are ready and starts the commands that can start. */

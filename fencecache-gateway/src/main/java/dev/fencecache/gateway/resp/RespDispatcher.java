@@ -1,7 +1,6 @@
 package dev.fencecache.gateway.resp;
 
 import dev.fencecache.client.exception.FenceCacheException;
-import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.gateway.command.Command;
@@ -68,16 +67,9 @@ final class RespDispatcher {
    * Serves consecutive {@code GET} commands, with less work per hit than {@link #dispatchRequest}.
    */
   void dispatchGets(List<Key> keys) {
-    if (keys.size() > 1) {
-      queue.prefetchKeys(keys);
-    }
-    for (Key key : keys) {
-      Answer answer = queue.tryReadNow(key);
-      if (answer == null) {
-        enqueueOperation(DataCommands.createGet(key));
-      } else {
-        writer.writeBulkString(answer.value());
-      }
+    int hitCount = queue.tryReadNow(keys, answer -> writer.writeBulkString(answer.value()));
+    for (int index = hitCount; index < keys.size(); index++) {
+      enqueueOperation(DataCommands.createGet(keys.get(index)));
     }
   }
 
