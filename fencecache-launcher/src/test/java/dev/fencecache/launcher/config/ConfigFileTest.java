@@ -57,6 +57,17 @@ class ConfigFileTest {
   }
 
   @Test
+  void dividesTheProcessorsAmongTheNodesOfACacheHost() throws IOException {
+    var ports = List.of(7, 8).iterator();
+    ClusterConfig config =
+        readConfig(MINIMAL_CONFIG)
+            .withMember(MemberConfig.create("cache-1", Role.CACHE, "localhost", ports));
+
+    assertThat(List.of(1, 8, 64)).map(config::computeCacheThreads).containsExactly(1, 4, 8);
+    assertThat(config.toBuilder().cacheThreads(3).build().computeCacheThreads(1)).isEqualTo(3);
+  }
+
+  @Test
   void enablesTlsAndAuthenticationBeyondLoopbackByDefault() throws IOException {
     ClusterConfig config = readConfig(MINIMAL_CONFIG.replace("localhost", "relay.example"));
 

@@ -22,6 +22,9 @@ final class HitReader {
   private final EntryPrefetcher prefetcher;
   private final Counter hitCounter;
 
+  /** Keeps the compiler from removing the loads that prefetch each slot's stream. */
+  long checksum;
+
   HitReader(NodeContext context, CacheState state, GapRepairer repairer, PeerRefill refill) {
     this.state = state;
     this.repairer = repairer;
@@ -83,6 +86,7 @@ final class HitReader {
         break;
       }
       prefetcher.addKey(get.key());
+      checksum += state.getAppliedPosition(get.slot());
     }
     prefetcher.loadEntries();
   }

@@ -8,7 +8,7 @@ import dev.fencecache.core.data.Key;
  * changes nothing in the store. Not thread-safe.
  */
 public final class EntryPrefetcher {
-  private static final int MAX_KEY_COUNT = 16;
+  private static final int MAX_KEY_COUNT = 32;
 
   /** Beyond this length the hardware prefetcher keeps up with the copy. */
   private static final int MAX_PREFETCH_BYTES = 1536;
@@ -46,11 +46,10 @@ public final class EntryPrefetcher {
       int slot = Key.computeSlot(hash);
       int cellIndex = index.findCell(slot, EntryIndex.computeTag(hash), EntryIndex.NO_CELL);
       if (cellIndex != EntryIndex.NO_CELL) {
-        addresses[entryCount++] = index.getAddress(slot, cellIndex);
+        long address = index.getAddress(slot, cellIndex);
+        addresses[entryCount++] = address;
+        sum += records.getSize(address);
       }
-    }
-    for (int entryIndex = 0; entryIndex < entryCount; entryIndex++) {
-      sum += records.getSize(addresses[entryIndex]);
     }
     for (int entryIndex = 0; entryIndex < entryCount; entryIndex++) {
       long address = addresses[entryIndex];
