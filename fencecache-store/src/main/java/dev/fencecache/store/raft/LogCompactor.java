@@ -99,7 +99,8 @@ final class LogCompactor {
     }
     compacting = true;
     snapshotDue = false;
-    nextSnapshotAtNanos = nowNanos + settings.minSnapshotInterval().toNanos();
+    nextSnapshotAtNanos =
+        nowNanos + (long) (thresholdFactor * (double) settings.minSnapshotInterval().toNanos());
     logBytesSinceSnapshot.set(0);
     Snapshot snapshot = member.openSnapshot(true);
     SnapshotFile file = directory.resolveSnapshot(entry.getTerm(), entry.getIndex());

@@ -22,6 +22,10 @@ final class RowTable {
   private final long[][] tables = new long[Key.SLOT_COUNT][2];
   private final int[] tableSizes = new int[Key.SLOT_COUNT];
   private final List<View> views = new ArrayList<>();
+
+  /** Keeps the compiler from removing the loads that prefetch. */
+  private final int[] prefetchResult = new int[1];
+
   private long rowCount;
 
   /** Returns the number of rows, tombstones included. */
@@ -42,6 +46,29 @@ final class RowTable {
     long[] table = tables[key.getSlot()];
     long element = table[findIndex(table, key)];
     return element == EMPTY ? null : getRow(element);
+  }
+
+  /**
+   * Loads the rows of {@code keys} into the processor's cache. The misses of these short loops
+   * overlap, which those of successive writes do not.
+   */
+  void prefetchRows(List<Key> keys) {
+    long[] elements = new long[keys.size()];
+    for (int i = 0; i < elements.length; i++) {
+      Key key = keys.get(i);
+      long[] table = tables[key.getSlot()];
+      elements[i] = table[key.hashCode() & (table.length - 1)];
+    }
+    for (int i = 0; i < elements.length; i++) {
+      Key key = keys.get(i);
+      long[] table = tables[key.getSlot()];
+      for (int index = key.hashCode() + 1;
+          elements[i] != EMPTY && (elements[i] & ~ADDRESS_MASK) != computeHashBits(key);
+          index++) {
+        elements[i] = table[index & (table.length - 1)];
+      }
+    }
+    prefetchElements(elements);
   }
 
   /**
@@ -91,6 +118,14 @@ final class RowTable {
   View openView(long position) {
     views.add(new View(position));
     return views.getLast();
+  }
+
+  private void prefetchElements(long[] elements) {
+    int lengthSum = 0;
+    for (long element : elements) {
+      lengthSum += element == EMPTY ? 0 : getRow(element).length();
+    }
+    prefetchResult[0] = lengthSum;
   }
 
   private void saveForViews(int slot, long address) {
@@ -182,6 +217,7 @@ final class RowTable {
 
     /** Passes each row of the next slot to {@code rowHandler}, which must not retain it. */
     void readSlot(Consumer<Row> rowHandler) {
+      prefetchElements(tables[nextSlot]);
       for (long element : tables[nextSlot]) {
         if (element != EMPTY) {
           Row row = getRow(element);

@@ -13,6 +13,7 @@ import dev.fencecache.core.outbox.Outbox;
 import dev.fencecache.core.outbox.RecordQueue;
 import dev.fencecache.store.state.LogEntry.EncodedTransaction;
 import dev.fencecache.store.state.LogEntry.EncodedWrite;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -112,7 +113,7 @@ public final class StoreState {
 
   /** Applies a committed entry on a group member, reporting each transaction's outcome in order. */
   public AppliedEntry applyEntry(LogEntry entry, Consumer<Outcome> outcomeHandler) {
-    List<EncodedTransaction> transactions = entry.decodeTransactions();
+    List<EncodedTransaction> transactions = decodeAndPrefetch(entry);
     if (historyId == LogPosition.NO_HISTORY) {
       historyId = entry.getHistoryId();
     } else if (!transactions.isEmpty() && entry.getHistoryId() != historyId) {
@@ -136,7 +137,7 @@ public final class StoreState {
   /** Repeats the group's decisions on a replica, which keeps no request ids. */
   public void replayEntry(AppliedEntry applied) {
     Limits.checkRange("after", applied.after(), position, position);
-    List<EncodedTransaction> transactions = applied.entry().decodeTransactions();
+    List<EncodedTransaction> transactions = decodeAndPrefetch(applied.entry());
     truncateThrough(applied.entry().getTruncateThrough());
     for (int i = 0; i < transactions.size(); i++) {
       if (!applied.skippedTransactions().get(i)) {
@@ -157,6 +158,18 @@ public final class StoreState {
             outbox.copySlotCounts());
     RecordQueue requestRecords = includeRequestIds ? requests.createView() : new RecordQueue();
     return new Snapshot(header, rows, outbox.createView(), requestRecords);
+  }
+
+  private List<EncodedTransaction> decodeAndPrefetch(LogEntry entry) {
+    List<EncodedTransaction> transactions = entry.decodeTransactions();
+    var keys = new ArrayList<Key>(transactions.size());
+    for (EncodedTransaction transaction : transactions) {
+      for (EncodedWrite write : transaction.writes()) {
+        keys.add(write.key());
+      }
+    }
+    rows.prefetchRows(keys);
+    return transactions;
   }
 
   private Outcome applyTransaction(LogEntry entry, EncodedTransaction transaction) {
