@@ -241,6 +241,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
    * processes far outnumber processors; see journal/one-machine.md. Thread-safe.
    */
   public void enablePacing(Duration interval, double minEventsPerPoll) {
+    execute(connections.getSlicePolicy()::disableSlicing);
     execute(() -> eventLoop.enablePacing(interval, minEventsPerPoll));
   }
 

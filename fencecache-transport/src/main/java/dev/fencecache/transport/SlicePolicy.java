@@ -14,9 +14,15 @@ final class SlicePolicy {
 
   private boolean hasNewSmallHit;
   private long windowEndNanos;
+  private boolean disabled;
 
   SlicePolicy(long nowNanos) {
     windowEndNanos = nowNanos;
+  }
+
+  /** For a paced loop, where each slice would wait for the next poll. */
+  void disableSlicing() {
+    disabled = true;
   }
 
   void recordSmallHit() {
@@ -28,6 +34,6 @@ final class SlicePolicy {
       hasNewSmallHit = false;
       windowEndNanos = nowNanos + SMALL_HIT_WINDOW_NANOS;
     }
-    return valueBytes > 2 * SLICE_BYTES && nowNanos - windowEndNanos < 0;
+    return !disabled && valueBytes > 2 * SLICE_BYTES && nowNanos - windowEndNanos < 0;
   }
 }

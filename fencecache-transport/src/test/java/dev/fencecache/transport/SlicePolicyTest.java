@@ -8,6 +8,16 @@ import org.junit.jupiter.api.Test;
 
 class SlicePolicyTest {
   @Test
+  void neverSlicesOnceDisabled() {
+    var policy = new SlicePolicy(0);
+    policy.disableSlicing();
+
+    policy.recordSmallHit();
+
+    assertThat(policy.shouldSlice(Limits.MAX_VALUE_BYTES, 1)).isFalse();
+  }
+
+  @Test
   void slicesOnlyLargeValuesAndOnlyBesideSmallHits() {
     var policy = new SlicePolicy(0);
     assertThat(policy.shouldSlice(Limits.MAX_VALUE_BYTES, 0)).isFalse();
