@@ -12,7 +12,7 @@ final class OverloadReuse {
   private static final long MAX_EXTENSION_NANOS = Duration.ofSeconds(3).toNanos();
   private static final int SLOW_DECREASES_PER_STEP = 8;
 
-  // The nodes are overloaded if, between two updates, this many reads are late and over 1% are.
+  // An interval between two updates is late if this many reads are late and over 1% are.
   private static final int MIN_LATE_COUNT = 50;
   private static final int READS_PER_LATE_READ = 100;
 
@@ -20,6 +20,7 @@ final class OverloadReuse {
   private long readCount;
   private long lateCount;
   private long extensionNanos;
+  private boolean previouslyLate;
 
   OverloadReuse(Duration minHedgeDelay) {
     lateNanos = 2 * minHedgeDelay.toNanos();
@@ -32,7 +33,10 @@ final class OverloadReuse {
 
   /** Returns the extension for the time until the next update, in nanoseconds. */
   long updateExtension(boolean streamLagging) {
-    boolean overloaded = lateCount >= Math.max(MIN_LATE_COUNT, readCount / READS_PER_LATE_READ);
+    boolean late = lateCount >= Math.max(MIN_LATE_COUNT, readCount / READS_PER_LATE_READ);
+    // One late interval can be a single pause.
+    boolean overloaded = late && previouslyLate;
+    previouslyLate = late;
     readCount = 0;
     lateCount = 0;
     long changeNanos =
