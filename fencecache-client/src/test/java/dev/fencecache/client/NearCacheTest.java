@@ -278,6 +278,22 @@ class NearCacheTest {
   }
 
   @Test
+  void reportsSampleOfHitsToTheKeysNode() {
+    startSteadyReads();
+    cluster.readText(client, "a");
+
+    for (int index = 0; index < 100 * CacheMessage.ReadSample.READ_COUNT; index++) {
+      assertThat(client.getAsync("a")).isDone();
+      cluster.network.runFor(Duration.ofNanos(1000));
+    }
+    cluster.advanceMillis(200);
+
+    assertThat(cluster.getOwner("a", 0).listReceived(CacheMessage.ReadSample.class))
+        .filteredOn(sample -> sample.key().toString().equals("a"))
+        .hasSizeBetween(70, 130);
+  }
+
+  @Test
   void skipsLargeBacklogWithoutExtendingEntriesAcrossIt() {
     startSteadyReads();
     writeOtherKey(1000, 1);

@@ -95,7 +95,7 @@ final class EngineComponents {
     long ageNanos =
         rule.accept(session, key, answer, requirement, null, null, nowNanos, nowWallMillis);
     if (ageNanos != FreshnessRule.REJECTED) {
-      nearHitReporter.recordHit(key);
+      nearHitReporter.recordHit(key, nowNanos);
     }
     return ageNanos;
   }

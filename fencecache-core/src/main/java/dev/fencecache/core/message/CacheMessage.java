@@ -66,7 +66,7 @@ public sealed interface CacheMessage extends Message {
 
   /** One of every {@link #READ_COUNT} reads that a client answered itself. One-way. */
   record ReadSample(Key key) implements CacheMessage, ReaderMessage {
-    /** A prime, so that a repeating sequence of keys is sampled evenly. */
+
     public static final int READ_COUNT = 1021;
   }
 

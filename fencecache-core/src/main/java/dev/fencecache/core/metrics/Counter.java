@@ -1,10 +1,10 @@
 package dev.fencecache.core.metrics;
 
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
 
 /** A monotonic count. Thread-safe. */
 public final class Counter {
-  private final AtomicLong count = new AtomicLong();
+  private final LongAdder count = new LongAdder();
 
   Counter() {}
 
@@ -12,15 +12,11 @@ public final class Counter {
     add(1);
   }
 
-  public long incrementAndGet() {
-    return count.incrementAndGet();
-  }
-
   public void add(long amount) {
-    count.addAndGet(amount);
+    count.add(amount);
   }
 
   public long getCount() {
-    return count.get();
+    return count.sum();
   }
 }
