@@ -90,8 +90,9 @@ abstract class OriginRead extends DeadlineQueue.Entry {
       fail(RequestError.of(ErrorCode.UNAVAILABLE, "no origin replied"));
     } else if (primaryRefused
         && overloadError != null
-        && triedReplicas.stream().noneMatch(replica -> replica.peer.isReachable())) {
-      // A refusal does not wait for replicas that do not even answer pings.
+        && triedReplicas.stream()
+            .noneMatch(replica -> replica.peer.hasRepliedSince(nowNanos - CHECK_INTERVAL_NANOS))) {
+      // A refusal does not wait for replicas that have gone silent.
       fail(overloadError);
     } else {
       engine.deadlines.schedule(this, nowNanos + CHECK_INTERVAL_NANOS);

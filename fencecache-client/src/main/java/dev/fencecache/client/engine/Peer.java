@@ -77,6 +77,10 @@ final class Peer implements ConnectionHandler {
     return isConnected() && !health.isUnreachable();
   }
 
+  boolean hasRepliedSince(long timeNanos) {
+    return repliedAtNanos - timeNanos > 0;
+  }
+
   void checkHealth() {
     if (connected) {
       health.checkPeer();
