@@ -57,6 +57,7 @@ final class CacheAsideClient implements SystemClient {
   private final Map<Key, CompletableFuture<byte[]>> loads = new HashMap<>();
   private final Counter hitCounter;
   private final Counter missCounter;
+  private final Counter originAnswerCounter;
 
   CacheAsideClient(
       NettyRuntime runtime,
@@ -84,6 +85,7 @@ final class CacheAsideClient implements SystemClient {
                     .toList());
     hitCounter = runtime.getMetrics().getCounter("reads_total", "result", "hit");
     missCounter = runtime.getMetrics().getCounter("reads_total", "result", "miss");
+    originAnswerCounter = runtime.getMetrics().getCounter("returned_origin_answers_total");
   }
 
   @Override
@@ -183,6 +185,7 @@ final class CacheAsideClient implements SystemClient {
     return load.whenComplete(
         (entry, error) -> {
           loads.remove(key, load);
+          originAnswerCounter.add(error == null ? 1 : 0);
           miss.filler().accept(entry);
         });
   }
