@@ -61,6 +61,27 @@ class CleanupIT extends PostgresFixture {
   }
 
   @Test
+  void collectsTombstoneAfterBulkReloadOfDeletedRows() throws SQLException {
+    String insertSql = "INSERT INTO product SELECT generate_series(3, 60000)";
+    runSql(insertSql);
+    runSql("BEGIN; DELETE FROM product WHERE id > 2; " + insertSql + "; COMMIT");
+    String sweepCountSql = "SELECT count(sweep_after_key) FROM fencecache.cached_table";
+    origin.probe();
+    TestOrigin.waitUntil(() -> queryLong(connection, sweepCountSql) == 0);
+    long version = origin.read("product:10").version();
+
+    runSql("DELETE FROM product WHERE id = 9999");
+
+    TestOrigin.waitUntil(
+        () ->
+            queryLong(
+                    connection,
+                    "SELECT count(*) FROM fencecache.key_version WHERE key = 'product:9999'")
+                == 0);
+    assertThat(origin.read("product:10").version()).isEqualTo(version);
+  }
+
+  @Test
   void keepsRecordOfTransactionThatOutlivesCheckpoint() throws SQLException {
     LogPosition start = origin.probe();
     Connection longTransaction = beginTransaction("DELETE FROM product WHERE id = 1");

@@ -33,6 +33,7 @@ DECLARE
   checkpoint_snapshot pg_snapshot;
   swept_keys text[];
   tombstone_keys text[];
+  cleared_row_count integer;
   deleted_row_count integer;
 BEGIN
   SELECT * INTO cached FROM fencecache.cached_table t
@@ -61,10 +62,20 @@ BEGIN
       cached.schema_name, cached.table_name, cached.key_column, cached.key_type)
     USING swept_keys || tombstone_keys, length(prefix) + 1, checkpoint_snapshot;
     GET DIAGNOSTICS deleted_row_count = ROW_COUNT;
+    -- An unrecorded insert leaves a tombstone beside its row, which would fill every later chunk.
+    EXECUTE format(
+      'UPDATE fencecache.key_version SET is_deleted = false WHERE key = ANY (ARRAY(
+         SELECT key FROM fencecache.key_version v
+          WHERE key = ANY ($1) AND is_deleted AND fencecache.is_sequenced(transaction_id, $3)
+            AND EXISTS (SELECT FROM %I.%I t WHERE t.%I = substr(v.key, $2)::%s OFFSET 0)
+            FOR UPDATE SKIP LOCKED))',
+      cached.schema_name, cached.table_name, cached.key_column, cached.key_type)
+    USING tombstone_keys, length(prefix) + 1, checkpoint_snapshot;
+    GET DIAGNOSTICS cleared_row_count = ROW_COUNT;
   END IF;
   UPDATE fencecache.cached_table SET sweep_after_key = swept_keys[chunk_size]
    WHERE key_prefix = prefix AND sweep_after_key IS NOT NULL
      AND version_offset = cached.version_offset;
   RETURN cardinality(swept_keys) = chunk_size
-      OR (cardinality(tombstone_keys) = chunk_size AND deleted_row_count > 0);
+      OR (cardinality(tombstone_keys) = chunk_size AND deleted_row_count + cleared_row_count > 0);
 END $$;
