@@ -65,6 +65,8 @@ public final class LocalServer implements AutoCloseable {
         "--auth=scram-sha-256",
         "--encoding=UTF8",
         "--no-locale",
+        // A new server has no WAL segments to recycle, and commits wait while it creates one.
+        "--wal-segsize=2",
         "--no-sync");
     Files.write(
         server.directory.resolve("data/postgresql.conf"),

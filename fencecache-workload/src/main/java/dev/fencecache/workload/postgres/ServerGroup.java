@@ -58,6 +58,8 @@ final class ServerGroup implements AutoCloseable {
       servers.getLast().start();
       // Real standbys have their own disks. Here, their flushes would delay the primary's.
       servers.getLast().changeSetting("fsync", "off");
+      // All of them would zero-fill their next WAL segment at the same moment.
+      servers.getLast().changeSetting("wal_init_zero", "off");
     }
     // Otherwise the kernel would write the copies back during the first measurements.
     servers.forEach(server -> server.runProgram("initdb", "--sync-only"));
