@@ -239,6 +239,7 @@ class SqlActor(Actor):
     def __init__(self, name: str, record: Record, postgres: Postgres) -> None:
         super().__init__(name, record)
         self.postgres = postgres
+        self.first_bulk_id = 1_000_000 * self.random.randrange(1, 2000)
 
     def run_step(self) -> None:
         call = self.create_commit(self.random.choice([1, 3]), {})
@@ -250,7 +251,8 @@ class SqlActor(Actor):
             ("SET LOCAL synchronous_commit = off; COMMIT", "INDETERMINATE"),
         ]
         ((ending, call.error),) = self.random.choices(endings, [70, 2, 8, 20])
-        sql = "; ".join(["BEGIN", *map(self.format_statement, call.writes), ending])
+        statements = [*self.list_bulk_statements(), *map(self.format_statement, call.writes)]
+        sql = "; ".join(["BEGIN", *statements, ending])
         self.record_call(call)
         call.interface, call.start = "sql", time.monotonic()
         try:
@@ -258,6 +260,15 @@ class SqlActor(Actor):
         except subprocess.SubprocessError:
             call.error = "INDETERMINATE"
         call.end = time.monotonic()
+
+    def list_bulk_statements(self) -> list[str]:
+        """Writes `bulk_row_count` rows that nobody reads."""
+        row_count = self.postgres.bulk_row_count
+        sql = (
+            f"INSERT INTO product SELECT {self.first_bulk_id} + generate_series(1, {row_count})"
+            " ON CONFLICT (id) DO UPDATE SET body = random()"
+        )
+        return [sql] if row_count else []
 
     @staticmethod
     def format_statement(write: Write) -> str:

@@ -63,6 +63,7 @@ class FaultInjector:
             "restart_postgres": lambda: postgres.restart_server("primary", "fast"),
             "crash_postgres": lambda: self.change_history(postgres.crash_primary),
             "promote_standby": lambda: self.change_history(postgres.promote_standby),
+            "bulk_write": lambda: self.write_in_bulk(postgres),
             "disable_trigger": lambda: self.disable_trigger(postgres),
         }
 
@@ -202,6 +203,14 @@ class FaultInjector:
             }
             with self.inject_faults(faults):
                 time.sleep(FAULT_DURATION_S)
+
+    def write_in_bulk(self, postgres: Postgres) -> None:
+        """Each plain SQL transaction is so large that the trigger skips its last writes."""
+        self.record.versions_raised_at = min(self.record.versions_raised_at, time.monotonic())
+        postgres.bulk_row_count = 70_000
+        time.sleep(2 * FAULT_DURATION_S)
+        postgres.bulk_row_count = 0
+        time.sleep(FAULT_DURATION_S)
 
     def disable_trigger(self, postgres: Postgres) -> None:
         """Plain SQL writes continue, and cause no invalidation."""

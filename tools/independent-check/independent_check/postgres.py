@@ -34,6 +34,7 @@ class Postgres:
         self.directory = Path(tempfile.mkdtemp(prefix="independent-check-"))
         self.ports = {name: find_free_port() for name in ["primary", *APPLY_DELAYS]}
         self.primary = "primary"
+        self.bulk_row_count = 0
         # PostgreSQL refuses to run as root.
         self.system_user = "nobody" if os.geteuid() == 0 else None
         if self.system_user:
