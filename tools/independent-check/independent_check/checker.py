@@ -75,8 +75,10 @@ class Checker:
     def apply_replies(self, history: History, calls: list[Call]) -> None:
         """Sets commit times and versions. A write with two versions has committed twice."""
 
-        def apply_reply(call: Call, state: State, version: int | None) -> None:
+        def apply_reply(call: Call, key: str, state: State, version: int | None) -> None:
             state.transaction.committed_by = min(state.transaction.committed_by, call.end)
+            if version:
+                history.states_by_version[key, version] = state
             if call.end > self.record.versions_raised_at:
                 return
             if state.version is None:
@@ -92,11 +94,11 @@ class Checker:
                 state = history.states[call.transaction_id, write.key]
                 # A repeated receipt can name a version of the previous history.
                 has_version = call.versions and state.transaction.start > history.start
-                apply_reply(call, state, call.versions[index] if has_version else None)
+                apply_reply(call, write.key, state, call.versions[index] if has_version else None)
             for answer in call.answers:
                 if answer.body is not None:
                     for state in history.find_states(answer.key, answer.body, call.end):
-                        apply_reply(call, state, answer.version)
+                        apply_reply(call, answer.key, state, answer.version)
         history.index_commits()
 
     def check_writes(self, history: History) -> None:
@@ -104,9 +106,15 @@ class Checker:
             call = transaction.attempts[0]
             for write in call.writes:
                 state = history.states[call.transaction_id, write.key]
-                if state.version is None or transaction.start < history.start:
+                if transaction.start < history.start:
                     continue
                 floor = history.commit_timelines[write.key].get_floor_before(transaction.start)
+                if state.version is None:
+                    expected = history.states_by_version.get((write.key, write.expected_version))
+                    if expected and transaction.committed_by < math.inf:
+                        holds = expected.meets_floor(floor)
+                        self.check_promise("condition_holds", holds, call, write)
+                    continue
                 self.check_promise(
                     "versions_rise", state.version > floor.version, call, write, floor
                 )

@@ -82,6 +82,8 @@ class History:
         self.states: dict[tuple[str, str], State] = {}
         self.states_by_key: dict[str, list[State]] = defaultdict(list)
         self.states_by_body: dict[tuple[str, str | None], list[State]] = defaultdict(list)
+        # A state has several versions if they were raised while it was current.
+        self.states_by_version: dict[tuple[str, int | None], State] = {}
         self.commit_timelines: dict[str, FloorTimeline] = defaultdict(FloorTimeline)
         self.initial_state = State(Transaction([], -math.inf, -math.inf), None)
 

@@ -144,6 +144,12 @@ class CheckerTest(unittest.TestCase):
             self.add_commit(11, "next", 3, writes=[Write(KEY, "next", expected_version)])
             self.assert_violations("condition_holds")
 
+    def test_condition_is_ignored_after_versions_were_raised(self) -> None:
+        self.record.versions_raised_at = 5
+        self.add_call(6, keys=[KEY], answers=[Answer(KEY, "old", 101)])
+        self.add_commit(11, "next", 103, writes=[Write(KEY, "next", 101)])
+        self.assert_violations("condition_holds")
+
     def test_concurrent_conditional_writes_both_commit(self) -> None:
         self.add_commit(11, "first", 3, writes=[Write(KEY, "first", 2)])
         self.assert_violations()
