@@ -26,15 +26,9 @@ for 2 s, so it knows which commits PostgreSQL must keep and which it loses.
 | A history change during a connection's opening probe failed every pipelined read. | Once in four changes | The probe is repeated (`PipelineTest.historyChangeDuringOpeningProbeFailsNoRead`). |
 | A Java commit in flight consumed the session's one report and threw only "outcome unknown". | Two sessions in one crash never failed. | The next call reports the change. |
 | PostgreSQL reused versions after a promotion, so an old `If-Match` could match another value. | One key had versions 1005 and 1114, and then 994. | A new history raises all versions. |
-
-**Not fixed.** A rolling restart fails reads on PostgreSQL, whose primary has a single origin: 26 reads
-at a load average of 100 on 32 CPUs, when the origin took 3.3 s to return, and 341 at about 250. The check
-still reports it. On a quieter machine no read failed. A second origin that takes over would remove it.
-
-**Not fixed.** The store committed nothing for 6.35 s when its leader was killed 0.3 s after the previous
-leader resumed from a pause; 295 calls were refused and no answer was wrong. The resumed member logged
-Ratis's "Failed to step down" 5.0 s after resuming, so it probably could not vote until then. Seen once, with
-`--phases pause_primary kill_primary` as part of a longer run.
+| A rolling restart failed reads on PostgreSQL, whose primary had a single origin. | 26 reads at a load average of 100 on 32 CPUs, and 341 at about 250 | A backup origin takes over (`BackupOriginIT`). |
+| The store elected no leader for 5 s if its leader was killed just after the previous one resumed from a pause. | No commit for 6.35 s, seen once. The phase `kill_successor` then reproduced it with 7.16 s. | A deposed leader no longer blocks its own vote. The longest gap in that phase became 0.56 s. |
+| **P2 violated** if a standby was promoted and stopped between two checks. The review knew of this, and no phase covered it. | The new part `promotion`: 7,526 violations, up to 28.8 s stale | A refused connection is [no evidence](postgres-failover.md). |
 
 ## Does the checker detect real defects?
 
@@ -55,6 +49,11 @@ Mutants from `mutants/mutants.toml` were compiled into a copy of the jars and ru
 - It allowed a chain of tokens one `HISTORYCHANGED` per change. Each gateway connection that the chain
   uses also has its own one, if it was opened in the old history or has carried a token of it. The
   corrected rule still fails the three records in which the history defects above were found.
+- It assumed that the old history takes no commit once a promotion has ended. A replaced primary that keeps
+  running acknowledged commits for another 0.72 s, which the checker put in the new history, and it reported 295
+  violations. It now allows the documented 1 s, and finds none in that record. Checking every standby after each
+  commit would close that second, but would save no write that replication lag does not lose just the same.
+- It checked no condition once a table's versions had been raised, which every bulk write now does.
 - It aborted when `DB.TOKEN` was refused, which a gateway may do as for any read.
 - `./fencecache` rebuilds when a source file changes, so editing the checkout during a run breaks the run.
 

@@ -1,18 +1,40 @@
-# Review before the first release
+# Reviews
 
-A model that wrote none of the code read the Raft, transport, gateway and PostgreSQL code and the client's
-floors and near cache. It did not read the cache node, relay or origin, which the simulation covers.
+A model that wrote none of the code reviewed it twice. The first review read the Raft, transport, gateway and
+PostgreSQL code and the client's floors and near cache. The second also read the cache node, relay and origin,
+and then each later change.
 
-## Defects fixed
+## Defects that the first review found
 
 | Defect | How it was found | Fix |
 |---|---|---|
-| The old PostgreSQL primary took a refused connection as proof that a standby had not been promoted, even if it had not observed that standby for a long time. A smart shutdown also refuses connections while open sessions still commit. | Reading, and PostgreSQL's shutdown documentation | A refusal counts only if the checks had no gap of 3 s. `PromotionIT.refusesProbesIfStandbyStoppedWhileUnobserved` |
+| The old PostgreSQL primary took a refused connection as proof that a standby had not been promoted, even if it had not observed that standby for a long time. A smart shutdown also refuses connections while open sessions still commit. | Reading, and PostgreSQL's shutdown documentation | A refusal first counted only if the checks had no gap of 3 s, which left a hole. It [no longer counts](postgres-failover.md). |
 | A `PUT` with `Transfer-Encoding: gzip, chunked` committed the compressed bytes. Netty requires only that `chunked` comes last. | `HttpObjectDecoder` | 400. `HttpApiTest.commitsNothingOfBodyWithAnotherTransferCoding` |
 | A thread created while a starting cache node left idle priority could inherit that priority and keep it. | Reading | List the threads until none is new. `CpuSchedulingTest` |
 | A rolling restart stopped halfway if a member was briefly not serving between two restarts. | `OperationsIT` on a saturated machine | The majority check waits up to 10 s for running members. No test forces this timing. |
 | The peer benchmark's test needed Valkey or micromamba, and `scripts/test` installed neither. | Comparing the programs that tests start with those installed | Install Valkey, or skip that test with a message. |
 | The status page's test failed if the page was rendered while there was no primary. | A run on a saturated machine | It renders again, with the same assertions. |
+
+## Defects that the second review found
+
+It found no way for a cache node, relay or origin to give an unsound answer. The defects were in recovery,
+retries and cleanup, where the simulator's invariants were weakest.
+
+| Defect | Fix | Test |
+|---|---|---|
+| With a client timeout above 75 s, a commit was sent again after the database had forgotten its request id, and committed twice. | Resending stops before that. | `CommitTest.doesNotResendAfterDatabaseMayHaveForgottenRequestId` |
+| A cache node that restarted while every relay was down never served from its cache, and kept sending gap reads to the primary. | It starts a new stream from a heartbeat. | `FailureScenarioTest.nodeThatRestartsWhileEveryRelayIsDownServesFromCache` |
+| An origin published a new member list only once a relay read its outbox record. | It no longer waits for a relay. | `OriginTest.publishesMemberListWhileNoRelayReadsTheOutbox` |
+| A node subscribed to the member list once per connection, so one lost message left it with an old list. | The subscription is renewed every 2 s. | A new recovery invariant, which failed 4 of 400 seeds |
+| A replaced PostgreSQL primary refused probes, but acknowledged commits without limit. | Commits fail after 1 s without evidence. | `PromotionIT`, and the [independent check](independent-check.md) |
+| A probe could skip a standby whose exclusion had ended. | Each probe reads the exclusions itself. | The mutant `EXCLUSIONS_CACHED` |
+| A bulk reload left tombstones beside live rows, and the collector never got past the first 1,000 of them. | It clears them. | `CleanupIT.collectsTombstoneAfterBulkReloadOfDeletedRows` |
+| A lease sent a large value to each waiter on the connection for small ones, whose send buffer about 24 values of 1 MiB fill. | Waiters are sent to the other connection. | `LeaseTest.sendsValueAboveWaitersLimitOnlyIfItWasNotStored` |
+| The alert `StoreNearlyFull` could not fire at the default heap size, because the store refused writes below its threshold. | It uses the store's own limit. | `scripts/check-alerts`, `LocalCommandsIT.exportsTheMetricsThatAlertRulesUse` |
+| `init` put roles without a host list on 127.0.0.1, out of the other hosts' reach. | An error | `InitCommandTest.refusesRoleThatOtherHostsCannotReach` |
+
+None of 175 variants of import, configuration and workload files (encodings, line endings, quoting, truncation)
+was misread silently or caused a crash.
 
 ## Assumptions that held
 
@@ -22,14 +44,14 @@ floors and near cache. It did not read the cache node, relay or origin, which th
 | A request body cut off by a disconnect yields no last chunk, and so no commit. | `HttpObjectDecoder.decodeLast` |
 | A `+` in a key's path stays a `+`. | `QueryStringDecoder` |
 | By default, the flush index rises after `force`. | Ratis 3.3.1 `SegmentedRaftLogWorker`, `BufferedWriteChannel` |
+| A leader holds a write's share of its byte limit until it applies the entry or steps down, so `RecoveryPlan` replays only committed entries. | Ratis 3.3.1 `PendingRequests` |
 
 ## Open
 
-- A PostgreSQL standby that is promoted and also stopped within 3 s still counts as never promoted
-  ([Failover](../docs/postgres-failover.md)).
-- Ratis does not sync the directory after it creates or renames a log segment, and the store adds that sync
-  only for votes and snapshots. The store thus relies on the file system to persist a new file's name with
-  its first sync, which POSIX does not promise. No test covers a file system that does not.
+- The store syncs the log directory from `StateMachine.flush`, which Ratis skips when it closes a segment. If a
+  whole segment is written between two flushes, its name is synced only with the next one. That matters only on
+  a file system that does not persist a new file's name with its first sync.
+- `FenceTable.listFences` scans every fence to export one slot, and `LeaseTable.removeConnection` every lease.
 - In the gateway's `commit` mode, `DEL` counts the keys named, where Redis counts those that existed.
 - `OperationsIT` once found no reachable origin on a saturated machine, and this review put that down to CPU
   starvation. That was a wrong guess: replicas never learned a new member list, which has since been fixed.
