@@ -3,6 +3,7 @@ package dev.fencecache.cli;
 import dev.fencecache.cli.bench.BenchCoresCommand;
 import dev.fencecache.cli.bench.BenchOperationsCommand;
 import dev.fencecache.cli.bench.BenchPeersCommand;
+import dev.fencecache.cli.bench.BenchSocketsCommand;
 import dev.fencecache.cli.postgres.BenchPostgresCommand;
 import dev.fencecache.cli.store.BenchStoreCommand;
 import picocli.CommandLine.Command;
@@ -18,5 +19,6 @@ import picocli.CommandLine.Command;
       BenchStoreCommand.class,
       BenchPostgresCommand.class,
       BenchRelayCommand.class,
+      BenchSocketsCommand.class,
     })
 final class BenchCommand {}

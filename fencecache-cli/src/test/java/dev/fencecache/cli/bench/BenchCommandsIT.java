@@ -65,6 +65,12 @@ class BenchCommandsIT {
   }
 
   @Test
+  void reportsSocketCostAtEachDepth() {
+    assertThat(CommandResult.runCommand("bench", "sockets", "--batches=20").assertSuccess())
+        .contains("depth=1 client_us=", "depth=128 client_us=");
+  }
+
+  @Test
   void timesEveryInterfaceOverTls() {
     assertThat(
             CommandResult.runCommand(
