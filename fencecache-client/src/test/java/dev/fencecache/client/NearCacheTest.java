@@ -14,7 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NearCacheTest {
@@ -244,37 +243,6 @@ class NearCacheTest {
 
     assertThat(client.getAsync("row:999")).isCompleted();
     assertThat(client.getAsync("row:0")).isNotDone();
-  }
-
-  @ParameterizedTest
-  @CsvSource({"true, true", "true, false", "false, true"})
-  void reusesEntriesLongerOnlyWhileStreamLagsAndNodesAreLate(boolean lagging, boolean late) {
-    startSteadyReads();
-    var futures = new ArrayList<CompletableFuture<ReadResult>>();
-    cluster.database.putRow("too large", "v".repeat(MAX_BYTES / 4));
-    cluster
-        .network
-        .findProcess("client-1")
-        .scheduleRepeating(2_000_000, () -> futures.add(client.getAsync("too large")));
-    cluster.getNode("relay-1").maxPosition = lagging ? firstVersion : Long.MAX_VALUE;
-    cluster
-        .listNodes(Role.CACHE)
-        .forEach(node -> node.replyDelay = Duration.ofMillis(late ? 10 : 0));
-    FenceCacheClient writer = cluster.startClient();
-    cluster.advanceMillis(3000);
-    cluster.readText(client, "a");
-
-    cluster.commitText(writer, "a", "new");
-    cluster.advanceMillis(1000);
-    assertThat(cluster.readText(client, "a")).isEqualTo(lagging && late ? "old" : "new");
-    cluster.advanceMillis(2300);
-    assertThat(cluster.readText(client, "a")).isEqualTo("new");
-
-    cluster.getNode("relay-1").maxPosition = Long.MAX_VALUE;
-    cluster.advanceMillis(2000);
-    cluster.commitText(writer, "a", "newest");
-    cluster.advanceMillis(250);
-    assertThat(cluster.readText(client, "a")).isEqualTo("newest");
   }
 
   @Test

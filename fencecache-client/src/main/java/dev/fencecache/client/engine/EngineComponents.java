@@ -25,7 +25,6 @@ final class EngineComponents {
   final Revalidator revalidator = new Revalidator();
   final BypassReads bypassReads = new BypassReads();
   final LargeKeys largeKeys = new LargeKeys();
-  final OverloadReuse overloadReuse;
   final HedgeBudget hedgeBudget;
   final CacheUpdater cacheUpdater;
   final OperationScheduler readScheduler;
@@ -46,7 +45,6 @@ final class EngineComponents {
         new NearCache(
             context, prober, settings, new NearCacheRefresher(this, settings.nearCache()));
     router = new Router(context, deadlines, settings.minHedgeDelay());
-    overloadReuse = new OverloadReuse(settings.minHedgeDelay());
     hedgeBudget = new HedgeBudget(context.getMetrics());
     cacheUpdater = new CacheUpdater(clock, router);
     nearHitReporter = new NearHitReporter(context, router, counters.nearCacheHits);

@@ -39,7 +39,6 @@ final class NearCache {
 
   // Indexed by key hash. Keys that collide share the higher fence, so none is ever forgotten.
   private final long[] fences;
-  private volatile long overloadExtensionNanos;
   private long fenceFloor;
   private NearEntry.@Nullable StreamProgress stream;
   private long historyId = LogPosition.NO_HISTORY;
@@ -63,10 +62,6 @@ final class NearCache {
     context
         .getMetrics()
         .registerGauge(
-            "near_cache_overload_extension_seconds", () -> (double) overloadExtensionNanos / 1e9);
-    context
-        .getMetrics()
-        .registerGauge(
             "near_cache_bytes",
             () -> maxBytes == 0 ? 0 : (double) (fenceBytes + table.getUsedBytes()));
   }
@@ -79,21 +74,12 @@ final class NearCache {
     }
     entry.recordUse();
     Answer answer = entry.toAnswer();
-    long effectiveNanos = nowNanos - overloadExtensionNanos;
     boolean current =
-        entry.isReusable(effectiveNanos)
-            || (entry.isTracked() && !isLagging(answer.validThrough(), effectiveNanos));
+        entry.isReusable(nowNanos)
+            || (entry.isTracked()
+                && prober.getWindow().estimateLagNanos(answer.validThrough(), nowNanos)
+                    < MAX_STREAM_LAG_NANOS);
     return current ? answer : null;
-  }
-
-  /** Returns whether a stream at {@code position} is too far behind to be preferred to a node. */
-  boolean isLagging(long position, long nowNanos) {
-    return prober.getWindow().estimateLagNanos(position, nowNanos) > MAX_STREAM_LAG_NANOS;
-  }
-
-  /** Sets the result of {@link OverloadReuse#updateExtension}. */
-  void setOverloadExtension(long nanos) {
-    overloadExtensionNanos = nanos;
   }
 
   /**
@@ -104,11 +90,10 @@ final class NearCache {
   void recordFetch(Key key, long nowNanos) {
     NearEntry entry = entries.findEntry(key);
     long extensionNanos = reuseNanos / EXTENSIONS_PER_REUSE;
-    long effectiveNanos = nowNanos - overloadExtensionNanos;
     if (entry != null
-        && !entry.isReusable(effectiveNanos)
-        && entry.isReusable(effectiveNanos - extensionNanos)) {
-      entry.setReuseEnd(effectiveNanos + extensionNanos);
+        && !entry.isReusable(nowNanos)
+        && entry.isReusable(nowNanos - extensionNanos)) {
+      entry.setReuseEnd(nowNanos + extensionNanos);
     }
   }
 
@@ -190,7 +175,9 @@ final class NearCache {
       return;
     }
     long nowNanos = clock.readNanos();
-    boolean lagging = isLagging(batch.completeThrough(), nowNanos);
+    boolean lagging =
+        prober.getWindow().estimateLagNanos(batch.completeThrough(), nowNanos)
+            > MAX_STREAM_LAG_NANOS;
     for (OutboxRecord record : batch.records()) {
       fences[getFenceIndex(record.key())] = record.position();
       NearEntry entry = entries.findEntry(record.key());

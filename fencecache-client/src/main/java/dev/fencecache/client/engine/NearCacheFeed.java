@@ -102,10 +102,6 @@ final class NearCacheFeed {
     if (recordCredit <= 0 || window.historyId != subscribedHistoryId) {
       unsubscribe();
     }
-    boolean lagging =
-        subscriber != null
-            && engine.nearCache.isLagging(subscriber.getPosition(), engine.clock.readNanos());
-    engine.nearCache.setOverloadExtension(engine.overloadReuse.updateExtension(lagging));
     if (remainingPauseCount > 0) {
       remainingPauseCount--;
     } else if (subscriber != null) {

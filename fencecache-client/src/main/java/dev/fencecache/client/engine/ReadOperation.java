@@ -179,19 +179,8 @@ final class ReadOperation extends Operation {
     if (isFinished()) {
       return;
     }
-    long nowNanos = engine.clock.readNanos();
-    long ageNanos =
-        engine.rule.accept(
-            session,
-            key,
-            answer,
-            requirement,
-            ownProbe,
-            firstFloor,
-            nowNanos,
-            engine.clock.readWallMillis());
+    long ageNanos = engine.rule.accept(session, key, answer, requirement, ownProbe, firstFloor);
     if (ageNanos != FreshnessRule.REJECTED && tryFinish()) {
-      engine.overloadReuse.recordRemoteRead(nowNanos - startedAtNanos);
       if (cacheNode == null) {
         engine.counters.databaseReads.increment();
       } else {
