@@ -4,7 +4,7 @@ import dev.fencecache.benchmarks.harness.BenchmarkCluster;
 import dev.fencecache.benchmarks.harness.CpuLayout;
 import dev.fencecache.benchmarks.harness.CpuMeter;
 import dev.fencecache.benchmarks.harness.Dataset;
-import dev.fencecache.benchmarks.peers.NodeLoad;
+import dev.fencecache.benchmarks.peers.HitLoad;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.process.CpuScheduling;
@@ -38,8 +38,8 @@ public final class CoresBenchmark {
         new Dataset("written:", Math.ceilDiv(rowCount, READ_ROWS_PER_WRITTEN_ROW), _ -> valueBytes);
     long memoryBytes = (128L << 20) + 2L * rowCount * (rows.getRowBytes(0) + 64);
     try (var cluster = new BenchmarkCluster(layout, memoryBytes, false, coreCount);
-        FenceCacheClient writer = BenchmarkCluster.connectClient(cluster.getDeployment(), 0)) {
-      var load = new NodeLoad(cluster, rows);
+        FenceCacheClient writer = BenchmarkCluster.connectClient(cluster.getDeployment(), 0);
+        var load = HitLoad.connectToFilledNode(cluster, rows)) {
       Operation commit = new ClientOperations(writer, writtenRows).createAsyncCommit();
       BitSet clientCpus = selectClientCpus(layout, coreCount);
       for (int runIndex = -WARMUP_RUN_COUNT; runIndex < RUN_COUNT; runIndex++) {

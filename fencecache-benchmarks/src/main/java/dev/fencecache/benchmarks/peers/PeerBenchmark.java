@@ -158,25 +158,29 @@ public final class PeerBenchmark {
 
   private Comparison compareHitRates(
       ComparisonKind kind, List<Endpoint> endpoints, Dataset readRows, int depth) {
-    List<Contender> contenders =
-        endpoints.stream()
-            .map(
-                endpoint ->
-                    new Contender(
-                        endpoint.name(),
-                        duration -> measureHitRate(endpoint, readRows, depth, duration)))
-            .toList();
-
-    contenders.getFirst().warmUp(settings.warmupDuration());
-    cluster.pinNodes(1);
-    return Comparison.measureContenders(kind, contenders, settings);
+    List<HitLoad> loads =
+        endpoints.stream().map(endpoint -> new HitLoad(endpoint, readRows)).toList();
+    try {
+      List<Contender> contenders =
+          loads.stream()
+              .map(
+                  load ->
+                      new Contender(
+                          load.getEndpoint().name(),
+                          duration -> measureHitRate(load, depth, duration)))
+              .toList();
+      contenders.getFirst().warmUp(settings.warmupDuration());
+      cluster.pinNodes(1);
+      return Comparison.measureContenders(kind, contenders, settings);
+    } finally {
+      loads.forEach(HitLoad::close);
+    }
   }
 
-  private Contender.Run measureHitRate(
-      Endpoint endpoint, Dataset readRows, int depth, Duration duration) {
+  private Contender.Run measureHitRate(HitLoad load, int depth, Duration duration) {
+    Endpoint endpoint = load.getEndpoint();
     var meter = new CpuMeter(List.of(endpoint.process()));
-    long hitCount =
-        endpoint.runReadLoad(readRows, depth, duration, settings.layout().getClientCpus());
+    long hitCount = load.runReads(depth, duration, settings.layout().getClientCpus());
     double cpuMicros = meter.readNonzeroMicros();
     return new Contender.Run(
         (double) hitCount * 1e6 / cpuMicros,
