@@ -4,7 +4,7 @@ Nine copies of a 4 GB table must share one machine with 80 cache nodes at 25,000
 from `fencecache bench store` on a 32-vCPU AMD EPYC VM whose cores and disk other jobs saturated (load
 average 50 to 240). They are single runs. CPU per write was fairly stable; latency was not.
 
-A row is one byte array, in one hash table per slot. A resize or a snapshot's copy-on-write touches
+A row was first one byte array, in one hash table per slot. A resize or a snapshot's copy-on-write touches
 1/4,096 of the rows. An overwrite of equal length reuses the array unless a snapshot is open. Outbox
 records and request ids are packed in chunks. Replicas follow the followers, off the leader's event loop.
 
@@ -25,10 +25,62 @@ expected to show a hot spot, because the group used 1.3 cores. It is flat: 40% i
 thread wake-ups, and the rest is spread thinly. The cost is per entry, and only fewer entries or fewer
 hand-offs between the threads of Ratis would lower it.
 
-**Not reached:** a steady 50,000 writes/s with all three logs on one shared disk. The leader's event loop
+**Not reached at first:** a steady 50,000 writes/s with all three logs on one shared disk. The leader's event loop
 ran half of the time, and the three logs alone write 180 MB/s. The runs do not separate the disk from
 the competition for cores.
 
-**Restart time** grows with the log, which is read three times: by our verification, when Ratis builds
+**Restart time** grew with the log, which was read three times: by our verification, when Ratis builds
 its index, and during replay, which starts only once a leader reports the commit index. A member caught
 up in 5 s with 0.4 GB on disk, and in 40 and 85 s with 4 to 6.5 GB.
+
+At that point 25,000 writes/s cost 115 to 175 µs each over nine processes, and 3 million rows loaded in 72 s.
+
+## On eight reserved cores
+
+These runs had their cores to themselves, but shared the disk and the memory bus. They are single runs unless stated.
+
+**Rows in pages.** In the full flash sale, marking nine tables of 3 million arrays took 1.0 to 1.4 cores. Rows now
+lie in 64 KB arrays, by size class. A freed cell takes the last row of its class, so nothing fragments. Old
+collections then took 0.01 to 0.08 cores per process at 1.5 million rows, and 0.2 s each at 12 million. The pages
+stay in the heap, so `store_heap` still bounds them and a discarded table needs no explicit release. The price: a snapshot
+is read on the event loop, and copies each unread row before it changes.
+
+**Prefetching**, rejected above on a microbenchmark, pays in the real processes, where row lookups were a third of a
+replica's profile. In two alternated pairs at 50,000 writes/s, six replicas took 18.7 to 21.9 µs per write without it
+and 16.0 to 18.4 with it. The members' gain was within the noise. The first pair refused up to 37% of the writes
+in some intervals, with stalls of 1.3 s, just as other jobs started on the same disk.
+
+**What remains** is flat. A follower at 25,000 writes/s, during a snapshot: snapshot 21%, log thread 15% (a third of
+it the CRC that Ratis computes in Java), applying 14%, collector 9 to 23%, compiler 10%. The leader also spends 18%
+on waking for and reading single requests, and 8% on hashing and signing. Not tried: pacing the leader's polls,
+and announcing the commit index only with the next entry, which would delay the replicas.
+
+**Restart.** The member's own replay runs beside the pass in which Ratis builds its index, and the heap target now counts
+a state that is still loading. A member caught up under 25,000 writes/s in 13 s with 3 million rows (4.0 GB on disk),
+and in 16 s with 12 million rows of 250 bytes.
+
+**Disk.** A fixed 2 GiB of log between snapshots suited 50,000 writes/s, but a 32 MiB table at 1 MB/s would grow for half
+an hour. The default is now 30 s of writes, which is about the same at the high rate.
+
+## Slow links and disks
+
+On separate machines the group only just replicated 25,000 writes/s. The appender waited for each reply, so transfer and
+sync times added up: 60 MB/s of link per follower and 60 to 170 MB/s of disk give 30 to 44 MB/s, for a load of 30.
+
+The emulation ran `bench store --rows 400000 --replicas 2 --fault restart` in a network namespace. All requests to members shared
+125 MB/s, and a preloaded library made each process's syncs take 0.5 ms plus their bytes at 90 MB/s. It had no network delay.
+
+| 25,000 writes/s | One call at a time | Three calls in flight, and paced background work (two runs) |
+|---|---|---|
+| Median before the kill | 32 ms | 22, 26 ms |
+| Refused at the failover | 13,448 | 0, 0 |
+| Median while the old leader catches up | 54 to 65 ms | 27 to 42 ms |
+| Worst interval's p99 meanwhile | 107 ms | 246, 155 ms |
+| Other intervals' p99 | 85 to 89 ms | 47 to 76 ms |
+| Catch-up | 35 s | 25, 25 s |
+
+The changes were measured together with the row pages, so their separate gains are unknown. The worst intervals had both
+a snapshot and the catch-up; their cause was not found.
+
+**Replica copies** restarted during a bulk load because entries got only every second request, and were buffered until the copy
+ended. Entries now go first and are applied to the partial table, where a row that is present wins over the snapshot's.

@@ -47,9 +47,32 @@ was not traced. On a saturated machine the 300 ms timeout causes an occasional n
 Comparing the code with `model/primary_group.pml` found one gap: the immediate election could start
 while the member's own append was in progress. It now takes the same lock as the calls.
 
-The fault tests with real processes found no lost write and no stale probe. The test of the lost-write
-race stalls a follower inside an append and checks that a vote request waits. Ratis has no injection
-point at the exact place of the race, so the loss itself is not reproduced.
+Ratis also does not sync the directory of a new segment. The state machine's flush callback now does.
+
+## Reproducing the lost write
+
+The first test stalled a follower inside an append and checked that a vote request waited. Ratis has no
+injection point between the term check and the append, so it could not show the loss. `LostWriteRaceIT`
+sets a debugger's breakpoint there, in a real process, and cuts the leader off in one direction. With the
+mutant `vote_overtakes_append`, which removes both defenses, the leader acknowledges a write that its
+successor lacks.
+
+## A resumed leader that could not vote
+
+The independent check killed a leader 0.3 s after its predecessor resumed, and nothing committed for 6.35 s.
+Both of the old leader's appenders get a rejection. The first queues a step-down, which holds the server's
+lock while it waits up to 5 s for the appenders. The second needs that lock in `LogAppender.onFollowerTerm`.
+Votes need it too. Our appender now queues the step-down without the lock.
+
+In 11 successive freezes of the leader, each 2 s after the previous one resumed, the slowest commit then
+took 0.61 to 0.74 s. Before, four freezes had cost 0.75, 0.91, 1.1 and 4.0 s; that last one was not traced.
+
+## A replay that keeps the whole log in the heap
+
+Found by reading: Ratis evicts no segment after the snapshot from its cache until it has closed a segment
+itself. A follower that restarts in the same term, with few writes, therefore holds all that it replays.
+The member now replays the committed part of the log itself. A file with the commit index was considered,
+but none is needed: a leader has at most 64 MiB of uncommitted data, so whatever more data follows is committed.
 
 ## Found on separate machines
 
