@@ -84,3 +84,9 @@ a snapshot and the catch-up; their cause was not found.
 
 **Replica copies** restarted during a bulk load because entries got only every second request, and were buffered until the copy
 ended. Entries now go first and are applied to the partial table, where a row that is present wins over the snapshot's.
+
+**Wrong guess:** that the emulation stood for the real links. On separate machines, `5087d2e` refused 640,000 writes of the
+flash sale, against 174,000 before, with a median of 200 to 290 ms. One link carried only 43 MB/s, so its follower lagged and
+stopped serving replicas. The other then fed both tree roots, and each child whose parent was 300 ms behind, while
+every commit needed it. The replicas now form one tree, leave a parent much later, and have a backlog of up to 512 MiB. Up to eight
+entries are in flight.

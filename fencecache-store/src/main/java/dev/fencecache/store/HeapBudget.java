@@ -11,7 +11,7 @@ import java.time.Duration;
 record HeapBudget(long heapBytes) {
   private static final long MIB = 1024 * 1024;
   private static final long MAX_BUFFER_BYTES = 1024 * MIB;
-  private static final long COLLECTOR_HEADROOM_BYTES = 900 * MIB;
+  private static final long COLLECTOR_HEADROOM_BYTES = 800 * MIB;
   private static final Duration TARGET_UPDATE_INTERVAL = Duration.ofMillis(250);
 
   static HeapBudget ofThisProcess() {

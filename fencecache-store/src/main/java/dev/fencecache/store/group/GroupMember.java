@@ -132,6 +132,11 @@ public final class GroupMember extends StoreInstance {
     proposals.failAll(createUnknownOutcomeError(), createNotPrimaryError());
   }
 
+  @Override
+  protected long getBacklogBytes() {
+    return replicationSource.getBacklogBytes();
+  }
+
   /** Commits a first entry, which assigns the history id, if this member leads an empty log. */
   private void startHistory() {
     if (role == Mode.PRIMARY

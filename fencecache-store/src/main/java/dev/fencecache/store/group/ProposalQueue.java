@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * follows every write committed before the probe, and a deposed leader cannot commit that entry.
  */
 final class ProposalQueue {
-  private static final int MAX_SUBMITTED_COUNT = 4;
+  private static final int MAX_SUBMITTED_COUNT = 8;
   private static final int MAX_PROBES_PER_PROPOSAL = 100_000;
 
   /** The number of transactions in an entry at which the whole group commit window applies. */
@@ -129,14 +129,18 @@ final class ProposalQueue {
     return queued.size() > 1 || queued.getFirst().byteCount >= settings.batchBytes();
   }
 
-  /** Entries overlap only if the log takes longer than the window, or cannot keep up. */
+  /**
+   * Entries overlap only if the log takes longer than the window, or cannot keep up. Each costs a
+   * sync, so the wait grows with their number.
+   */
   private boolean canSubmit() {
     if (queued.isEmpty() || submitted.size() >= MAX_SUBMITTED_COUNT) {
       return false;
     }
     return submitted.isEmpty()
         || isFirstProposalFull()
-        || computeWaitNanos() >= settings.groupCommitWindow().toNanos();
+        || computeWaitNanos()
+            >= settings.groupCommitWindow().toNanos() * Math.max(2, submitted.size()) / 2;
   }
 
   private long computeWaitNanos() {

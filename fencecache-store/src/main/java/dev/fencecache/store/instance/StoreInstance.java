@@ -36,9 +36,9 @@ public abstract class StoreInstance extends AbstractDatabase {
     return storeState.getByteCount();
   }
 
-  /** Returns the approximate heap space of the data. */
+  /** Returns the approximate heap space of the data and the backlog. */
   public final long estimateMemoryBytes() {
-    return storeState.estimateMemoryBytes() + loadingBytes;
+    return storeState.estimateMemoryBytes() + loadingBytes + getBacklogBytes();
   }
 
   /** Sets the heap space of a state that is being loaded to replace the data. Thread-safe. */
@@ -61,6 +61,9 @@ public abstract class StoreInstance extends AbstractDatabase {
       callback.onSuccess(answers);
     }
   }
+
+  /** Returns the size of the entries that are kept for replicas. */
+  protected abstract long getBacklogBytes();
 
   protected final StoreState getStoreState() {
     return storeState;

@@ -30,7 +30,7 @@ public record StoreSettings(
     if (!(readsPerSecond > 0)) {
       throw new IllegalArgumentException("readsPerSecond=" + readsPerSecond + " must be positive");
     }
-    Limits.checkRange("batchBytes", batchBytes, 1, Limits.MAX_TRANSACTION_BYTES / 4);
+    Limits.checkRange("batchBytes", batchBytes, 1, Limits.MAX_TRANSACTION_BYTES / 16);
   }
 
   /** Returns the default settings with the given read capacity. */
@@ -42,7 +42,7 @@ public record StoreSettings(
         Duration.ofMillis(10),
         MIB,
         64L * MIB,
-        192L * MIB,
+        512L * MIB,
         512L * MIB);
   }
 }

@@ -41,8 +41,9 @@ import org.slf4j.LoggerFactory;
  */
 final class FollowerAppender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
-  private static final int REQUEST_BYTES = 1024 * 1024;
-  private static final int MAX_CALL_COUNT = 3;
+  private static final int REQUEST_BYTES = 1536 * 1024;
+  private static final int MAX_CALL_COUNT = 8;
+  private static final int MAX_CATCH_UP_CALL_COUNT = 3;
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
   private static final Duration PACING_INTERVAL = Duration.ofMillis(5);
 
@@ -140,7 +141,7 @@ final class FollowerAppender extends LogAppenderBase {
           || announcedCommitIndex < getRaftLog().getLastCommittedIndex();
     }
     return synchronizedWithFollower
-        && calls.size() < MAX_CALL_COUNT
+        && calls.size() < (isCatchingUp() ? MAX_CATCH_UP_CALL_COUNT : MAX_CALL_COUNT)
         && getNextIndexToSend() < getRaftLog().getNextIndex();
   }
 

@@ -86,7 +86,7 @@ public final class RaftNode implements AutoCloseable {
             settings.failureTimeout().toNanos() / PeerChannel.HEARTBEATS_PER_FAILURE_TIMEOUT,
             this::sendHeartbeats);
     // The entries that Ratis applies refill the backlog, so that replicas need no new copy.
-    tasks.startTask(() -> startServing(recoverMember(storeSettings.backlogBytes())));
+    tasks.startTask(() -> startServing(recoverMember(storeSettings.backlogBytes() / 2)));
   }
 
   public GroupMember getMember() {

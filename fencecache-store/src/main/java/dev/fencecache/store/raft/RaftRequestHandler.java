@@ -16,7 +16,7 @@ import java.util.concurrent.BlockingQueue;
 
 /** Takes the calls of other members from the event loop to the one thread that serves them. */
 final class RaftRequestHandler implements ConnectionHandler {
-  private static final int MAX_QUEUED_CALL_COUNT = 16;
+  private static final int MAX_QUEUED_CALL_COUNT = 32;
 
   private record Call(Connection connection, Request request) {}
 

@@ -79,6 +79,10 @@ final class EntryBacklog {
         stored.appliedAtNanos);
   }
 
+  long getByteCount() {
+    return byteCount;
+  }
+
   void clear() {
     entriesByAfter.clear();
     latest = null;

@@ -37,7 +37,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Replica extends StoreInstance {
   private static final long LAG_RECHECK_NANOS = Duration.ofMillis(50).toNanos();
-  private static final long MAX_PARENT_LAG_NANOS = Duration.ofMillis(300).toNanos();
+
+  /** Grows with the depth, so that only the children of a slow replica turn to the members. */
+  private static final long MAX_PARENT_LAG_NANOS_PER_LEVEL = Duration.ofSeconds(2).toNanos();
 
   /** One member's backlog can be short because it has just installed a snapshot. */
   private static final int REFUSALS_BEFORE_COPY = 2;
@@ -54,6 +56,7 @@ public final class Replica extends StoreInstance {
   private boolean applyScheduled;
   private int refusalCount;
   private boolean hasChildren;
+  private long maxParentLagNanos;
   private long fetchedAsOfNanos;
 
   /** The position through which data was received; null until a snapshot copy has begun. */
@@ -73,6 +76,7 @@ public final class Replica extends StoreInstance {
   public void updateView(ClusterView view) {
     ReplicaTree tree = ReplicaTree.locateReplica(view, context.getNodeId());
     hasChildren = tree.hasChildren();
+    maxParentLagNanos = (tree.depth() + 1L) * MAX_PARENT_LAG_NANOS_PER_LEVEL;
     source.updateView(view, tree);
     sendNextRequest();
   }
@@ -97,12 +101,17 @@ public final class Replica extends StoreInstance {
     callback.onFailure(createNotPrimaryError());
   }
 
+  @Override
+  protected long getBacklogBytes() {
+    return childSource.getBacklogBytes();
+  }
+
   /** Children get entries on arrival, so a delay in applying them does not add up. */
   private DatabaseState getFetchedState() {
     LogPosition fetched = fetchedThrough;
     if (fetched == null
         || !hasChildren
-        || context.getClock().readNanos() - fetchedAsOfNanos > MAX_PARENT_LAG_NANOS) {
+        || context.getClock().readNanos() - fetchedAsOfNanos > maxParentLagNanos) {
       return new DatabaseState(Mode.UNAVAILABLE, LogPosition.NO_HISTORY, 0, null);
     }
     return new DatabaseState(Mode.REPLICA, fetched.historyId(), fetched.position(), null);

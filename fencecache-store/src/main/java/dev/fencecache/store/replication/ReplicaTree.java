@@ -7,27 +7,27 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where one replica prefers to fetch its entries. Of every three replicas, the first follows a
- * group member and feeds the other two, which keeps their traffic off the links that commits depend
- * on. Replicas that all share one host would only add a hop, so each of them follows a member.
+ * Where one replica prefers to fetch its entries. The replicas form a binary tree whose root
+ * follows a group member, so that only one copy takes the links that commits depend on. Replicas
+ * that all share one host would only add a hop, so each of them follows a member.
  *
  * @param parent the replica to follow, or null to follow a member
+ * @param depth the number of replicas between this one and a member
  * @param firstMemberIndex the member to try first, modulo the group's size
  * @param memberStep 1 or -1; opposite directions split one member's replicas between the others
  */
 record ReplicaTree(
-    @Nullable Member parent, boolean hasChildren, int firstMemberIndex, int memberStep) {
-  private static final int REPLICAS_PER_TREE = 3;
+    @Nullable Member parent, int depth, boolean hasChildren, int firstMemberIndex, int memberStep) {
 
   static ReplicaTree locateReplica(ClusterView view, String replicaId) {
     List<Member> replicas = view.getMembers(Role.REPLICA);
     int index = replicas.stream().map(Member::id).toList().indexOf(replicaId);
     int step = index % 2 == 0 ? -1 : 1;
     if (index < 0 || replicas.stream().map(Member::host).distinct().count() == 1) {
-      return new ReplicaTree(null, false, index, step);
+      return new ReplicaTree(null, 0, false, index, step);
     }
-    int rootIndex = index - index % REPLICAS_PER_TREE;
-    Member parent = index == rootIndex ? null : replicas.get(rootIndex);
-    return new ReplicaTree(parent, parent == null, index + index / REPLICAS_PER_TREE, step);
+    Member parent = index == 0 ? null : replicas.get((index - 1) / 2);
+    int depth = Integer.SIZE - 1 - Integer.numberOfLeadingZeros(index + 1);
+    return new ReplicaTree(parent, depth, 2 * index + 1 < replicas.size(), index, step);
   }
 }

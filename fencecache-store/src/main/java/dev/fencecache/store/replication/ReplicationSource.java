@@ -33,7 +33,7 @@ public final class ReplicationSource implements ConnectionHandler {
   private static final long POLL_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
   private static final long TRANSFER_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
-  /** As much as a leader has in flight, so that a replica keeps up with a bulk load. */
+  /** Makes the round trip a small part of a fetch, so that a replica keeps up with a bulk load. */
   private static final long BATCHES_PER_REPLY = 4;
 
   private record Poll(Connection connection, FetchRequest request, Timer timeout) {}
@@ -72,6 +72,10 @@ public final class ReplicationSource implements ConnectionHandler {
         completePoll(poll.connection.getPeerId());
       }
     }
+  }
+
+  public long getBacklogBytes() {
+    return backlog.getByteCount();
   }
 
   /** Drops the backlog and the open snapshots, after the instance's data was replaced. */
@@ -129,9 +133,11 @@ public final class ReplicationSource implements ConnectionHandler {
       if (next == null) {
         return createFailure(request, ErrorCode.TRUNCATED);
       }
+      byteCount += next.entry().getByteCount();
+
       entries.add(next.entry());
       after = next.entry().through();
-      byteCount += next.entry().getByteCount();
+
       ageNanos = context.getClock().readNanos() - next.appliedAtNanos();
     }
     return new FetchReply(

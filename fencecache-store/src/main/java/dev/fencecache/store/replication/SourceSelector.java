@@ -25,6 +25,7 @@ final class SourceSelector implements ConnectionHandler {
   private static final long PRIMARY_FALLBACK_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long PARENT_RETRY_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long MIN_TIMEOUT_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long MIN_PARENT_TIMEOUT_NANOS = Duration.ofMillis(1200).toNanos();
   private static final long MAX_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
 
   /** The replica's side of the exchange. */
@@ -106,7 +107,10 @@ final class SourceSelector implements ConnectionHandler {
             && request instanceof ReplicationMessage.FetchRequest
             && sentAtNanos - parentRetryAtNanos >= 0;
     PeerLink link = getCalledLink();
-    callTimeout = context.schedule(copying ? MAX_TIMEOUT_NANOS : timeoutNanos, this::handleTimeout);
+    long callTimeoutNanos =
+        callingParent ? Math.max(MIN_PARENT_TIMEOUT_NANOS, timeoutNanos) : timeoutNanos;
+    callTimeout =
+        context.schedule(copying ? MAX_TIMEOUT_NANOS : callTimeoutNanos, this::handleTimeout);
     if (link.isOpen()) {
       link.send(request);
     } else {
@@ -127,7 +131,12 @@ final class SourceSelector implements ConnectionHandler {
     endCall();
     failureCount = 0;
     long elapsedNanos = context.getClock().readNanos() - sentAtNanos;
-    timeoutNanos = Math.clamp(3 * elapsedNanos, MIN_TIMEOUT_NANOS, MAX_TIMEOUT_NANOS);
+    // The timeout falls slowly, because a needless one discards a reply and makes the next larger.
+    timeoutNanos =
+        Math.clamp(
+            Math.max(4 * elapsedNanos, timeoutNanos * 63 / 64),
+            MIN_TIMEOUT_NANOS,
+            MAX_TIMEOUT_NANOS);
     listener.onIdle();
   }
 

@@ -14,6 +14,7 @@ import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.simulatedruntime.SimulatedNetwork;
@@ -23,6 +24,7 @@ import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.store.state.LogEntry;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
@@ -214,7 +216,12 @@ class GroupMemberTest {
 
   @Test
   void refusesCommitsBehindStandingQueue() {
-    var queue = new ProposalQueue(process, StoreSettings.withReadCapacity(1), proposal -> {});
+    var submitted = new ArrayList<Transaction>();
+    var queue =
+        new ProposalQueue(
+            process,
+            StoreSettings.withReadCapacity(1),
+            proposal -> submitted.addAll(proposal.transactions));
     var transaction = createTransaction(createPut("key", "value"));
     int acceptedCount = 0;
 
@@ -223,8 +230,7 @@ class GroupMemberTest {
       network.runFor(Duration.ofNanos(50_000));
     }
 
-    // The commits of the first three windows are submitted, and do not wait in the queue.
-    assertThat(Duration.ofNanos(50_000L * acceptedCount).minusMillis(30))
+    assertThat(Duration.ofNanos(50_000L * (acceptedCount - submitted.size())))
         .isBetween(Duration.ofMillis(250), Duration.ofMillis(260));
   }
 

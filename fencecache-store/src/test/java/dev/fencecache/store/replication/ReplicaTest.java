@@ -88,6 +88,26 @@ class ReplicaTest {
   }
 
   @Test
+  void onlyChildrenOfPausedRootTurnToMembers() {
+    ClusterView view = createView("root", "left", "right", "replica-1");
+    for (String id : List.of("root", "left", "right")) {
+      SimulatedProcess otherProcess = network.startProcess(id);
+      var other = new Replica(otherProcess, SETTINGS);
+      otherProcess.listen(other.wrapHandler((connection, message) -> {}));
+      other.updateView(view);
+    }
+    replica.updateView(view);
+    network.runFor(Duration.ofSeconds(5));
+
+    process.setFaults(
+        new InjectedFaults(Set.copyOf(MEMBER_IDS), 0, 0, 0, InjectedFaults.UNTHROTTLED));
+    network.findProcess("root").pause();
+    network.runFor(Duration.ofSeconds(20));
+
+    assertConverges(1);
+  }
+
+  @Test
   void completesCopyThatOutlastsBacklog() {
     delayLinks();
     network.runFor(Duration.ofSeconds(5));
