@@ -90,3 +90,13 @@ first requests starved the primary just as much. The confinement matters only on
   of the capacity, none is (simulated).
 - Left as it is: when a third of 30 nodes are 15 ms slow, 0.3% of reads are late (simulated),
   apparently those whose first four ranks are all slow.
+
+Real runs of the three fault workloads had no violation, and no failed read after warm-up:
+
+| Workload, scale and nodes | Phases at 99.9% or more | The others |
+|---|---|---|
+| `zone_failures`, 0.05, 9 | 6 of 7 | `zone_restart` 99.25% |
+| `catalog_import`, 0.05, 6 | 4 of 6 | `bulk_import` 99.75%, `recovery` 98.8% |
+| `gray_failures`, 0.025, 8 | 3 of 7 | 99.0% to 99.8% |
+
+These phases are at 99.95% or more in simulated time. Their real late reads were not profiled.
