@@ -18,15 +18,11 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.AbstractEpollStreamChannel;
-import io.netty.handler.ssl.NotSslRecordException;
-import java.io.IOException;
 import java.util.Locale;
 import java.util.Queue;
 import java.util.Set;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings(
     "FutureReturnValueIgnored") // Nothing depends on the outcome of closing a channel.
-final class NettyConnection extends ChannelInboundHandlerAdapter implements Connection {
+final class NettyConnection implements Connection {
   private static final WriteBufferWaterMark WATERMARK =
       new WriteBufferWaterMark(256 * 1024, 1024 * 1024);
 
@@ -67,6 +63,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
   private final ConnectionHandler handler;
   private final boolean accepted;
   private final boolean plaintext;
+  private final ChannelEvents channelEvents;
   private final SendQueue sendQueue;
   private final ReceiveBuffer receiveBuffer;
   private final Timer handshakeTimer;
@@ -99,6 +96,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     this.handler = handler;
     this.accepted = accepted;
     this.peerId = peerId;
+    channelEvents = new ChannelEvents(this, connections, accepted);
     plaintext = settings.tls() == null;
     sendQueue =
         new SendQueue(
@@ -243,9 +241,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     return measuredBytes;
   }
 
-  @Override
-  public void handlerAdded(ChannelHandlerContext handlerContext) {
-    channel = handlerContext.channel();
+  ChannelEvents getChannelHandler() {
+    return channelEvents;
+  }
+
+  void attachChannel(Channel newChannel) {
+    channel = newChannel;
     channel
         .config()
         .setWriteBufferWaterMark(WATERMARK)
@@ -253,63 +254,22 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     Sockets.configureChannel(channel);
   }
 
-  @Override
-  public void channelActive(ChannelHandlerContext handlerContext) {
-    requestFlush();
-  }
-
-  @Override
-  public void channelInactive(ChannelHandlerContext handlerContext) {
-    close();
-  }
-
-  @Override
-  public void channelWritabilityChanged(ChannelHandlerContext handlerContext) {
-    if (handlerContext.channel().isWritable()) {
+  void handleWritability(boolean writable) {
+    if (writable) {
       context.execute(this::endBackpressureIfDrained);
     } else {
       backpressured = true;
     }
   }
 
-  @Override
-  public void channelRead(ChannelHandlerContext handlerContext, Object received) {
-    receiveBuffer.addBytes((ByteBuf) received);
+  /** Takes ownership of {@code received}. */
+  void receiveBytes(ByteBuf received) {
+    receiveBuffer.addBytes(received);
     if (isClosed()) {
       receiveBuffer.discardBytes();
     } else {
       dispatchMessages();
       setReadingPaused(isStalled());
-    }
-  }
-
-  @Override
-  public void exceptionCaught(ChannelHandlerContext handlerContext, Throwable error) {
-    handleFailure(error);
-  }
-
-  private void handleFailure(Throwable error) {
-    if (isClosed()) {
-      return;
-    }
-    if (error instanceof MalformedMessageException) {
-      refuse(RequestError.of(ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage())));
-    } else if ((error instanceof SSLException ? error : error.getCause())
-        instanceof SSLException cause) {
-      // The message of a NotSslRecordException can quote the peer's bytes, and so its credential.
-      String detail =
-          cause instanceof NotSslRecordException
-              ? "the peer does not use TLS"
-              : "TLS failed: " + cause.getMessage();
-      if (!accepted) {
-        connections.setLastHandshakeError(RequestError.of(ErrorCode.UNAVAILABLE, detail));
-      }
-      abort("tls", detail);
-    } else {
-      if (!(error instanceof IOException)) {
-        connections.reportInternalError(error);
-      }
-      close();
     }
   }
 
@@ -329,7 +289,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         result = receiveBuffer.readFrom(source);
         dispatchMessages();
       } catch (RuntimeException | Error e) {
-        handleFailure(e);
+        channelEvents.handleFailure(e);
       }
     }
     return result != ReceiveBuffer.ReadResult.FAILED;
@@ -374,7 +334,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         handler.onWritable(this);
       }
     } catch (RuntimeException | Error e) {
-      handleFailure(e);
+      channelEvents.handleFailure(e);
     }
   }
 
@@ -457,7 +417,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     handler.onOpen(this);
   }
 
-  private void refuse(RequestError error) {
+  void refuse(RequestError error) {
     if (accepted) {
       send(new ControlMessage.Failure(0, error));
     }

@@ -149,7 +149,8 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
               .pipeline()
               .addLast(
                   new NettyConnection(
-                      this, settings, connections, /* accepted= */ true, peer, handler));
+                          this, settings, connections, /* accepted= */ true, peer, handler)
+                      .getChannelHandler());
         });
   }
 
@@ -207,7 +208,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
                                 .createClientHandler(
                                     channel.alloc(), member.host(), member.port()));
                   }
-                  channel.pipeline().addLast(connection);
+                  channel.pipeline().addLast(connection.getChannelHandler());
                 }))
         .connect(target)
         .addListener(
