@@ -39,3 +39,19 @@ The guess was that parsing and allocation would dominate. The profile showed a t
 G1 with huge pages saves about 15% but paused for 20 to 40 ms while the near cache filled, so the gateway stays on ZGC.
 
 The target of 1.5 times Valkey is missed; the two are about level. The kernel's share is equal for both, so the target needs 0.55 µs of user time. What remains is memory latency (about 20% of the total), Netty's read and flush path, and three clock reads per hit.
+
+## One reading of the clocks per batch
+
+A batch of `GET`s now shares one reading of the clocks, which is as safe, because its replies leave in one write afterwards. With the client's cheaper near-cache hit, `gateway_resp` went from 0.99 and 1.04 times Valkey to 1.17 and 1.23, and to 1.36 once the benchmark kept its connections between runs.
+
+The collectors were compared again before that last step, with Valkey on huge pages and other jobs on the machine:
+
+| Collector | Against Valkey | Longest pause, ms |
+|---|---|---|
+| ZGC (kept) | 1.17, 1.23 | 6, 14 |
+| Generational Shenandoah | 1.11, 1.14 | 2, 3 |
+| G1, 8 MiB young generation | 1.37 | 23, and twenty above 8 |
+| G1, 16 MiB, huge pages | 1.64 | 46, and twelve above 28 |
+| G1, 8 MiB, huge pages touched in advance | 1.25 | 372 |
+
+Only G1 on huge pages meets the target, and its pauses would make reads late whenever the near cache fills. Prefetching a value's last cache line gained nothing (1.37 against 1.36).

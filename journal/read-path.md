@@ -40,3 +40,29 @@ The last is the one to repeat on a quiet machine: context switches and wake-ups 
 - Compiler threads run at the lowest priority, so they starve on a saturated CPU. A new gateway pinned to one CPU served 6,000 to 18,000 hits per CPU second in its first second, against 450,000 once compiled. The benchmark warms nodes up before it pins them.
 - Valkey disables transparent huge pages for itself. The benchmark enables them for both peers and reports each server's share of huge pages, so that page size is not our advantage.
 - Near-cache hits first appeared to cost 11 to 29 µs, because the run included a new client's misses.
+
+## From the entry store to the socket
+
+The node now reads into one buffer per event loop, past Netty's pipeline, and encodes a hit from the entry store with no copy on the heap. The figures below are from five cores of the same VM, with other jobs on the rest. Single runs varied by 20%, so each is a ratio to Valkey in alternating runs on 300,000 rows.
+
+| Version | Depth 16 | Share of the node's samples |
+|---|---|---|
+| Before (29807c4) | 1.13 | Kernel 42%, Java 49%, compiler 10% |
+| Direct reads, no heap copy | 1.16, 1.22 | Kernel 43%, Java 50%, compiler 7% |
+| + the slot's stream is prefetched | 1.02, 1.07 | The freshness check falls from 6% to 2% |
+| + the benchmark keeps its connections between runs | 1.21, 1.34 | Kernel 51%, prefetching 27%, other Java 20%, compiler 2% |
+| + one cache line of every value at a time (not kept) | 1.09 | |
+
+The gain at saturation is small, and part of it is the benchmark's: opening 64 connections per run kept the optimizing compiler busy on the node's one core. Writing every reply at once changed nothing at depth 1 (1.03 against 1.01 times memcached).
+
+Twice Valkey's rate is out of reach over TCP here. The kernel takes 41% of Valkey's time, which would leave 0.17 µs per hit for everything else. A C loop that only copies random 1 KiB records in batches of 16 takes this long per record:
+
+| Before the copy | ns |
+|---|---|
+| Nothing | 329, 383 |
+| Load every second cache line | 292, 317 |
+| Load every line, record by record (as the node does) | 150, 186 |
+| Load every line, one of each record at a time | 132, 137 |
+| Prefetch instructions, which Java lacks | 130, 137 |
+
+Wrong guess: that the hardware would fetch the rest of a value after its first lines. Not tried: io_uring. Entering system calls is a few percent of the samples, and most of the kernel's time is TCP.

@@ -38,3 +38,16 @@ All variants at the same time, five processes each, three rounds, C1 only:
 The first guesses, TLB misses and migrations, were wrong: neither huge pages nor pinning helped. The shared receive buffer gained nothing and was dropped. The direct write gains 12% and stays. The last two rows gain too little to give up a check or to depend on diagnostic flags.
 
 The large gains are elsewhere. C2 halves the cost, because inlining shrinks the code touched, but every JVM has to pay for the same compilation. And the cost is per wake-up, so batching and the near cache remove it altogether.
+
+## Less code per message
+
+A crowded host runs its cache nodes without C2, so their profile was taken that way: eight nodes and three clients on five cores, at the flash sale's full rates per node. Writers' deletes and fills took 29% of the samples, and hits 8%.
+
+| Change | Evidence |
+|---|---|
+| SipHash-2-4 with a 128-bit result instead of HMAC-SHA256 | HMAC took 14% of the samples, because C1 has no SHA intrinsic. A 1,150-byte answer takes 3.2 µs instead of 17.9 with C1, and 0.8 instead of 1.3 with C2. An invalidation takes 0.3 instead of 3.8, and 0.08 instead of 0.34. Bouncy Castle has the function, but verifying its signed jar costs a starting node 0.5 s (jvm-options.md). |
+| Unix domain sockets on a crowded host | A round trip of 50 and 1,100 bytes in one Python thread takes 6.8 to 8.2 µs instead of 13.1 to 14.0. The peer comparisons stay on TCP. |
+| Reads past the pipeline, and the flush as a call instead of a queued task | Netty's pipeline and allocator left the profile. Not timed by itself. |
+| `ByteBuffer` instead of `MemorySegment` accessors | The one segment accessor that was left, a store per invalidation, took 1.5% of the samples. Event loop time was 159 ms/s before and 132 and 175 after, which decides nothing. |
+
+The same five cores could not measure the sum either. The loops took 169 and 179 ms/s at 29807c4, and 167 and 186 afterwards, but the cores were saturated, and a starved node batches more. Reads on time rose from 77% and 81% to 96% and 94%, with the client's changes included.
