@@ -16,6 +16,7 @@ final class ClientLog implements AutoCloseable {
   // A store to a mapping of a disk file can block while the file system commits its journal.
   private static final Path SHARED_MEMORY_DIRECTORY = Path.of("/dev/shm");
   private static final long MIN_SHARED_MEMORY_BYTES = 1L << 30;
+  private static final long SYNC_INTERVAL_BYTES = 1 << 19;
   private static final Duration DRAIN_INTERVAL = Duration.ofMillis(200);
 
   private final Path ringFile;
@@ -32,7 +33,8 @@ final class ClientLog implements AutoCloseable {
     ringFile.toFile().deleteOnExit();
     ring = new SharedRing(ringFile);
     draining =
-        CompletableFuture.runAsync(() -> drainUntilClosed(logFile), Thread::startVirtualThread);
+        CompletableFuture.runAsync(
+            () -> drainUntilClosed(logFile), Thread.ofPlatform().daemon()::start);
   }
 
   Path getRingFile() {
@@ -57,8 +59,14 @@ final class ClientLog implements AutoCloseable {
             StandardOpenOption.CREATE,
             StandardOpenOption.TRUNCATE_EXISTING,
             StandardOpenOption.WRITE)) {
+      long syncedBytes = 0;
       while (!closed) {
         ring.drainTo(file);
+        // A delayed write-back of hundreds of megabytes would stall the store's syncs.
+        if (file.position() - syncedBytes >= SYNC_INTERVAL_BYTES) {
+          file.force(false);
+          syncedBytes = file.position();
+        }
         Polling.sleep(DRAIN_INTERVAL);
       }
       ring.drainTo(file);
