@@ -36,8 +36,8 @@ One node alone, seven runs, before nodes copied their slots from peers:
 | `ArchiveRelocationMode=0` | 0.72 | 1.58 | No: it saves 19 MiB but gives up the archive's address randomization |
 | No Bouncy Castle on the class path | 0.70 | 1.51 | No |
 | Netty's JFR events off | 0.72 | 1.51 | No |
-| `-AOTReplayTraining` | 0.70 | 1.30 | No: it postpones compilation until traffic arrives |
-| Compiler threads at nice 19 | 0.76 | 1.17 | Yes, for its effect under load |
+| `-AOTReplayTraining` | 0.70 | 1.30 | Later; see below |
+| Compiler threads at nice 19 | 0.76 | 1.17 | At first; see below |
 
 ## What remains
 
@@ -48,3 +48,47 @@ parser and a single jar were not tried.
 
 Twenty nodes at once on one machine miss the 1 s target. They are bound by CPU: 1.1 s each even with C1 alone.
 `/readyz` now also waits for the copy from peers, which starts after 0.6 s; the same node then took 1.4 to 1.5 s.
+
+## The JIT's total work
+
+At full scale on a machine with 4 to 7 cores taken by other jobs, the flash sale never left its warm-up: 50% on time in `sale`. Per-thread statistics showed the cache nodes' compilers at 5 cores for three minutes, 12 s per node, with their queues still full. Three earlier choices were wrong.
+
+- **Compiler threads at nice 19.** That includes C1, so code stayed interpreted. A starved compiler thread also held up safepoints, for up to 1 s. In a C echo benchmark with 40 spinning processes, spinners at nice 19 made 18% and 34% of requests late, against 5% at normal or idle priority.
+- **Replayed training profiles.** With a cache trained under C1 alone, a node that was allowed C2 never used it: the profile appears to cap each method's tier.
+- **Thresholds at 0.3.** A node compiled 3,700 methods with C1 and 500 with C2 before the load began.
+
+Variants side by side in one cluster, five nodes or two clients each at the full per-process rates, with 5 to 9 cores stolen by the hypervisor. Compare within a table only.
+
+| Cache node, C1 only | Event loop, ms per second |
+|---|---|
+| Unchanged | 168 |
+| Huge pages | 148 |
+| Deeper C1 inlining | 152 |
+| 3 MiB young generation, tenuring threshold 1 | 154; median pause 1.0 ms instead of 2.5 |
+
+In the next run the three together gained only 4%, so huge pages and C1 inlining were dropped. The young generation became 6 MiB on crowded hosts, for its pauses.
+
+| Cache node | Event loop, ms per second | C2 time in the first minute, s |
+|---|---|---|
+| C1 only | 144 | 0 |
+| C2, no replay | 88 | 4.5 |
+| C2, no replay, less inlining and loop optimization, thresholds at 0.3 | 84 | 2.3 |
+
+| Client | Loop and generator, ms per second | C2 time, s | Kept |
+|---|---|---|---|
+| ZGC | 570 | 4.9 | Yes |
+| Less inlining | 590 | 2.5 | No: 16 clients finish compiling within the warm-up |
+| Generational Shenandoah, huge pages | 565 | 9.7 | No |
+
+G1 with huge pages and an 8 MiB young generation saved 11% in another run, but paused for 7 ms at the median.
+
+Compiler time from a node's start until it was ready, one run each:
+
+| Options | C1, ms | C2, ms |
+|---|---|---|
+| Thresholds at 0.3 | 645 | 1,808 |
+| + less inlining | 580 | 1,141 |
+| + default thresholds | 467 | 603 |
+| + higher C2 thresholds (kept for crowded hosts) | 473 | 189 |
+
+The main thread needed about 420 ms in each. Excluding start-up packages from compilation saved 140 ms of compiler time and added 100 ms to the main thread.
