@@ -37,8 +37,8 @@ public final class SharedHost {
     return countCacheNodesPerProcessor(config) > 1;
   }
 
-  /** Returns the JIT options of every JVM on this machine. */
-  public static List<String> getCompilerOptions(ClusterConfig config) {
+  /** Returns the JIT options of every node on this machine. */
+  static List<String> getCompilerOptions(ClusterConfig config) {
     return isCrowded(config) ? FAST_COMPILATION_OPTIONS : List.of();
   }
 
