@@ -48,15 +48,59 @@ Wrong guess: that the cost was per wake-up, and so would fall in proportion. Wit
 
 The first `sale` run of each pair, which went on to `cache_restart`, also had huge pages. C2 saturates the machine for the first 20 s, inside the warm-up. It stays on for up to three nodes per processor.
 
-## What is still late
+## What was still late
 
 Restarts. In `all_failures`, each of the ten seconds of backlog, replica lag and hot keys before the kill was about 99.8% on time or better. After 20 nodes restart on the same processors, up to 40% of a second's reads are late, and the phase ends before that stops. Half of the writes miss 100 ms, while the primary serves at most 3,249 reads/s. That points to processor contention from booting, refilling and compiling, not to the protocol, but those seconds were not profiled.
 
-Changes made since, none measured at scale 1:
+Changes that followed, not measured one by one at scale 1:
 
 - Each client returns to a restarted node at a random time within 90 s, while the other copy serves.
 - A restarted node boots at idle priority (restart-interference.md).
 - Clients pace their polls only at five events per poll. At scale 0.1, pacing had moved the median from 0.6 to 1.85 ms and saved nothing.
 - The near caches get a fifth of the memory. A quarter left too little for two copies, and doubled the database reads at Zipf 0.8.
 
-Not tried: Unix domain sockets on loopback, a lower priority for cache nodes than for the primary and the clients, and a slower refill.
+## The machine is part of the result
+
+With those changes (29807c4) the next full-scale run collapsed: 50% on time in `sale`. Builds took 4 to 7 cores, the hypervisor 1 to 3, and the compilers never caught up (jvm-options.md).
+
+A C program with the same shape gave the floor: 16 clients, 80 servers, 170,000 echoes a second, the same polling intervals. Single runs of 2 s, with 3.5 to 8.7 cores stolen by the hypervisor:
+
+| Transport | Cores | Over 5 ms | Over 10 ms |
+|---|---|---|---|
+| Loopback TCP | 10.3 | 22% | 2.6% |
+| Unix domain sockets | 6.6 | 10% | 0.63% |
+| The same, each process on one CPU | 4.8 | 2.2% | 0.12% |
+| Rings in shared memory | 3.5 | 4.6% | 0.21% |
+
+So at such times no program meets 99.9% here. Six whole runs that compared settings one after another showed little but the hypervisor: it took 1 to 737 processor-seconds from them, and `sale` ranged from 99.97% to 56% in nearly that order.
+
+Shared memory was not built. Socket calls were about 3 of 18 cores, and only clusters on one machine would gain.
+
+## Pinning and polling intervals
+
+To average that noise out, one run changed the threads' affinity and the intervals every 3 s in random order, at full rates on 600,000 rows. Medians of 12 seconds per row, in cores:
+
+| Affinity of event loops and generators | Nodes | Clients' loops | Generators | p99, ms |
+|---|---|---|---|---|
+| All 32 CPUs | 6.27 | 5.43 | 2.87 | 3.8 |
+| Any of 24 | 5.74 | 5.00 | 2.60 | 4.2 |
+| Clients on 14, nodes on another 14 | 6.01 | 5.01 | 2.61 | 4.4 |
+| One CPU per process | 4.80 | 3.94 | 1.91 | 4.7 |
+| Pairs of CPUs, clients and nodes apart | 4.43 | 3.91 | 1.91 | 4.6 |
+| **Eight groups of three, clients and nodes mixed** | 4.59 | 4.07 | 2.01 | 4.4 |
+
+Small groups save a quarter. The earlier finding that pinning does not help (wake-up-cost.md) came from a machine whose cores other jobs shared. Mixed groups were chosen over pairs because they need no estimate of each role's share.
+
+| Node, client and generator interval, ms | Cores | p99, ms |
+|---|---|---|
+| 0.8, 0.5, 0.5 | 13.7 | 2.7 |
+| **1.5, 1, 0.5** | 12.2 | 4.0 |
+| 2, 1, 1 | 11.2 | 5.1 |
+
+## The first complete run
+
+Commit 7f9bea3 had those groups, less compilation, domain sockets, a shorter hit path, near-cache refreshes and packed store rows. `sale` took 16 cores instead of 23 to 26 and was 99.997% on time; `cache_restart` had 99.966% and `all_failures` 99.915%. Three things missed:
+
+- `hot_keys`, 99.899%. The hypervisor took 2 to 4 cores in most of its late seconds.
+- `primary_crash`, 99.713%. In the two seconds after the election 2.5% of reads were late. About 2,000 commits per client had waited, and were resent together. `CommitBacklog` now resends them a little faster than they arrived.
+- Writes in `backlog` (99.6%) and `recovery` (88.7%), from two stalls of 200 and 630 ms. Builds shared the disk; the cause was not proven.

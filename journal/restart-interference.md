@@ -59,3 +59,16 @@ In the second of a primary crash, 3% of reads were late although none needed the
 cache node's monitoring probe failed over to all nine origins, which opened 800 connections between
 cold code paths. Monitoring now asks only relays for the first 2.5 s. With client socket pacing
 switched off in the same run, the phase went from 99.75% to 99.96%.
+
+## At full scale
+
+At 400,000 reads/s the same restart was 88% on time. Twenty booting nodes used all 8 of their CPUs for over 10 s, more than half of it in compilers, and event loops ran on those CPUs too. Event loops now stay off them, a restarted node's optimizing compiler stays on them, and start-up compiles far less (jvm-options.md).
+
+A watchdog thread that printed the stack of any client iteration longer than 2.5 ms found first-time work at the kill again: lambdas in `Peer.onClose`, `Predicate.negate`, the initializer of Netty's `Errors`, and its exception classes. They are now linked or loaded at start. Wrong guess: that reconnection attempts stalled the loop. They were a tenth of the samples.
+
+| First restart of a run, one run each | Late in the second of the kill | Phase on time |
+|---|---|---|
+| Loops in CPU groups, thresholds at 0.3 (600,000 rows, 18 s, watchdog on) | 0.89% | about 99.3% |
+| + higher thresholds, failure code loaded at start (3 million rows, 30 s) | 0.19% | 99.966% |
+
+The refill used to wait 600 ms so that clients had reconnected and no numbered delete would miss the node. It now starts at once, and copies the fences of the slots from those 600 ms a second time.
