@@ -8,6 +8,7 @@ import dev.fencecache.cli.CommandResult;
 import dev.fencecache.cli.FenceCacheCommand;
 import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.ReadOptions;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
@@ -91,6 +92,9 @@ class PostgresCommandsIT {
           assertThat(runPostgres("check", url, "--replica-url", standby.getUrl()).assertSuccess())
               .contains("node_id=replica-1 is excluded");
           cluster.runCommand("postgres", "include", "replica-1").assertSuccess();
+          assertOutageEndsWithExclusion(cluster, client, standby);
+          standby.start();
+          cluster.runCommand("start", "replica-1").assertSuccess();
           server.crash();
           server.start();
           server.runSql("UPDATE product SET title = 'Stool'");
@@ -123,6 +127,24 @@ class PostgresCommandsIT {
     assertThat(report.required("violation_count").asLong()).isZero();
     assertThat(report.required("final_row_count").asLong()).isPositive();
     assertThat(report.requiredAt("/phases/2/on_time_share").asDouble()).isPositive();
+  }
+
+  /** Restarted origins do not know the data directory of a standby that is down. */
+  private static void assertOutageEndsWithExclusion(
+      TestCluster cluster, FenceCacheClient client, LocalServer standby) throws IOException {
+    standby.crash();
+    cluster.runCommand("stop", "replica-1").assertSuccess();
+    cluster.runCommand("restart", "primary-1", "primary-2").assertSuccess();
+    BooleanSupplier namesRemedy =
+        () ->
+            client
+                .getAsync("product:42", ReadOptions.maxStaleness(Duration.ZERO))
+                .handle(
+                    (_, failure) -> String.valueOf(failure).contains("postgres exclude replica-1"))
+                .join();
+    assertThat(Polling.waitUntil(TIMEOUT, namesRemedy)).isTrue();
+    cluster.runCommand("postgres", "exclude", "replica-1").assertSuccess();
+    assertThat(readValue(cluster, "product:42")).contains("Desk");
   }
 
   private static void waitForTitle(FenceCacheClient client, String expectedTitle) {
