@@ -67,7 +67,11 @@ public final class FinalStateReader {
     unreadCount.set(ids.cardinality());
     Workload.Topology topology = workload.topology();
     double capacityShare = (double) clientIndexes.size() / topology.clientCount();
-    long deadlineNanos = System.nanoTime() + TIME_LIMIT.toNanos();
+    // After a promotion, one origin can be the only one in the current history.
+    double singleOriginSeconds =
+        ids.cardinality() / (topology.primaryReadsPerSecond() * capacityShare);
+    long deadlineNanos =
+        System.nanoTime() + TIME_LIMIT.toNanos() + (long) (1e9 * singleOriginSeconds);
     Member primary = database.getPrimary();
     try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
       Stream.concat(Stream.of(primary), database.getReplicas().stream())
