@@ -20,8 +20,34 @@ then filled the queue for all.
 Merging repeated writes of a key into the last one would remove that limit. It was not done, because the user's
 constraints and triggers would not see the others.
 
+## Hot keys in one group
+
+A group took the oldest commits whose keys were free. When a group with hot keys finished, the commits waiting for those keys
+were the oldest, so they all entered the next group together. Groups are now formed several at a time, and a new key goes to
+the smallest.
+
+On 6 saturated cores, that change and the [cheaper trigger](postgres-trigger.md) together cut the failures at 25,000 skewed rows a
+second from 23% to 2.4%, and raised the share within 100 ms at 18,000 from 9% to 98% (one run each). They were not measured
+apart. On an idle 32-core machine that rate then held with a p99 of 45 ms, on 7 cores in all. The earlier code was not run there,
+so part of its miss may have been the machine's.
+
+A profile at saturation shows no single cost left: the user's own `UPDATE` with the trigger's call takes 36% of the SQL time, the
+trigger's statement 20%, the request ids 12%, looking up the write numbers 5% and planning 4%.
+
+## A version that was too low
+
+Reading the code for bulk writes showed a race. A commit read its table's version offset, a round raised the offset, and the
+commit's final fingerprint check then passed against the new fingerprint. Its receipt, and the fill made from it, had a version
+below one that readers had already seen. A commit now takes a shared lock at its end and compares the offsets, and a round that
+raises them takes its snapshot under that lock. `CommitIT` holds a commit open across such a change.
+
 ## Measuring on a shared machine
 
 PostgreSQL's child processes call `setsid()`. With Linux autogroups they therefore leave the scheduling group of the run
 that started them, and a run with raised priority outranks its own database. Seven servers flushing to one disk also gave
 a median commit of 30 ms at 600 writes a second, so the runner's standbys no longer use `fsync`.
+
+On an idle machine the flash sale still missed narrowly: `cache_restart` had 99.898% of reads on time, and `hot_keys` 99.82% of
+writes. Commits stalled for 80 ms about every 2.7 s, and the load generators for 20 ms at the same moments. That period fits one 16 MB
+WAL segment, which all seven new servers zero-filled at once. With 2 MB segments, and no zero fill on the standbys, the stalls ended
+and every target phase reached 99.99%. This changed the runner's servers, not the cache.

@@ -80,3 +80,12 @@ the standby never received, and was never seen by the audit subscription. The ch
 it took the promoted history for the older one. It now orders histories by their first observation in any log, and the
 runner asks the old primary whether it has a history that the standby lacks. `CheckerTest` has that case, and shows that
 a late answer from the abandoned history is still a violation.
+
+## Reads after a promotion
+
+In the 15 s after a promotion 75% of reads were on time, and 89% in the next 10 s. The caches start empty, and the workload leaves the
+other standbys following the old primary. The new primary served 2,916 to 3,004 of its permitted 3,000 reads in each second after the first, so the
+database's capacity is the limit. After a crash, with all standbys usable, reads were back at 99.9% about 4 s after the server.
+
+Keeping the entries from before the fork would help, but every version changes with the history, and each node and client would
+need the fork's position. It was not built.
