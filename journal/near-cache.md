@@ -30,6 +30,51 @@ Both, chosen by each client at run time. The stream gains a busy client 20 to 32
 
 The first version capped the saved credit by the last half second's earnings. One idle moment then ended the subscription, and every entry had to be fetched again. Credit now survives a pause.
 
+## Edited keys that are also read often
+
+Half of the writes following the reads costs the fed cache 12 points. The client now fetches an invalidated entry 75 ms later, while it is still frozen, if it has a recorded use to spend. The request waits for another message to the same node, so it needs no system call of its own, and a miss takes no lease. In simulated time, 90 s after the start, the local share rose from 58.9% to 71.7%, for 20 refreshes per 100 reads. The full-scale `sale` phase went from 58% to 71%, with 18.
+
+When a hot entry expired, every read of it went remote until the first reply came, so slow nodes received the most load. The first of those reads now extends the entry by 37 ms.
+
+## The designs on real processes
+
+Four clients read 6,000 keys/s each from 12 cache nodes, with 250,000 rows and 6,000 writes/s, on seven CPUs of a busy VM. Each design ran three times in alternation, with no violation. CPU is that of clients, nodes and relays, as the median and range.
+
+| Writes | Design | Local reads | p50, ms | Visibility p99, ms | CPU, µs per key |
+|---|---|---|---|---|---|
+| Uniform | Revalidating | 35% | 0.86 | 0 | 132 (128-135) |
+| | Fed | 74% | 0.42 | 123 | 102 (97-117) |
+| | Fed and refreshed | 77% | 0.45 | 81 | 113 (97-131) |
+| Half follow the reads | Revalidating | 38% | 0.83 | 139 | 132 (130-134) |
+| | Fed | 66% | 0.46 | 171 | 117 (114-123) |
+| | Fed and refreshed | 75% | 0.47 | 128 | 123 (111-135) |
+
+Wrong guess: that refreshing would save a fifth of the CPU. It saves none that these runs can show. It stays because a quarter fewer reads wait for a node when popular keys are edited, and writes are visible 40 ms sooner.
+
+## Admission
+
+Trace simulations of the policy alone, in hits per 100 reads. The frequency policy is a 4-bit count-min sketch, halved periodically, against the least used of four victims.
+
+| 27,900 entries | Zipf 0.99 | Zipf 0.8 | Popularity shifts | Newest keys are hottest |
+|---|---|---|---|---|
+| Second miss and CLOCK | 82.4 | 62.1 | 73.3 | 73.3 |
+| Frequency, slow aging | 82.9 | 62.7 | 70.5 | 46.7 |
+| Frequency, fast aging | 81.5 | 59.6 | 74.9 | 66.7 |
+
+Wrong guess: that a frequency sketch would gain several points. The actual weakness was a cache that a scan had filled, in which every other key needed two misses. A key read once may now replace another that was read once:
+
+| 100,000 entries of 3 million, 25,000 reads/s after a scan | 0-20 s | 20-35 s | 35-50 s | 110-240 s |
+|---|---|---|---|---|
+| Second miss only | 58.6 | 65.9 | 68.1 | 74.2 |
+| Every miss | 65.7 | 70.2 | 70.6 | 70.7 |
+| Second miss, or in place of a key read once | 65.7 | 70.5 | 71.6 | 74.7 |
+
+From an empty cache it gains at most 1.3 points.
+
+## Longer reuse during a backlog: removed
+
+A lagging stream leaves only revalidation. Commit 63d84dd reused entries for up to 3 s more while the stream lagged and over 1% of remote reads took 6 ms. In one pair of runs at 120,000 reads/s, the local share rose from 49% to 71%, but CPU per key fell only 6%, and 92.6% of reads were on time against 94.5% without it. Paced event loops cost about the same whatever they carry. At full scale it raised visibility p99 in `backlog` from 0.17 s to 2.1 s on a half-idle machine.
+
 ## Why not Caffeine
 
 An earlier measurement on a million entries put a Caffeine hit at 1.55 µs of process CPU and a `ConcurrentHashMap` hit at 0.69 µs. Here only the event loop writes, most stream records look up absent keys, an entry must be detached before it leaves the table, and the simulator needs exact replay. A chained table with CLOCK eviction does that in about 130 lines. The two were not compared inside the client.

@@ -32,11 +32,11 @@ Each was run alternately with the unchanged code. The runs varied by a factor of
 | No atomic counter per near-cache hit, in the gateway (two series) | 2.92, 3.71 | 3.72, 2.93 |
 | The client waits up to 100 µs for more reads while 32 are in progress | 20.2 | 22.7 |
 
-The last is the one to repeat on a quiet machine: context switches and wake-ups were a quarter of the client's profile.
+The last was repeated and gained nothing; see [the client engine](client-engine.md#cpu-per-read).
 
 ## What the benchmark taught
 
-- Wrong guess: that automatic batching would make the remote client three times cheaper than Lettuce. Lettuce batches too once Netty's `FlushConsolidationHandler` is added, which cut its cost from 25 to 11 µs. That configuration is the peer, and it is ahead of our client.
+- Wrong guess: that automatic batching would make the remote client three times cheaper than Lettuce. Lettuce batches too once Netty's `FlushConsolidationHandler` is added, which cut its cost from 25 to 11 µs. That configuration is the peer.
 - Compiler threads run at the lowest priority, so they starve on a saturated CPU. A new gateway pinned to one CPU served 6,000 to 18,000 hits per CPU second in its first second, against 450,000 once compiled. The benchmark warms nodes up before it pins them.
 - Valkey disables transparent huge pages for itself. The benchmark enables them for both peers and reports each server's share of huge pages, so that page size is not our advantage.
 - Near-cache hits first appeared to cost 11 to 29 µs, because the run included a new client's misses.
