@@ -90,3 +90,15 @@ flash sale, against 174,000 before, with a median of 200 to 290 ms. One link car
 stopped serving replicas. The other then fed both tree roots, and each child whose parent was 300 ms behind, while
 every commit needed it. The replicas now form one tree, leave a parent much later, and have a backlog of up to 512 MiB. Up to eight
 entries are in flight.
+In the next run, the median write took 24 to 34 ms in the phases at 25,000 writes/s, and 94.3% of the writes of
+`all_failures` took at most 100 ms. These changes were measured together, and the links differ from run to run.
+
+## Other runs at 50,000 writes/s
+
+| Run | After the first interval |
+|---|---|
+| `d297fef`, eight reserved cores | None refused; 57 to 71 µs per write; p99.9 of 30 to 40 ms |
+| `2383799`, at a lower priority on the cores of a random-fault run, load average 83 | 35,000 to 50,000/s |
+
+**Wrong guess:** that purging the log on a file system mounted with `discard` stalls commits. A loop of synced 300 KB writes
+took at most 7 to 11 ms during a purge at our pace, and 7 to 13 ms without one.
