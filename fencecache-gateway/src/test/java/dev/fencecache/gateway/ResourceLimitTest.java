@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.gateway.EmbeddedGateway.Caller;
+import dev.fencecache.gateway.command.KeyRead;
 import dev.fencecache.gateway.resp.RedisWriteMode;
+import dev.fencecache.gateway.resp.RespConnection;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -63,6 +67,33 @@ class ResourceLimitTest {
     client.resume();
 
     assertThat(caller.receiveText()).isEqualTo(joinLines(":1").repeat(100));
+  }
+
+  /** One shared read can answer thousands of connections before any of them checks the limit. */
+  @Test
+  void encodesLargeReplyOnlyInTurnOfItsConnection() {
+    var allocator = new UnpooledByteBufAllocator(true);
+    var reader = new Caller(new EmbeddedChannel());
+    reader.channel().config().setAllocator(allocator);
+    RespConnection.initializeChannel(gateway.registry, reader.channel(), RedisWriteMode.REJECT);
+    client.putRow("a", LARGEST_VALUE);
+    client.paused = true;
+    reader.sendCommands("GET a");
+
+    client.resume();
+
+    assertThat(allocator.metric().usedDirectMemory() + allocator.metric().usedHeapMemory())
+        .isZero();
+    assertThat(reader.receiveText()).isEqualTo(joinLines("$1048576", LARGEST_VALUE));
+  }
+
+  /** A hedged read's other call keeps the callback reachable for seconds. */
+  @Test
+  void dropsAnswerOnceItsReplyIsWritten() {
+    client.putRow("a", "1");
+
+    assertThat(caller.sendCommands("GET a")).isEqualTo(joinLines("$1", "1"));
+    assertThat(((KeyRead) client.lastReadCallback).hasAnswer()).isFalse();
   }
 
   @Test

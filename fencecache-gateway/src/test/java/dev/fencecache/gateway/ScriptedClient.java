@@ -32,6 +32,7 @@ final class ScriptedClient implements ClusterClient {
   final List<ReadRequirement> requirements = new ArrayList<>();
   final List<Runnable> pendingCalls = new ArrayList<>();
   final Set<Key> nearCacheKeys = new HashSet<>();
+  ReadCallback lastReadCallback;
   boolean paused;
   long historyId = 1;
   long position;
@@ -60,6 +61,7 @@ final class ScriptedClient implements ClusterClient {
   @Override
   public void read(Key key, ReadRequirement requirement, ReadCallback callback) {
     requirements.add(requirement);
+    lastReadCallback = callback;
     submitCall(
         () -> {
           if (errorForKey.apply(key) != null) {

@@ -124,6 +124,8 @@ public final class ReadCommand extends Command {
       recordPositions();
     }
     replyWriter.accept(this);
+    // A hedged call that is still pending keeps this command reachable.
+    discardAnswers();
     return true;
   }
 

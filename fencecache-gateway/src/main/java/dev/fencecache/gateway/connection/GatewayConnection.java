@@ -35,6 +35,9 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   /** After this many requests, a connection yields the event loop to the others. */
   private static final int MAX_REQUESTS_PER_RUN = 512;
 
+  /** Larger replies are encoded only in {@link #serveRequests}, which enforces the buffer limit. */
+  private static final int MAX_EAGER_REPLY_BYTES = 64 * 1024;
+
   private enum State {
     OPEN,
     FINISHING,
@@ -48,6 +51,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   private State state = State.OPEN;
   private boolean inputEnded;
   private boolean runPending;
+  private boolean serving;
   private long reportedBytes;
   private long reportedReplyCount;
   private long stallStartNanos;
@@ -132,7 +136,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public final boolean isWritable() {
-    return channel.isWritable();
+    return channel.isWritable() && (serving || queue.getByteCount() <= MAX_EAGER_REPLY_BYTES);
   }
 
   /** Defers the flush, so that the replies of one event loop iteration share a system call. */
@@ -195,6 +199,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
       return;
     }
     runPending = true;
+    serving = true;
     try {
       queue.advance();
       boolean needsInput = consumeInput();
@@ -213,6 +218,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
       handleException(e);
     } finally {
       runPending = false;
+      serving = false;
     }
   }
 
