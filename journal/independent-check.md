@@ -64,5 +64,8 @@ Mutants from `mutants/mutants.toml` were compiled into a copy of the jars and ru
 | `ff52c4b` | Built-in store | All but the 85 s pause | 129,103 | 8,447 | 3.95 s | 0 |
 | `ff52c4b` | PostgreSQL | All but the 85 s pause | 114,830 | 9,086 | 4.43 s | 0 |
 | `8577b74` | Built-in store | All, without the final read of every key | 193,582 | 11,951 | 4.10 s | 0 |
+| `2383799` | Built-in store | All | 175,393 | 11,115 | 4.11 s | 0 |
+| `2383799` | PostgreSQL | All | 162,255 | 12,722 | 4.11 s | 0 |
+| `2383799` | PostgreSQL | `promotion` | 7,891 | 601 | 0.19 s | 0 |
 
-In Chromium, before the gateway fixes above, none of 72 attempts from three page origins read or changed a row.
+In Chromium, at `2383799`, none of 72 attempts from three page origins read or changed a row.

@@ -30,6 +30,8 @@ retries and cleanup, where the simulator's invariants were weakest.
 | A probe could skip a standby whose exclusion had ended. | Each probe reads the exclusions itself. | The mutant `EXCLUSIONS_CACHED` |
 | A bulk reload left tombstones beside live rows, and the collector never got past the first 1,000 of them. | It clears them. | `CleanupIT.collectsTombstoneAfterBulkReloadOfDeletedRows` |
 | A lease sent a large value to each waiter on the connection for small ones, whose send buffer about 24 values of 1 MiB fill. | Waiters are sent to the other connection. | `LeaseTest.sendsValueAboveWaitersLimitOnlyIfItWasNotStored` |
+| A gateway encoded one shared answer of 1 MiB for hundreds of connections before any of them checked `buffer_memory`, and ran out of direct memory. | Large replies wait for their connection's turn. | `scripts/check-limits`, `ResourceLimitTest.encodesLargeReplyOnlyInTurnOfItsConnection` |
+| A pending hedged call kept an answer reachable after its reply was written. This is the suspected cause of one heap exhaustion in the same check. | The answer is dropped. | `ResourceLimitTest.dropsAnswerOnceItsReplyIsWritten` |
 | The alert `StoreNearlyFull` could not fire at the default heap size, because the store refused writes below its threshold. | It uses the store's own limit. | `scripts/check-alerts`, `LocalCommandsIT.exportsTheMetricsThatAlertRulesUse` |
 | `init` put roles without a host list on 127.0.0.1, out of the other hosts' reach. | An error | `InitCommandTest.refusesRoleThatOtherHostsCannotReach` |
 
