@@ -91,24 +91,6 @@ class CommitTest {
   }
 
   @Test
-  void resendsBacklogGraduallyButFasterThanItArrived() {
-    cluster.getPrimary().process.kill();
-    for (int index = 0; index < 1000; index++) {
-      var unused = client.commitValueAsync("key:" + index, VALUE);
-      cluster.advanceMillis(1);
-    }
-    cluster.primaryId = "primary-2";
-    for (int millis = 0; millis < 1000 && cluster.database.outbox.isEmpty(); millis++) {
-      cluster.advanceMillis(1);
-    }
-
-    cluster.advanceMillis(100);
-    assertThat(cluster.database.outbox).hasSizeBetween(100, 200);
-    cluster.advanceMillis(700);
-    assertThat(cluster.database.outbox).hasSize(1000);
-  }
-
-  @Test
   void reportsUnknownOutcomeWithRequestIdForSafeRetry() {
     cluster.getPrimary().replyFilter =
         reply -> reply instanceof OriginMessage.CommitReply ? null : reply;

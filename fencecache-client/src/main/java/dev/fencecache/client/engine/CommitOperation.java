@@ -92,7 +92,7 @@ final class CommitOperation extends Operation {
     }
     Peer primary = engine.router.findPrimary();
     if (primary == null) {
-      awaitPrimary("the primary is unreachable");
+      resumeAfter(computeRetryDelayNanos(), "the primary is unreachable");
     } else {
       unresolvedAttemptCount++;
       primary.sendCall(new CommitCall(primary));
@@ -115,14 +115,6 @@ final class CommitOperation extends Operation {
     var unknown = new CommitOutcomeUnknownException(String.valueOf(error.getMessage()), requestId);
     unknown.initCause(error);
     callback.onFailure(unknown);
-  }
-
-  private void awaitPrimary(String reason) {
-    if (!isFinished()) {
-      // Only the timeout ends this wait.
-      resumeAfter(Long.MAX_VALUE, reason);
-      engine.commitBacklog.addCommit(this);
-    }
   }
 
   private long computeRetryDelayNanos() {
@@ -207,9 +199,7 @@ final class CommitOperation extends Operation {
 
     @Override
     void onLoss(String cause) {
-      engine.router.reportSlowPrimary();
-      engine.counters.commitRetries.increment();
-      awaitPrimary(cause);
+      handleError(RequestError.of(ErrorCode.INDETERMINATE, cause));
     }
 
     @Override

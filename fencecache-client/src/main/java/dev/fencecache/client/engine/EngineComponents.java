@@ -25,7 +25,6 @@ final class EngineComponents {
   final Revalidator revalidator = new Revalidator();
   final BypassReads bypassReads = new BypassReads();
   final LargeKeys largeKeys = new LargeKeys();
-  final CommitBacklog commitBacklog = new CommitBacklog(this);
   final HedgeBudget hedgeBudget;
   final CacheUpdater cacheUpdater;
   final OperationScheduler readScheduler;
