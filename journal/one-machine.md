@@ -102,5 +102,32 @@ Small groups save a quarter. The earlier finding that pinning does not help (wak
 Commit 7f9bea3 had those groups, less compilation, domain sockets, a shorter hit path, near-cache refreshes and packed store rows. `sale` took 16 cores instead of 23 to 26 and was 99.997% on time; `cache_restart` had 99.966% and `all_failures` 99.915%. Three things missed:
 
 - `hot_keys`, 99.899%. The hypervisor took 2 to 4 cores in most of its late seconds.
-- `primary_crash`, 99.713%. In the two seconds after the election 2.5% of reads were late. About 2,000 commits per client had waited, and were resent together. `CommitBacklog` now resends them a little faster than they arrived.
+- `primary_crash`, 99.713%. In the two seconds after the kill 2.5% of reads were late.
 - Writes in `backlog` (99.6%) and `recovery` (88.7%), from two stalls of 200 and 630 ms. Builds shared the disk; the cause was not proven.
+
+## Pacing the commits after a failover
+
+Wrong guess: that reads were late in `primary_crash` because about 2,000 waiting commits per client were resent together. Commit dda2d4e resent them a little faster than they had arrived.
+
+| Full runs, back to back | `primary_crash` | Late in its two worst seconds | `sale`, for the noise |
+|---|---|---|---|
+| Paced | 99.561% | 3.8%, 4.5% | 99.912% |
+| Not paced | 99.919% | 1.6%, under 0.1% | 99.957% |
+
+The first run had a slower machine and a longer election (1.2 s against 0.95 s), so pacing may not be harmful, but it showed no gain and was reverted. Stack samples of slow client iterations during a failover were spread over socket writes (23%), remote reads (13%), stream batches (12%) and commit replies (8%). The likelier cause, not tested, is that near entries stop being preferred while the stream lags, so that remote reads multiply just when the stream's backlog arrives.
+
+## What is still late
+
+In the last run every phase met its on-time target, three of them by under 0.02 points, and `sale` by 0.007. Most late reads fall in the second of a kill, or the second in which the invalidation throttle ends (1.4% to 1.7% each). One commit stall of 178 ms failed the write condition in `hot_keys`, with no build on the disk. Its cause is unknown.
+
+Other layouts, alternated within one run at twice the read rate on 600,000 rows (medians of 8 seconds):
+
+| Layout | Cores of loops and generators | Late |
+|---|---|---|
+| **Groups of three** | 15.1 | 0.048% |
+| + all other threads on the spare quarter | 14.5 | 0.043% |
+| + nodes at nice 5 | 15.4 | 0.086% |
+| Groups of four, no spare CPUs | 16.4 | 0.025% |
+| Clients and nodes on 12 CPUs each, other threads on the spare quarter | 14.8 | 0.097% |
+
+None was clearly better, and groups of four leave no room for restarts.
