@@ -11,7 +11,7 @@ All runs used rented VMs joined by a software tunnel, with TLS on. A bare 1.3 KB
 | Real faults, full rates | 108 | 43,471 P1 violations and one lost write reported | See below. |
 | The same with the runner fixed | 108 | No violation in 66.9 million answers, no lost write | Weak evidence for durability, because nearly all writes were timing out when the power failed. |
 | Real faults, scale 0.05, the same plan as above | 10 | Passed, and recovered from both power losses | Writes were being acknowledged at each power loss, and none was lost. |
-| `flash_sale`, scale 1, after the store changes below | 108 | Passed with no failed read; figures in `docs/benchmarks.md` | Two replicas fell behind during the bulk load and restarted their snapshot copies 6 and 9 times, so loading took 242 s instead of 131 to 150 s. Not fixed. |
+| `flash_sale`, scale 1, after the store changes below | 108 | Passed with no failed read and at least 99.71% within 50 ms; 174,000 writes refused | Two replicas fell behind during the bulk load and restarted their snapshot copies 6 and 9 times, so loading took 242 s instead of 131 to 150 s. A copy now applies new entries as they arrive. |
 
 ## Writes collapsed while the store kept committing
 
@@ -29,6 +29,45 @@ The audit now ends at a probe taken after the read-back. The rerun had the same 
 
 Not from these runs, but from `OperationsIT`, which failed twice with "no suitable origin is reachable" on a saturated machine. The first guess was starvation, and the second a stalled TLS handshake. A loop that opened clients after moving a group member failed one in 26, and asking each node for its view showed the replica still at version 0. Origins watched the primary that their database named, and a real replica names none; the simulated one did, so the unit test passed. Origins now watch the whole primary group.
 
-## Not run
+## What grew with the cluster
 
-`growth.json`, and the read rate at 20, 80 and 256 cache nodes.
+A run of 256 cache nodes and 48 clients on one machine showed two loads on the primary that grew with the node count. It received 520 to 800 probe requests a second.
+
+- Cache nodes probe twice a second to monitor themselves, and relays forwarded those every 2 ms. They now go every 60 ms.
+- After 100 ms of silence every process probed the primary and the replicas directly, so a slow primary got slower. A relay that answers a ping now gets 1 to 1.5 s. With 500 simulated probers and a primary paused for 0.9 s, fewer than 30 requests reach it.
+
+On real machines the primary then received 140 probe requests a second with 80 nodes and 16 clients, and 1,200 with 256 and 990. They became 42 and 54 database probes. Only 340 of the 1,200 came through relays, so some processes still probe directly for long periods. The cause is not known.
+
+At 256 nodes a node has 16 ± 4 slots, and hot keys add to the imbalance. A bounded-load assignment would fix only the first, and move more slots at each change. Instead a client diverts reads from a node whose replies are often in the cluster's slowest tenth. Its first version recovered ten times too slowly, because a node with a tenth of its reads gives a tenth of the samples. With it, 80 nodes' tunnels used 36% to 46% of a core each; it was not compared with a run without it.
+
+A hundred load machines would each have pulled the whole outbox through the leader, so their audits read from the followers.
+
+## The tunnel is single-threaded
+
+`growth.json` at scale 0.25, on 80 cache nodes and 25 8-core load machines, had no violation in 142 million answers, but only 86% within 50 ms in `sale`. No machine was out of CPU. The tunnel process of each load machine used 72% to 93% of its one thread at 26,000 requests a second. The large run therefore used 200 machines of 4 cores. Its scale was set to 0.33 because the preload sends each of six replicas a sixth of its rate in single requests.
+
+In that run the clients read too few keys to follow the stream, so only 17% of keys were local. Clients suspected peers 21,000 times a second and hedged 4% of reads, which adds packets when they are the bottleneck. Neither was tuned. The ramp was not run at 256 nodes.
+
+## Replication over uneven links
+
+| `flash_sale`, scale 1, 108 machines | Writes within 100 ms: `sale`, `all_failures` | Refused |
+|---|---|---|
+| One append at a time, two replica trees (8577b74) | 99.96%, 3.7% | 174,000 |
+| Three appends in flight, paced snapshots (5087d2e) | 9.8%, 14.8% | 642,000 |
+| Eight larger appends, one replica tree (2383799) | 99.997%, 94.3% | 0 |
+
+Each run had different machines, so the links explain part of the differences. In the second, raw streams from the leader to its followers ran at 160 and 43 MB/s. The slow follower fell behind, so the other fed both trees while every commit depended on it. The sockets were limited by BBR's window, but CUBIC was worse in one comparison (55% to 94% on time against 99%). The bulk load still takes 3 minutes, at 18 MB/s, for an unknown reason.
+
+## A power loss that the group did not return from
+
+In the first run of `machine_faults.json` at full rates, the members could not restart. The test's own script had copied their configuration with `cp` and no `sync`, and the files came back empty. Once they were restored, the group served after 29 s, and none of 2.06 million acknowledged writes was missing. The second run is in `docs/benchmarks.md`.
+
+## Violations from an understated clock error
+
+The growth run was first checked with `--clock-error-ms 100`, an assumed figure. Eleven of 198 load machines reported 830,000 P1 violations and seven lost writes, starting from "more commits than writes sent".
+
+A UDP time exchange then measured the load machines' offsets at -18 to +174 ms. The eleven were exactly those at +53 ms or less, and the counts rose with the lag, from 1 to 236,454. They had been started half an hour before most others. A machine whose clock is behind sees another's write commit before it was scheduled. The same logs of the 16 oldest machines, checked with 192 ms, had no violation and no lost write.
+
+A ramp at 80 nodes, just before, had reported 338,782 P1 violations on nine of the same machines. Its logs were already deleted, so it could not be checked again. It had at least 99.9% within 50 ms up to 6,000 reads/s per node. Its repetition on new machines passed with 100 ms, and was slower.
+
+The runner still takes the clock error on trust. It should measure it.
