@@ -36,7 +36,7 @@ A run of 256 cache nodes and 48 clients on one machine showed two loads on the p
 - Cache nodes probe twice a second to monitor themselves, and relays forwarded those every 2 ms. They now go every 60 ms.
 - After 100 ms of silence every process probed the primary and the replicas directly, so a slow primary got slower. A relay that answers a ping now gets 1 to 1.5 s. With 500 simulated probers and a primary paused for 0.9 s, fewer than 30 requests reach it.
 
-On real machines the primary then received 140 probe requests a second with 80 nodes and 16 clients, and 1,200 with 256 and 990. They became 42 and 54 database probes. Only 340 of the 1,200 came through relays, so some processes still probe directly for long periods. The cause is not known.
+On real machines the primary then received 140 probe requests a second with 80 nodes and 16 clients, and 1,200 with 256 and 990. They became 42 and 54 database probes. Each load machine's audit sends five a second, which accounts for 80 and 990 of the requests.
 
 At 256 nodes a node has 16 ± 4 slots, and hot keys add to the imbalance. A bounded-load assignment would fix only the first, and move more slots at each change. Instead a client diverts reads from a node whose replies are often in the cluster's slowest tenth. Its first version recovered ten times too slowly, because a node with a tenth of its reads gives a tenth of the samples. With it, 80 nodes' tunnels used 36% to 46% of a core each; it was not compared with a run without it.
 
