@@ -67,5 +67,8 @@ Mutants from `mutants/mutants.toml` were compiled into a copy of the jars and ru
 | `2383799` | Built-in store | All | 175,393 | 11,115 | 4.11 s | 0 |
 | `2383799` | PostgreSQL | All | 162,255 | 12,722 | 4.11 s | 0 |
 | `2383799` | PostgreSQL | `promotion` | 7,891 | 601 | 0.19 s | 0 |
+| `91c013e` | Built-in store | All | 185,899 | 11,669 | 4.44 s | 0 |
+| `91c013e` | PostgreSQL | All | 179,568 | 14,065 | 4.20 s | 0 |
+| `91c013e` | PostgreSQL | `promotion` | 7,115 | 584 | 0.17 s | 0 |
 
-In Chromium, at `2383799`, none of 72 attempts from three page origins read or changed a row.
+In Chromium, at `91c013e`, none of 72 attempts from three page origins read or changed a row.
