@@ -100,3 +100,14 @@ Real runs of the three fault workloads had no violation, and no failed read afte
 | `gray_failures`, 0.025, 8 | 3 of 7 | 99.0% to 99.8% |
 
 These phases are at 99.95% or more in simulated time. Their real late reads were not profiled.
+
+## Three runs that missed
+
+The first three final runs at scale 0.1 all missed on-time targets, on one VM; the next ten, on two
+other VMs, all met them. [The benchmarks](../docs/benchmarks.md) have both. In the failing seconds
+the load generator itself was 15 to 113 ms late, also with no fault in force, and the host reported
+up to 2,300 s of vCPU waiting in a run. We infer contention on the host, but recorded steal time
+per second only in the later runs, and one of those passed with 260 s of waiting.
+
+`recovery_3` meets the write condition narrowly (99.90% and 99.94%). Its late writes are in its last
+second: they are in flight when the next phase kills the primary group.
