@@ -65,10 +65,6 @@ public final class JdbcUrl {
     return Objects.requireNonNull(new Driver().connect(url, defaults));
   }
 
-  public String getHost() {
-    return host;
-  }
-
   public int getPort() {
     return port;
   }
