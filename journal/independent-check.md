@@ -51,7 +51,8 @@ Mutants from `mutants/mutants.toml` were compiled into a copy of the jars and ru
   corrected rule still fails the three records in which the history defects above were found.
 - It assumed that the old history takes no commit once a promotion has ended. A replaced primary that keeps
   running acknowledged commits for another 0.72 s, which the checker put in the new history, and it reported 295
-  violations. It now allows the documented 1 s, and finds none in that record. Checking every standby after each
+  violations. Allowing the documented 1 s removed them all, and the runs below had that allowance. It made the
+  check less strict, so it was withdrawn: the promotion part fails again, with 535 violations in its last run. Checking every standby after each
   commit would close that second, but would save no write that replication lag does not lose just the same.
 - It checked no condition once a table's versions had been raised, which every bulk write now does.
 - It aborted when `DB.TOKEN` was refused, which a gateway may do as for any read.

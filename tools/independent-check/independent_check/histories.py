@@ -11,8 +11,7 @@ def find_possible_histories(call: Call, changes: list[HistoryChange]) -> set[int
     bound_s = min((call.get_staleness_bound(answer.key)[1] for answer in call.answers), default=0)
     earliest = max(call.start - bound_s, call.opened_at or -math.inf)
     starts = [-math.inf] + [change.start for change in changes]
-    ends = [change.end + (change.commit_overlap_s if call.writes else 0) for change in changes]
-    ends.append(math.inf)
+    ends = [change.end for change in changes] + [math.inf]
     return {
         index for index, start in enumerate(starts) if start <= call.end and earliest <= ends[index]
     }

@@ -131,5 +131,4 @@ class Postgres:
         start = time.monotonic()
         self.run_sql("standby", "SELECT pg_promote()")
         self.primary = "standby"
-        end = time.monotonic()
-        return HistoryChange(start, end, retained_before, lost_after, commit_overlap_s=1)
+        return HistoryChange(start, time.monotonic(), retained_before, lost_after)

@@ -88,8 +88,6 @@ class HistoryChange:
     retained_before: float
     # A commit to the old history that began after this time is not.
     lost_after: float
-    # How long after `end` a replaced primary that is still running may accept a commit.
-    commit_overlap_s: float = 0
 
 
 @dataclass

@@ -203,14 +203,6 @@ class CheckerTest(unittest.TestCase):
         self.add_commit(22, "next", None, error="INDETERMINATE", actor="writer", opened_at=22)
         self.assert_violations()
 
-    def test_replaced_primary_acknowledges_commit_after_overlap(self) -> None:
-        self.record.history_changes.append(HistoryChange(20, 21, 5, 5, commit_overlap_s=1))
-        self.add_read(11, "new", history_scope="session")
-        self.add_commit(21.9, "within", 3, history_scope="session")
-        self.assert_violations()
-        self.add_commit(22.1, "beyond", 4, history_scope="session")
-        self.assert_violations("history_change_reported")
-
     def test_lost_commit_is_served_after_promotion(self) -> None:
         self.add_history_change(retained_before=5)
         self.add_read(25, "new")
