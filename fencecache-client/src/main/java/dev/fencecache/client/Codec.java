@@ -1,15 +1,16 @@
 package dev.fencecache.client;
 
+import dev.fencecache.core.text.Utf8;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Function;
 
 /** Converts between an application's type and stored bytes, on the application's thread. */
 public interface Codec<T> {
-  /** Text as UTF-8. */
+  /** Text as UTF-8. Encoding an unpaired surrogate throws {@link IllegalArgumentException}. */
   Codec<String> UTF_8 =
       of(
-          text -> text.getBytes(StandardCharsets.UTF_8),
+          text -> Utf8.encodeText("value", text),
           bytes -> new String(bytes, StandardCharsets.UTF_8));
 
   /** Returns the bytes to store for {@code value}. */

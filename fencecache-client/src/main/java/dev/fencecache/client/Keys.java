@@ -1,22 +1,14 @@
 package dev.fencecache.client;
 
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.text.Utf8;
 
 /** Converts the keys that applications pass. */
 final class Keys {
   private Keys() {}
 
   static Key fromText(String text) {
-    // UTF-8 encoding replaces an unpaired surrogate with '?', which would name another row.
-    for (int index = 0; index < text.length(); index++) {
-      if (Character.isSurrogate(text.charAt(index))) {
-        if (!Character.isSupplementaryCodePoint(text.codePointAt(index))) {
-          throw new IllegalArgumentException("key has an unpaired surrogate at index=" + index);
-        }
-        index++;
-      }
-    }
-    return Key.of(text);
+    return Key.wrap(Utf8.encodeText("key", text));
   }
 
   static Key fromBytes(byte[] bytes) {

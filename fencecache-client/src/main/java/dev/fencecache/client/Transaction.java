@@ -5,7 +5,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Write;
-import java.nio.charset.StandardCharsets;
+import dev.fencecache.core.text.Utf8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -116,7 +116,7 @@ public final class Transaction {
 
     /** Derives the request id from an application's own idempotency key. */
     public Builder requestId(String idempotencyKey) {
-      return requestId(UUID.nameUUIDFromBytes(idempotencyKey.getBytes(StandardCharsets.UTF_8)));
+      return requestId(UUID.nameUUIDFromBytes(Utf8.encodeText("idempotencyKey", idempotencyKey)));
     }
 
     /**

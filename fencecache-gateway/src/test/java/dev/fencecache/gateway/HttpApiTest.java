@@ -142,6 +142,28 @@ class HttpApiTest {
         .containsExactly(new ReadRequirement(0, true, 0, new LogPosition(1, 7)));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "\\ud83c, surrogate",
+    "\\udf73\\ud83c, surrogate",
+    "caf\351, UTF-8",
+    "\355\240\274, UTF-8"
+  })
+  void refusesBatchKeyThatHasNoUtf8Encoding(String key, String expectedText) {
+    assertThat(sendRequest("POST /v1/batch-get", "{\"keys\": [\"" + key + "\"]}"))
+        .startsWith("HTTP/1.1 400")
+        .contains(expectedText);
+    assertThat(client.requirements).isEmpty();
+  }
+
+  @Test
+  void readsBatchKeyWithSurrogatePair() {
+    client.putRow("🍳", "1");
+
+    assertThat(sendRequest("POST /v1/batch-get", "{\"keys\": [\"\\ud83c\\udf73\"]}"))
+        .contains("\"found\":true");
+  }
+
   @Test
   void reportsBatchErrorsByKeyAndRefusalsAs503() {
     client.putRow("a", "1");

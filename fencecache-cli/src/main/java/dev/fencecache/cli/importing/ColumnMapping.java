@@ -1,9 +1,8 @@
 package dev.fencecache.cli.importing;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.text.Utf8;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -52,7 +51,6 @@ record ColumnMapping(@Nullable String keyColumn, String keyPrefix, @Nullable Str
 
   Row createRow(long lineNumber, String keyText, String valueText) {
     String key = keyPrefix + keyText;
-    byte[] value = valueText.getBytes(UTF_8);
     if (keyText.isEmpty()) {
       throw new InputException(lineNumber, "the key is empty");
     }
@@ -61,12 +59,14 @@ record ColumnMapping(@Nullable String keyColumn, String keyPrefix, @Nullable Str
           lineNumber, "the key prefix " + ClusterView.RESERVED_PREFIX + " is reserved");
     }
     try {
-      Limits.checkRange("key_bytes", key.getBytes(UTF_8).length, 1, Limits.MAX_KEY_BYTES);
+      Limits.checkRange(
+          "key_bytes", Utf8.encodeText("the key", key).length, 1, Limits.MAX_KEY_BYTES);
+      byte[] value = Utf8.encodeText("the value", valueText);
       Limits.checkRange("value_bytes", value.length, 0, Limits.MAX_VALUE_BYTES);
+      return new Row(lineNumber, key, value);
     } catch (IllegalArgumentException e) {
       throw new InputException(lineNumber, e.getMessage(), e);
     }
-    return new Row(lineNumber, key, value);
   }
 
   /** Removes surrounding white space, including the no-break and zero-width kinds. */

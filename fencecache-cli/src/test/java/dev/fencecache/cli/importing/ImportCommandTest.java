@@ -87,6 +87,9 @@ class ImportCommandTest {
             "key,value\n__fencecache:members,1\n",
             "line 2: the key prefix __fencecache: is reserved"),
         Arguments.of("{\"id\":1}\n{\"id\":2\n{\"id\":3}\n", "line 2: invalid JSON"),
+        Arguments.of("{\"id\":\"a\\ud83c\"}\n", "line 1: the key has an unpaired surrogate"),
+        Arguments.of(
+            "{\"id\":1,\"name\":\"\\ud83c\"}\n", "line 1: the value has an unpaired surrogate"),
         Arguments.of("{\"id\":1}\n42\n", "line 2: expected a JSON object"),
         Arguments.of(
             "{\"id\":1.5}\n", "line 1: the key field \"id\" must be a string or an integer"),

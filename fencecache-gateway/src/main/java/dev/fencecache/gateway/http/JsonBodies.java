@@ -1,5 +1,7 @@
 package dev.fencecache.gateway.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
@@ -8,6 +10,7 @@ import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.text.Utf8;
 import dev.fencecache.gateway.command.ErrorKind;
 import dev.fencecache.gateway.command.KeyRead;
 import dev.fencecache.gateway.command.ReadCommand;
@@ -17,6 +20,7 @@ import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +30,7 @@ final class JsonBodies {
   private static final JsonFactory FACTORY =
       JsonFactory.builder().disable(JsonFactory.Feature.CANONICALIZE_FIELD_NAMES).build();
   private static final String BATCH_SYNTAX =
-      "the body must be JSON of the form {\"keys\": [\"key\", ...]}";
+      "the body must be JSON of the form {\"keys\": [\"key\", ...]}, in UTF-8";
 
   private interface FieldWriter {
     void writeFields(JsonGenerator json) throws IOException;
@@ -37,13 +41,15 @@ final class JsonBodies {
   /** Parses a batch read, or throws {@link IllegalArgumentException}. */
   static List<Key> parseKeys(byte[] body) {
     try (JsonParser json = FACTORY.createParser(body)) {
+      // The parser would replace invalid bytes, and the key would then name another row.
+      UTF_8.newDecoder().decode(ByteBuffer.wrap(body));
       checkSyntax(
           json.nextToken() == JsonToken.START_OBJECT
               && "keys".equals(json.nextFieldName())
               && json.nextToken() == JsonToken.START_ARRAY);
       var keys = new ArrayList<Key>();
       while (json.nextToken() == JsonToken.VALUE_STRING) {
-        keys.add(Key.of(json.getText()));
+        keys.add(Key.wrap(Utf8.encodeText("key", json.getText())));
         Limits.checkRange("read_key_count", keys.size(), 0, Limits.MAX_READ_KEY_COUNT);
       }
       checkSyntax(
