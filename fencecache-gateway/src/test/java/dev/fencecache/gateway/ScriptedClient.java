@@ -66,7 +66,8 @@ final class ScriptedClient implements ClusterClient {
         () -> {
           if (errorForKey.apply(key) != null) {
             callback.onFailure(errorForKey.apply(key));
-          } else if (requirement.minimum().historyId() != historyId) {
+          } else if (requirement.minimum() != null
+              && requirement.minimum().historyId() != historyId) {
             callback.onFailure(new HistoryChangedException("minimum is outdated"));
           } else {
             Answer answer = findRow(key);

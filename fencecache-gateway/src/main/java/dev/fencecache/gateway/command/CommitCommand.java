@@ -3,10 +3,12 @@ package dev.fencecache.gateway.command;
 import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,24 +19,33 @@ public final class CommitCommand extends Command {
   private static final int WRITE_OVERHEAD_BYTES = 96;
 
   private final Transaction transaction;
+  private final Set<Key> countedKeys;
   private final @Nullable String token;
   private final boolean groupable;
   private final long byteCount;
   private final Consumer<CommitCommand> replyWriter;
-  private long @Nullable [] versions;
+  private @Nullable List<WriteResult> results;
   private @Nullable FenceCacheException error;
 
   /**
    * Creates a commit, or throws {@link IllegalArgumentException} if it exceeds a limit.
    *
+   * @param countedKeys the keys of unconditional writes for which the reply needs to know whether a
+   *     row existed
    * @param requestId the caller's own id, if it gave one
    * @param token the caller's latest token, if it gave one
    */
   public CommitCommand(
       List<Write> writes,
+      Set<Key> countedKeys,
       @Nullable RequestId requestId,
       @Nullable String token,
       Consumer<CommitCommand> replyWriter) {
+    if (requestId != null && !countedKeys.isEmpty()) {
+      throw new IllegalArgumentException(
+          "a transaction with an ID cannot count deleted rows when it is repeated; use DB.DELETE");
+    }
+    this.countedKeys = countedKeys;
     this.transaction =
         new Transaction(
             requestId == null ? Arguments.toRequestId(UUID.randomUUID()) : requestId, writes);
@@ -57,9 +68,13 @@ public final class CommitCommand extends Command {
     return error;
   }
 
-  /** Returns the version of each write, for a commit that has no error. */
-  public long[] getVersions() {
-    return requireNonNull(versions);
+  /** Returns the result of each write, for a commit that has no error. */
+  public List<WriteResult> getResults() {
+    return requireNonNull(results);
+  }
+
+  Set<Key> getCountedKeys() {
+    return countedKeys;
   }
 
   Transaction getTransaction() {
@@ -75,8 +90,8 @@ public final class CommitCommand extends Command {
     return groupable;
   }
 
-  void setVersions(long[] newVersions) {
-    versions = newVersions;
+  void setResults(List<WriteResult> newResults) {
+    results = newResults;
   }
 
   void setError(FenceCacheException newError) {
@@ -85,7 +100,7 @@ public final class CommitCommand extends Command {
 
   @Override
   boolean tryWriteReply() {
-    if (versions == null && error == null) {
+    if (results == null && error == null) {
       return false;
     }
     replyWriter.accept(this);

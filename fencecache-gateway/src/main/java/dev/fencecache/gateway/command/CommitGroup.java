@@ -13,7 +13,6 @@ import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -29,6 +28,7 @@ final class CommitGroup {
   private final List<CommitCommand> commands = new ArrayList<>();
   private final List<Write> writes = new ArrayList<>();
   private final Set<Key> keys = new HashSet<>();
+  private final Set<Key> countedKeys = new HashSet<>();
   private long byteCount;
 
   CommitGroup(CommandQueue queue) {
@@ -48,6 +48,7 @@ final class CommitGroup {
     commands.add(command);
     writes.addAll(newWrites);
     newWrites.forEach(write -> keys.add(write.key()));
+    countedKeys.addAll(command.getCountedKeys());
     byteCount += command.getByteCount();
     return true;
   }
@@ -69,9 +70,27 @@ final class CommitGroup {
 
   private void commitTogether() {
     var transaction = new Transaction(commands.getFirst().getTransaction().requestId(), writes);
-    commitTransaction(
+    commitAndCount(
         transaction,
-        Callbacks.of(receipt -> recordReceipt(commands, receipt), this::handleFailure));
+        countedKeys,
+        Callbacks.of(result -> recordResult(commands, result), this::handleFailure));
+  }
+
+  private void commitAndCount(
+      Transaction transaction,
+      Set<Key> keysToCount,
+      ResultCallback<CountingCommit.Result> callback) {
+    if (keysToCount.isEmpty()) {
+      commitTransaction(
+          transaction,
+          Callbacks.of(
+              receipt -> callback.onResult(new CountingCommit.Result(receipt, Set.of())),
+              callback::onFailure));
+    } else {
+      new CountingCommit(
+              queue, transaction.writes(), keysToCount, this::commitTransaction, callback)
+          .startAttempt();
+    }
   }
 
   private void commitTransaction(Transaction transaction, ResultCallback<Receipt> callback) {
@@ -131,11 +150,12 @@ final class CommitGroup {
       return;
     }
     CommitCommand command = commands.get(index);
-    commitTransaction(
+    commitAndCount(
         command.getTransaction(),
+        command.getCountedKeys(),
         Callbacks.of(
-            receipt -> {
-              recordReceipt(List.of(command), receipt);
+            result -> {
+              recordResult(List.of(command), result);
               commitSeparately(index + 1);
             },
             error -> {
@@ -145,13 +165,18 @@ final class CommitGroup {
             }));
   }
 
-  private void recordReceipt(List<CommitCommand> committed, Receipt receipt) {
+  private void recordResult(List<CommitCommand> committed, CountingCommit.Result result) {
+    Receipt receipt = result.receipt();
     queue.getFloor().observePosition(receipt.historyId(), receipt.position());
-    int start = 0;
+    int writeIndex = 0;
     for (CommitCommand command : committed) {
-      int end = start + command.getTransaction().writes().size();
-      command.setVersions(Arrays.copyOfRange(receipt.versions(), start, end));
-      start = end;
+      var results = new ArrayList<WriteResult>();
+      for (Write write : command.getTransaction().writes()) {
+        results.add(
+            new WriteResult(
+                receipt.versions()[writeIndex++], result.existingKeys().contains(write.key())));
+      }
+      command.setResults(results);
     }
     queue.advance();
   }

@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One key of a {@link ReadCommand}. When the reply is written, it has an answer or an error. */
-public final class KeyRead implements ReadCallback {
+public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
   private final ReadCommand command;
   private final Key key;
   private @Nullable Answer answer;
@@ -67,11 +67,13 @@ public final class KeyRead implements ReadCallback {
     return answer != null;
   }
 
-  boolean isNextToReply() {
+  @Override
+  public boolean isNextToReply() {
     return command.getQueue().isFirst(command);
   }
 
-  void send(int expectedBytes) {
+  @Override
+  public void send(int expectedBytes) {
     chargedBytes = expectedBytes;
     command.sendRead(this);
   }
@@ -91,7 +93,7 @@ public final class KeyRead implements ReadCallback {
     return byteCount;
   }
 
-  private static int countValueBytes(Answer answer) {
+  static int countValueBytes(Answer answer) {
     byte[] value = answer.value();
     return value == null ? 0 : value.length;
   }

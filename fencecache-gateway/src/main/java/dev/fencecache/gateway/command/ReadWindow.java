@@ -18,6 +18,13 @@ public final class ReadWindow {
   private static final int MAX_CONNECTION_BYTES = 2 << 20;
   private static final int MAX_GATEWAY_BYTES = 16 << 20;
 
+  /** A read that calls {@link #completeRead} some time after it is sent. */
+  interface PacedRead {
+    boolean isNextToReply();
+
+    void send(int expectedBytes);
+  }
+
   /** The bytes that all connections of a gateway have in flight beyond their guarantees. */
   public static final class Total {
     private final LinkedHashSet<CommandQueue> blockedQueues = new LinkedHashSet<>();
@@ -45,7 +52,7 @@ public final class ReadWindow {
 
   private final Total total;
   private final CommandQueue queue;
-  private final ArrayDeque<KeyRead> unsentReads = new ArrayDeque<>();
+  private final ArrayDeque<PacedRead> unsentReads = new ArrayDeque<>();
   // The first read goes alone, since nothing is known about the size of the values.
   private int maxInFlightBytes = GUARANTEED_BYTES;
   private int inFlightBytes;
@@ -57,7 +64,7 @@ public final class ReadWindow {
   }
 
   /** Adds a read. The command that is next to reply goes first, since the others wait for it. */
-  void addRead(KeyRead read) {
+  void addRead(PacedRead read) {
     if (read.isNextToReply()) {
       unsentReads.addFirst(read);
     } else {
@@ -67,7 +74,7 @@ public final class ReadWindow {
 
   /** Sends one read if the window allows it, and returns whether it did. */
   boolean sendNextRead() {
-    KeyRead read = unsentReads.peekFirst();
+    PacedRead read = unsentReads.peekFirst();
     if (read == null
         || inFlightBytes >= maxInFlightBytes
         || (queue.exceedsByteLimit() && !read.isNextToReply())) {

@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -95,6 +96,7 @@ final class HttpRouter {
         String requestId = request.headers().get("Idempotency-Key");
         yield new CommitCommand(
             List.of(new Write(key, value, Preconditions.parseExpectedVersion(request.headers()))),
+            Set.of(),
             requestId == null ? null : Arguments.parseRequestId(requestId.getBytes(ISO_8859_1)),
             request.headers().get(TOKEN_HEADER),
             commit -> responder.accept(createCommitResponse(commit)));
@@ -151,7 +153,9 @@ final class HttpRouter {
       return HttpResponses.createError(error);
     }
     FullHttpResponse response = HttpResponses.createEmpty(HttpResponseStatus.NO_CONTENT);
-    response.headers().set("ETag", Preconditions.formatEntityTag(commit.getVersions()[0]));
+    response
+        .headers()
+        .set("ETag", Preconditions.formatEntityTag(commit.getResults().getFirst().version()));
     return addToken(response);
   }
 

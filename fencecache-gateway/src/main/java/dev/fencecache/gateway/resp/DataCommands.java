@@ -8,6 +8,7 @@ import dev.fencecache.gateway.command.KeyRead;
 import dev.fencecache.gateway.command.ReadCommand;
 import dev.fencecache.gateway.command.ReadParameters;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,9 +86,10 @@ final class DataCommands {
     }
     return new Operation.Commit(
         List.of(new Write(key, value, expectedVersion)),
+        Set.of(),
         requestId,
         token,
-        (writer, versions) -> writer.writeInteger(versions[0]));
+        (writer, results) -> writer.writeInteger(results.getFirst().version()));
   }
 
   private static void writeValues(RespWriter writer, ReadCommand read) {

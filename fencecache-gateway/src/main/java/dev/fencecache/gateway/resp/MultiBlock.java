@@ -1,8 +1,9 @@
 package dev.fencecache.gateway.resp;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.fencecache.core.data.Limits;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
@@ -67,6 +68,7 @@ final class MultiBlock {
     List<Operation.Commit> commits = operations.stream().map(Operation.Commit.class::cast).toList();
     return new Operation.Commit(
         commits.stream().flatMap(commit -> commit.writes().stream()).toList(),
+        commits.stream().flatMap(commit -> commit.countedKeys().stream()).collect(toSet()),
         commits.stream()
             .map(Operation.Commit::requestId)
             .filter(Objects::nonNull)
@@ -77,12 +79,12 @@ final class MultiBlock {
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null),
-        (writer, versions) -> {
+        (writer, results) -> {
           writer.writeArrayHeader(commits.size());
           int start = 0;
           for (Operation.Commit commit : commits) {
             int end = start + commit.writes().size();
-            commit.encoder().accept(writer, Arrays.copyOfRange(versions, start, end));
+            commit.encoder().accept(writer, results.subList(start, end));
             start = end;
           }
         });

@@ -7,7 +7,9 @@ import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.CommitCommand;
 import dev.fencecache.gateway.command.ReadCommand;
 import dev.fencecache.gateway.command.ReadParameters;
+import dev.fencecache.gateway.command.WriteResult;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -57,12 +59,13 @@ sealed interface Operation {
     }
   }
 
-  /** A commit. {@code encoder} receives the version of each write. */
+  /** A commit. {@code encoder} receives the result of each write. */
   record Commit(
       List<Write> writes,
+      Set<Key> countedKeys,
       @Nullable RequestId requestId,
       @Nullable String token,
-      BiConsumer<RespWriter, long[]> encoder)
+      BiConsumer<RespWriter, List<WriteResult>> encoder)
       implements Operation {
     @Override
     public long countBytes() {

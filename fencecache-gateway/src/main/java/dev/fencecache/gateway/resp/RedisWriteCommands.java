@@ -4,7 +4,9 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.gateway.command.WriteResult;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -123,16 +125,17 @@ final class RedisWriteCommands {
       writes.put(key, new Write(key, request.takeBytes(), Write.ANY_VERSION));
     } while (request.hasArgument());
     return new Operation.Commit(
-        List.copyOf(writes.values()), null, null, (writer, versions) -> writer.writeOk());
+        List.copyOf(writes.values()), Set.of(), null, null, (writer, results) -> writer.writeOk());
   }
 
   private static Operation commitDeletes(RespRequest request) {
-    List<Write> writes =
-        request.takeKeys().stream()
-            .distinct()
-            .map(key -> new Write(key, null, Write.ANY_VERSION))
-            .toList();
+    var keys = new LinkedHashSet<>(request.takeKeys());
     return new Operation.Commit(
-        writes, null, null, (writer, versions) -> writer.writeInteger(writes.size()));
+        keys.stream().map(key -> new Write(key, null, Write.ANY_VERSION)).toList(),
+        keys,
+        null,
+        null,
+        (writer, results) ->
+            writer.writeInteger(results.stream().filter(WriteResult::counted).count()));
   }
 }

@@ -154,6 +154,7 @@ final class RespDispatcher {
           queue.add(
               new CommitCommand(
                   commit.writes(),
+                  commit.countedKeys(),
                   commit.requestId(),
                   commit.token(),
                   command -> writeCommitReply(commit, command)));
@@ -175,7 +176,7 @@ final class RespDispatcher {
   private void writeCommitReply(Operation.Commit commit, CommitCommand command) {
     FenceCacheException error = command.getError();
     if (error == null) {
-      commit.encoder().accept(writer, command.getVersions());
+      commit.encoder().accept(writer, command.getResults());
     } else {
       writer.writeError(error);
     }
