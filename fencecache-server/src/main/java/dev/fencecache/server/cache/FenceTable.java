@@ -8,6 +8,7 @@ import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -17,18 +18,23 @@ import java.util.List;
  * its slot's floor to it. Keys with equal hashes share a fence, which can only make it higher.
  */
 final class FenceTable {
-  private static final int FENCE_BYTES = 2 * Long.BYTES;
+  private static final int NEXT_INDEX_OFFSET = 2 * Long.BYTES;
+  private static final int FENCE_BYTES = NEXT_INDEX_OFFSET + Integer.BYTES;
   private static final int CELLS_PER_FENCE = 2;
   private static final int EMPTY_CELL = -1;
+  private static final int NO_INDEX = -1;
   private static final long NO_FENCE = 0;
 
-  // A circular queue of (key hash, position); a superseded element has position NO_FENCE.
+  // A circular queue of (key hash, position, index of the slot's next element). A superseded
+  // element has position NO_FENCE, and stays in its slot's list until it is overwritten.
   private final ByteBuffer queue;
   // A linear-probing table of queue indexes.
   private final ByteBuffer cells;
   private final int capacity;
   private final int cellCount;
   private final long[] fenceFloors = new long[Key.SLOT_COUNT];
+  private final int[] oldestIndexes = new int[Key.SLOT_COUNT];
+  private final int[] newestIndexes = new int[Key.SLOT_COUNT];
   private final Counter forgottenCounter;
   private int nextQueueIndex;
   private int fenceCount;
@@ -48,6 +54,7 @@ final class FenceTable {
             .fill((byte) EMPTY_CELL)
             .asByteBuffer()
             .order(ByteOrder.nativeOrder());
+    Arrays.fill(oldestIndexes, NO_INDEX);
     forgottenCounter = metrics.getCounter("forgotten_fences_total");
   }
 
@@ -72,8 +79,11 @@ final class FenceTable {
   /** Returns the recorded fences of {@code slot}, oldest first. */
   List<CacheMessage.Fence> listFences(int slot) {
     var fences = new ArrayList<CacheMessage.Fence>();
-    collectFences(slot, nextQueueIndex, capacity, fences);
-    collectFences(slot, 0, nextQueueIndex, fences);
+    for (int index = oldestIndexes[slot]; index != NO_INDEX; index = getNextIndex(index)) {
+      if (getPosition(index) != NO_FENCE) {
+        fences.add(new CacheMessage.Fence(getKeyHash(index), getPosition(index)));
+      }
+    }
     return fences;
   }
 
@@ -92,6 +102,7 @@ final class FenceTable {
     } else {
       setFence(getCell(cellIndex), keyHash, NO_FENCE);
     }
+    moveToSlotList(queueIndex, Key.computeSlot(keyHash));
     setFence(queueIndex, keyHash, position);
     setCell(cellIndex, queueIndex);
   }
@@ -100,13 +111,20 @@ final class FenceTable {
     fenceFloors[slot] = Math.max(fenceFloors[slot], position);
   }
 
-  private void collectFences(
-      int slot, int firstIndex, int endIndex, List<CacheMessage.Fence> fences) {
-    for (int index = firstIndex; index < endIndex; index++) {
-      if (Key.computeSlot(getKeyHash(index)) == slot && getPosition(index) != NO_FENCE) {
-        fences.add(new CacheMessage.Fence(getKeyHash(index), getPosition(index)));
-      }
+  /** Makes the element that is about to be overwritten the newest of {@code slot}. */
+  private void moveToSlotList(int queueIndex, int slot) {
+    int oldSlot = Key.computeSlot(getKeyHash(queueIndex));
+    // The oldest element of the queue is also the oldest of its slot, unless it was never used.
+    if (oldestIndexes[oldSlot] == queueIndex) {
+      oldestIndexes[oldSlot] = getNextIndex(queueIndex);
     }
+    if (oldestIndexes[slot] == NO_INDEX) {
+      oldestIndexes[slot] = queueIndex;
+    } else {
+      setNextIndex(newestIndexes[slot], queueIndex);
+    }
+    newestIndexes[slot] = queueIndex;
+    setNextIndex(queueIndex, NO_INDEX);
   }
 
   private void forgetFence(int queueIndex) {
@@ -149,6 +167,14 @@ final class FenceTable {
 
   private long getPosition(int queueIndex) {
     return queue.getLong(queueIndex * FENCE_BYTES + Long.BYTES);
+  }
+
+  private int getNextIndex(int queueIndex) {
+    return queue.getInt(queueIndex * FENCE_BYTES + NEXT_INDEX_OFFSET);
+  }
+
+  private void setNextIndex(int queueIndex, int nextIndex) {
+    queue.putInt(queueIndex * FENCE_BYTES + NEXT_INDEX_OFFSET, nextIndex);
   }
 
   private void setFence(int queueIndex, long keyHash, long position) {

@@ -11,10 +11,12 @@ import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,8 @@ final class LeaseTable {
   private final int maxLeaseCount;
   private final long timeoutNanos;
   private final Map<Key, KeyLeases> leasesByKey = new LinkedHashMap<>();
+  // How many leases and waiters each connection has on each key. No count is 0.
+  private final Map<Connection, Map<Key, Integer>> missCounts = new HashMap<>();
   private final Counter grantCounter;
   private final Counter bypassGrantCounter;
   private final Counter coalescedCounter;
@@ -104,6 +108,7 @@ final class LeaseTable {
     if (!keyLeases.grantIfUncovered(waiter)) {
       keyLeases.waiters.add(waiter);
       waiterCount++;
+      countMisses(connection, get.key(), 1);
     }
     scheduleSweep();
   }
@@ -140,12 +145,15 @@ final class LeaseTable {
 
   /** Drops a closed connection's waiters and passes on its leases. */
   void removeConnection(Connection connection) {
-    updateAllKeys(
-        keyLeases -> {
-          keyLeases.removeWaiters(waiter -> waiter.connection().equals(connection));
-          countEndedLeases(
-              "disconnected", keyLeases.removeLeases(lease -> lease.holder().equals(connection)));
-        });
+    for (Key key : List.copyOf(missCounts.getOrDefault(connection, Map.of()).keySet())) {
+      updateKey(
+          key,
+          keyLeases -> {
+            keyLeases.removeWaiters(waiter -> waiter.connection().equals(connection));
+            countEndedLeases(
+                "disconnected", keyLeases.removeLeases(lease -> lease.holder().equals(connection)));
+          });
+    }
   }
 
   /** Fails every waiter with {@code error} and ends every lease. */
@@ -190,6 +198,16 @@ final class LeaseTable {
       keyLeases.removeWaiters(keyLeases::grantIfUncovered);
       if (keyLeases.leases.isEmpty() && !keyLeases.paused) {
         leasesByKey.remove(key);
+      }
+    }
+  }
+
+  private void countMisses(Connection connection, Key key, int change) {
+    Map<Key, Integer> counts = missCounts.computeIfAbsent(connection, _ -> new LinkedHashMap<>());
+    if (counts.merge(key, change, Integer::sum) == 0) {
+      counts.remove(key);
+      if (counts.isEmpty()) {
+        missCounts.remove(connection);
       }
     }
   }
@@ -240,6 +258,7 @@ final class LeaseTable {
       var lease = new Lease(nextLeaseId++, waiter.connection(), floor, promisedThrough, nowNanos);
       leases.add(lease);
       leaseCount++;
+      countMisses(lease.holder(), key, 1);
       (behind ? bypassGrantCounter : grantCounter).increment();
       waiter
           .connection()
@@ -298,15 +317,14 @@ final class LeaseTable {
     }
 
     void removeWaiters(Predicate<Waiter> condition) {
-      waiterCount -= waiters.size();
-      waiters.removeIf(condition);
-      waiterCount += waiters.size();
+      waiterCount -= removeMisses(waiters, condition, Waiter::connection);
     }
 
     @Nullable Lease removeLease(long leaseId) {
       for (int index = 0; index < leases.size(); index++) {
         if (leases.get(index).id() == leaseId) {
           leaseCount--;
+          countMisses(leases.get(index).holder(), key, -1);
           return leases.remove(index);
         }
       }
@@ -314,11 +332,24 @@ final class LeaseTable {
     }
 
     int removeLeases(Predicate<Lease> condition) {
-      int oldCount = leases.size();
-      leases.removeIf(condition);
-      int removedCount = oldCount - leases.size();
+      int removedCount = removeMisses(leases, condition, Lease::holder);
       leaseCount -= removedCount;
       return removedCount;
+    }
+
+    /** Removes the elements that meet {@code condition}, and returns their count. */
+    private <T> int removeMisses(
+        List<T> misses, Predicate<T> condition, Function<T, Connection> connectionOf) {
+      int oldCount = misses.size();
+      misses.removeIf(
+          miss -> {
+            boolean removed = condition.test(miss);
+            if (removed) {
+              countMisses(connectionOf.apply(miss), key, -1);
+            }
+            return removed;
+          });
+      return oldCount - misses.size();
     }
   }
 }

@@ -81,6 +81,19 @@ class LeaseTest {
   }
 
   @Test
+  void passesInheritedLeaseOnAndSkipsWaitersThatDisconnected() {
+    var disconnectedWaiter = node.sendGet(KEY, 2);
+    var lastWaiter = node.sendGet(KEY, 2);
+
+    node.cache.onClose(holder);
+    node.cache.onClose(disconnectedWaiter);
+    node.cache.onClose(waiter);
+
+    assertThat(disconnectedWaiter.isWaiting()).isTrue();
+    assertThat(lastWaiter.getLease().leaseId()).isGreaterThan(waiter.getLease().leaseId());
+  }
+
+  @Test
   void answersWaitersFromSlowFillAfterLeaseTimedOut() {
     var secondWaiter = node.sendGet(KEY, 2);
     node.sendDelete(upstream.commitWrite(KEY, "v2"));
