@@ -38,11 +38,20 @@ public final class ProbeBatcher implements ProbeSource {
 
   private record SentBatch(long index, List<Callback<LogPosition>> callers, Timer timeout) {}
 
+  /** Creates a node's last batcher, which counts the probes that leave the node. */
   public ProbeBatcher(NodeContext context, ProbeSource upstream) {
-    this(context, upstream, DEFAULT_MIN_INTERVAL);
+    this(
+        context,
+        callback -> {
+          context.getMetrics().getCounter("upstream_probes_total").increment();
+          upstream.probe(callback);
+        },
+        DEFAULT_MIN_INTERVAL);
   }
 
-  /** Creates a batcher that sends at most one upstream probe per {@code minInterval}. */
+  /**
+   * Creates a batcher in front of another, which gets at most one probe per {@code minInterval}.
+   */
   public ProbeBatcher(NodeContext context, ProbeSource upstream, Duration minInterval) {
     this.context = context;
     this.upstream = upstream;
@@ -86,7 +95,6 @@ public final class ProbeBatcher implements ProbeSource {
     sentBatches.add(new SentBatch(index, unsentCallers, timeout));
     unsentCallers = new ArrayList<>();
     sentAtNanos = context.getClock().readNanos();
-    context.getMetrics().getCounter("upstream_probes_total").increment();
     upstream.probe(
         Callback.of(
             position -> completeBatches(index, caller -> caller.onSuccess(position)),

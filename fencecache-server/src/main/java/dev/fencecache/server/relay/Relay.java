@@ -29,6 +29,8 @@ import dev.fencecache.server.stream.Subscription;
 import dev.fencecache.server.stream.SubscriptionTable;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +54,7 @@ public final class Relay implements ConnectionHandler {
   private final ControlService control;
   private final SubscriptionTable subscriptions;
   private final FreshnessMonitor freshness;
+  private Set<String> cacheNodeIds;
   private @Nullable StreamSubscriber upstream;
   private @Nullable FanOut fanOut;
   private @Nullable SlotCounts unsentCounts;
@@ -62,6 +65,7 @@ public final class Relay implements ConnectionHandler {
   public Relay(NodeContext context, ClusterView view, RelaySettings settings) {
     this.context = context;
     this.settings = settings;
+    this.cacheNodeIds = collectCacheNodeIds(view);
     this.locator = new PrimaryLocator(context, view, this::followPrimary);
     this.cacheNodeProbes = new ProbeBatcher(context, locator, CACHE_NODE_PROBE_INTERVAL);
     this.history = new HistoryTracker(context, locator, probe -> startHistory(probe.historyId()));
@@ -102,7 +106,7 @@ public final class Relay implements ConnectionHandler {
       case StreamMessage.Subscribe request -> addSubscription(connection, request);
       case StreamMessage.Unsubscribe request ->
           subscriptions.removeSubscription(connection, request.callId());
-      case ControlMessage.ProbeRequest request when isCacheNode(connection) ->
+      case ControlMessage.ProbeRequest request when cacheNodeIds.contains(connection.getPeerId()) ->
           control.serveProbe(connection, request.callId(), cacheNodeProbes);
       default -> control.handleMessage(connection, message);
     }
@@ -141,11 +145,8 @@ public final class Relay implements ConnectionHandler {
     }
   }
 
-  private boolean isCacheNode(Connection connection) {
-    return getView()
-        .findMember(connection.getPeerId())
-        .filter(member -> member.role() == Role.CACHE)
-        .isPresent();
+  private static Set<String> collectCacheNodeIds(ClusterView view) {
+    return view.getMembers(Role.CACHE).stream().map(Member::id).collect(Collectors.toSet());
   }
 
   private boolean hasReached(LogPosition position) {
@@ -211,6 +212,7 @@ public final class Relay implements ConnectionHandler {
     @Override
     public void onView(ClusterView view) {
       if (control.updateView(view)) {
+        cacheNodeIds = collectCacheNodeIds(view);
         locator.updateView(view);
       }
     }
