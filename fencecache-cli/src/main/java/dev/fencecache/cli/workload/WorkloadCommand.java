@@ -28,6 +28,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -44,7 +45,7 @@ public final class WorkloadCommand {
   private static final String DATA_DIRECTORY_HELP =
       "The directory with the cluster's configuration file and secrets.";
   private static final String START_TIME_HELP =
-      "When the run starts, in Unix seconds; the same on every machine.";
+      "When the run starts, in Unix seconds; the same on every machine. Default: once every machine is ready.";
   private static final String SUMMARY_HELP =
       "The directory for this machine's " + MachineSummary.FILE_NAME + ".";
   private static final Pattern CLIENT_RANGE = Pattern.compile("(\\d{1,6})(?:-(\\d{1,6}))?");
@@ -106,12 +107,8 @@ public final class WorkloadCommand {
               required = true,
               description = DATA_DIRECTORY_HELP)
           Path dataDirectory,
-      @Option(
-              names = "--start-time",
-              paramLabel = "T",
-              required = true,
-              description = START_TIME_HELP)
-          long startTime,
+      @Option(names = "--start-time", paramLabel = "T", description = START_TIME_HELP)
+          @Nullable Long startTime,
       @Option(names = "--output", paramLabel = "D", required = true, description = SUMMARY_HELP)
           Path outputDirectory)
       throws IOException {
@@ -122,7 +119,7 @@ public final class WorkloadCommand {
         throw new IllegalArgumentException(
             "no node of --data-dir=" + dataDirectory + " is running on this machine");
       }
-      MachineSummary summary = machine.runServers(nodes, Instant.ofEpochSecond(startTime));
+      MachineSummary summary = machine.runServers(nodes, toInstant(startTime));
       (externalFaults ? summary.convertProblemsToWarnings() : summary).writeTo(outputDirectory);
     }
   }
@@ -144,20 +141,14 @@ public final class WorkloadCommand {
               required = true,
               description = "This machine's client numbers, from 1.")
           String clients,
-      @Option(
-              names = "--start-time",
-              paramLabel = "T",
-              required = true,
-              description = START_TIME_HELP)
-          long startTime,
+      @Option(names = "--start-time", paramLabel = "T", description = START_TIME_HELP)
+          @Nullable Long startTime,
       @Option(names = "--output", paramLabel = "D", required = true, description = SUMMARY_HELP)
           Path outputDirectory)
       throws IOException {
     List<Integer> clientIndexes = parseClientIndexes(clients);
     try (var machine = new MachineRun(dataDirectory, console.getOut())) {
-      machine
-          .runClients(clientIndexes, List.of(), Instant.ofEpochSecond(startTime))
-          .writeTo(outputDirectory);
+      machine.runClients(clientIndexes, toInstant(startTime)).writeTo(outputDirectory);
     }
   }
 
@@ -175,17 +166,20 @@ public final class WorkloadCommand {
       @Option(
               names = "--clock-error-ms",
               paramLabel = "MS",
-              defaultValue = "100",
               description =
-                  "The largest difference between two load machines' clocks when generate started.")
-          long clockErrorMillis,
+                  "How far this machine's run clock can lag another's. Default: the bound that generate measured.")
+          @Nullable Long clockErrorMillis,
       @Option(names = "--output", paramLabel = "D", required = true, description = SUMMARY_HELP)
           Path outputDirectory)
       throws IOException {
-    Limits.checkRange("--clock-error-ms", clockErrorMillis, 0, 60_000);
+    if (clockErrorMillis != null) {
+      Limits.checkRange("--clock-error-ms", clockErrorMillis, 0, 60_000);
+    }
     MachineSummary summary =
         MachineSummary.readFile(outputDirectory.resolve(MachineSummary.FILE_NAME))
-            .checkLogs(MachineRun.locateLogs(dataDirectory), clockErrorMillis * 1000);
+            .checkLogs(
+                MachineRun.locateLogs(dataDirectory),
+                clockErrorMillis == null ? null : clockErrorMillis * 1000);
     summary.writeTo(outputDirectory);
     Verdict verdict = Objects.requireNonNull(summary.checkResult()).verdict();
     verdict.violationExamples().forEach(console.getOut()::println);
@@ -218,6 +212,10 @@ public final class WorkloadCommand {
     RunReport report = RunReport.mergeSummaries(summaries);
     report.writeFiles(outputDirectory);
     return ReportOutput.printReport(console, report, outputDirectory);
+  }
+
+  private static @Nullable Instant toInstant(@Nullable Long epochSeconds) {
+    return epochSeconds == null ? null : Instant.ofEpochSecond(epochSeconds);
   }
 
   private static List<Integer> parseClientIndexes(String range) {

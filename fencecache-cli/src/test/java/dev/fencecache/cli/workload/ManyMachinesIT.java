@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.time.Instant;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -35,7 +34,6 @@ class ManyMachinesIT {
           "server-a", List.of("primary-1", "primary-2", "relay-1", "cache-1"),
           "server-b", List.of("primary-3", "replica-1", "relay-2", "cache-2"));
   private static final Map<String, Integer> CLIENT_BY_MACHINE = Map.of("load-a", 1, "load-b", 2);
-  private static final int START_DELAY_SECONDS = 30;
 
   @TempDir Path root;
 
@@ -73,9 +71,7 @@ class ManyMachinesIT {
       runConcurrently(NODES_BY_MACHINE.keySet(), this::startNodes)
           .forEach(CommandResult::assertSuccess);
       runCommand("workload", "load", "--data-dir", root.resolve("load-a")).assertSuccess();
-      long startTime = Instant.now().getEpochSecond() + START_DELAY_SECONDS;
-      runConcurrently(machines, machine -> runPart(machine, startTime))
-          .forEach(CommandResult::assertSuccess);
+      runConcurrently(machines, this::runPart).forEach(CommandResult::assertSuccess);
     }
 
     checkMachine("load-a");
@@ -91,6 +87,7 @@ class ManyMachinesIT {
         .filteredOn(fault -> fault.required("label").asText().equals("kill primary"))
         .extracting(fault -> fault.required("targets").size())
         .containsExactly(1);
+    assertThat(report.required("clock_error_ms").asDouble()).isPositive();
     assertThat(report.required("checked_read_count").asLong()).isPositive();
     assertThat(report.requiredAt("/phases/1/excluded_request_count").asLong()).isPositive();
     assertThat(report.requiredAt("/peak_resident_mib/cache").size()).isEqualTo(2);
@@ -104,7 +101,7 @@ class ManyMachinesIT {
             .toArray());
   }
 
-  private CommandResult runPart(String machine, long startTime) {
+  private CommandResult runPart(String machine) {
     Stream<Object> command =
         CLIENT_BY_MACHINE.containsKey(machine)
             ? Stream.of("workload", "generate", "--clients", CLIENT_BY_MACHINE.get(machine))
@@ -112,13 +109,7 @@ class ManyMachinesIT {
     return runCommand(
         Stream.concat(
                 command,
-                Stream.of(
-                    "--data-dir",
-                    root.resolve(machine),
-                    "--start-time",
-                    startTime,
-                    "--output",
-                    locateSummary(machine)))
+                Stream.of("--data-dir", root.resolve(machine), "--output", locateSummary(machine)))
             .toArray());
   }
 

@@ -9,7 +9,7 @@ import java.util.List;
  * @param clientIndexes the clients that ran on the machine
  * @param exactPositions whether the database's versions are outbox positions
  * @param auditComplete whether the audit log has every outbox record of the run
- * @param clockErrorMicros the largest difference between the clocks of two load machines
+ * @param clockErrorMicros how far the machine's clock can lag that of another load machine
  */
 public record CheckSettings(
     List<Integer> clientIndexes,

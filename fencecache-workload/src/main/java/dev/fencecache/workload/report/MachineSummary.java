@@ -64,15 +64,23 @@ public record MachineSummary(
         checkResult);
   }
 
-  /** Checks the machine's logs, and returns this summary with the result. */
-  public MachineSummary checkLogs(RunLogs logs, long clockErrorMicros) {
+  /**
+   * Checks the machine's logs, and returns this summary with the result.
+   *
+   * @param clockErrorMicros null for the error that was measured at the start of the run
+   */
+  public MachineSummary checkLogs(RunLogs logs, @Nullable Long clockErrorMicros) {
     if (checkSettings == null) {
       throw new IllegalArgumentException(
           "the summary is of a machine that ran no client, so there is nothing to check");
     }
     Checker.Result result =
         Checker.checkLogs(
-            plan.options().parseWorkload(), logs, checkSettings.withClockError(clockErrorMicros));
+            plan.options().parseWorkload(),
+            logs,
+            clockErrorMicros == null
+                ? checkSettings
+                : checkSettings.withClockError(clockErrorMicros));
     return new MachineSummary(
         plan,
         startEpochMillis,

@@ -23,7 +23,6 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * A whole run on one machine: a fresh cluster, the table, the phases, the check and the reports.
@@ -59,7 +58,7 @@ public final class LocalRun {
       MachineSummary summary = runCluster(plan, settings, dataDirectory, output);
       output.printf("Checking every answer%n").flush();
       RunLogs logs = MachineRun.locateLogs(dataDirectory);
-      summary = summary.checkLogs(logs, 0);
+      summary = summary.checkLogs(logs, null);
       summary.writeTo(outputDirectory);
       RunReport report = RunReport.mergeSummaries(List.of(summary));
       report.writeFiles(outputDirectory);
@@ -86,8 +85,7 @@ public final class LocalRun {
       cluster.startAll(Duration.ofMinutes(5));
       machine.loadTable(database::loadTable);
       servers.addAll(0, machine.listNodes(cluster).stream().map(database::wrapNode).toList());
-      return machine.runClients(
-          IntStream.range(0, workload.topology().clientCount()).boxed().toList(), servers, null);
+      return machine.runAllProcesses(servers);
     } finally {
       system.stopServers();
     }

@@ -40,14 +40,14 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One machine's part in a run: its client processes, the faults on its processes, and their
- * samples. Machines share only the cluster's directory contents and the start time.
+ * samples. Machines share only the cluster's directory contents.
  */
 public final class MachineRun implements AutoCloseable {
-  private static final Duration START_DELAY = Duration.ofSeconds(1);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(2);
 
   private final ClusterDirectory directory;
@@ -111,28 +111,42 @@ public final class MachineRun implements AutoCloseable {
     }
   }
 
-  /** Applies the faults to {@code servers} and samples them, from {@code startTime} to the end. */
-  public MachineSummary runServers(List<ManagedProcess> servers, Instant startTime)
+  /**
+   * Applies the faults to {@code servers} and samples them, from the start of the run to its end.
+   *
+   * @param startTime null to start once every machine is ready
+   */
+  public MachineSummary runServers(List<ManagedProcess> servers, @Nullable Instant startTime)
       throws IOException {
-    return runProcesses(servers, null, startTime);
+    RunStart start;
+    try (var barrier = new StartBarrier(deployment, workload, startTime)) {
+      start = waitForStart(barrier, servers);
+    }
+    return runProcesses(servers, null, start);
   }
 
-  /**
-   * Like {@link #runServers}, and also runs the given clients.
-   *
-   * @param startTime null to start as soon as the clients are connected
-   */
-  public MachineSummary runClients(
-      List<Integer> clientIndexes, List<ManagedProcess> servers, @Nullable Instant startTime)
+  /** Like {@link #runServers}, for client processes that it starts. */
+  public MachineSummary runClients(List<Integer> clientIndexes, @Nullable Instant startTime)
       throws IOException {
-    for (int clientIndex : clientIndexes) {
-      Limits.checkRange("client number", clientIndex + 1L, 1, workload.topology().clientCount());
+    try (var load = createLoad(clientIndexes)) {
+      List<ManagedProcess> generators;
+      RunStart start;
+      try (var barrier = new StartBarrier(deployment, workload, startTime)) {
+        barrier.waitForNodes();
+        generators = List.copyOf(load.startGenerators(directory));
+        start = waitForStart(barrier, generators);
+      }
+      return runProcesses(generators, load, start);
     }
-    try (var load = new LoadGroup(plan, deployment, clientIndexes, locateLogs(directory.root()))) {
+  }
+
+  /** Runs every client beside {@code servers}, which are all of the cluster's. */
+  MachineSummary runAllProcesses(List<ManagedProcess> servers) throws IOException {
+    try (var load =
+        createLoad(IntStream.range(0, workload.topology().clientCount()).boxed().toList())) {
       var processes = new ArrayList<>(servers.reversed());
       processes.addAll(load.startGenerators(directory));
-      return runProcesses(
-          processes, load, startTime != null ? startTime : Instant.now().plus(START_DELAY));
+      return runProcesses(processes, load, RunStart.createLocalStart());
     }
   }
 
@@ -141,16 +155,28 @@ public final class MachineRun implements AutoCloseable {
     adminClient.close();
   }
 
-  private MachineSummary runProcesses(
-      List<ManagedProcess> processes, @Nullable LoadGroup load, Instant startTime)
+  private LoadGroup createLoad(List<Integer> clientIndexes) throws IOException {
+    for (int clientIndex : clientIndexes) {
+      Limits.checkRange("client number", clientIndex + 1L, 1, workload.topology().clientCount());
+    }
+    return new LoadGroup(plan, deployment, clientIndexes, locateLogs(directory.root()));
+  }
+
+  private RunStart waitForStart(StartBarrier barrier, List<ManagedProcess> processes)
       throws IOException {
-    RunClock clock = RunClock.startAt(startTime);
+    output.printf("Waiting for the start%n").flush();
+    return barrier.waitForStart(processes.stream().map(ManagedProcess::getId).toList());
+  }
+
+  private MachineSummary runProcesses(
+      List<ManagedProcess> processes, @Nullable LoadGroup load, RunStart start) throws IOException {
+    RunClock clock = start.clock();
     var problems = new ArrayList<String>();
     var warnings = new ArrayList<String>();
     if (clock.readMicros() > 0) {
       throw new IllegalStateException(
           "start_time=%s passed %d ms before this machine was ready"
-              .formatted(startTime, clock.readMicros() / 1000));
+              .formatted(Instant.ofEpochMilli(start.epochMillis()), clock.readMicros() / 1000));
     }
     List<ProcessSupervisor> supervisors = processes.stream().map(ProcessSupervisor::new).toList();
     var faultSchedule =
@@ -175,11 +201,13 @@ public final class MachineRun implements AutoCloseable {
     CheckSettings checkSettings = null;
     if (load != null) {
       output.printf("Reading the written rows back from the database%n").flush();
-      checkSettings = load.finishLogs(clock, faultLog, problems, warnings);
+      checkSettings =
+          load.finishLogs(clock, faultLog, problems, warnings)
+              .withClockError(start.clockErrorMicros());
     }
     return new MachineSummary(
         plan,
-        startTime.toEpochMilli(),
+        start.epochMillis(),
         Runtime.getRuntime().availableProcessors(),
         resources,
         faultLog,

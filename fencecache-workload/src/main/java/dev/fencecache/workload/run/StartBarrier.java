@@ -1,0 +1,208 @@
+package dev.fencecache.workload.run;
+
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.launcher.AdminClient;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.process.Polling;
+import dev.fencecache.server.admin.Json;
+import dev.fencecache.server.admin.NodeStatus;
+import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.workload.database.DatabaseClient;
+import dev.fencecache.workload.format.Workload;
+import dev.fencecache.workload.process.TargetResolver;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts the machines of a run together, through rows in the database. Each machine writes a row
+ * per process that is ready, and the first client's machine then writes the start time. That time
+ * is an uptime of the first group member, so the machines' wall clocks need not agree.
+ */
+final class StartBarrier implements AutoCloseable {
+  private static final String KEY_PREFIX = "workload-barrier:";
+  private static final String START_ROW = "start";
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration START_DELAY = Duration.ofSeconds(10);
+  private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(20);
+  private static final int SAMPLE_COUNT = 5;
+  private static final int MAX_POLLED_ROW_COUNT = 100;
+
+  private final Deployment deployment;
+  private final Workload workload;
+  private final @Nullable Instant startTime;
+  private final long deadlineNanos;
+  private final NettyRuntime runtime;
+  private final DatabaseClient database;
+
+  /** The value of the start row. */
+  record StartTime(long uptimeMillis, long epochMillis) {}
+
+  /** If {@code startTime} is not null, the run starts then, whichever machines are ready. */
+  StartBarrier(Deployment deployment, Workload workload, @Nullable Instant startTime) {
+    this.deployment = deployment;
+    this.workload = workload;
+    this.startTime = startTime;
+    this.deadlineNanos =
+        System.nanoTime() + TIMEOUT.toNanos() + Math.max(0, computeStartDelay().toNanos());
+    this.runtime =
+        new NettyRuntime("barrier", deployment.createTransportSettings(Permission.COMMIT));
+    this.database = new DatabaseClient(runtime, deployment.config().toView());
+  }
+
+  /** Waits for the server machines, since a client treats a node that starts late as restarted. */
+  void waitForNodes() {
+    if (startTime == null) {
+      waitForProcesses(
+          deployment.config().members().stream()
+              .filter(member -> member.role() != Role.GATEWAY)
+              .map(MemberConfig::id)
+              .toList());
+    }
+  }
+
+  /** Reports that {@code processIds} are ready, and returns some seconds before the start. */
+  RunStart waitForStart(List<String> processIds) throws IOException {
+    if (startTime == null) {
+      writeRows(processIds, new byte[0]);
+    }
+    if (processIds.contains(TargetResolver.formatClientId(0))) {
+      publishStart();
+    }
+    ClockSample sample = sampleClock();
+    byte[] value;
+    while ((value = readRows(List.of(START_ROW)).get(START_ROW)) == null) {
+      waitToRetry(() -> "the machine of client 1 did not start the run");
+      if (System.nanoTime() - sample.receivedAtNanos() > SAMPLE_INTERVAL.toNanos()) {
+        sample = sampleClock();
+      }
+    }
+    StartTime start = Json.parse(value, StartTime.class);
+    Duration elapsed = SAMPLE_INTERVAL.plus(START_DELAY).plusMillis(workload.getEndMicros() / 1000);
+    return new RunStart(
+        sample.createClock(start.uptimeMillis()),
+        start.epochMillis(),
+        sample.computeErrorMicros(elapsed));
+  }
+
+  @Override
+  public void close() {
+    runtime.close();
+  }
+
+  private Duration computeStartDelay() {
+    return startTime == null ? START_DELAY : Duration.between(Instant.now(), startTime);
+  }
+
+  private void publishStart() {
+    if (startTime == null) {
+      waitForProcesses(
+          IntStream.range(0, workload.topology().clientCount())
+              .mapToObj(TargetResolver::formatClientId)
+              .toList());
+    }
+    // Until the row exists, the machines keep their clock samples recent.
+    Polling.sleep(computeStartDelay().minus(START_DELAY));
+    ClockSample sample = sampleClock();
+    long delayMillis = computeStartDelay().toMillis();
+    var start =
+        new StartTime(
+            sample.computeUptimeMillis(System.nanoTime()) + delayMillis,
+            System.currentTimeMillis() + delayMillis);
+    writeRows(List.of(START_ROW), Json.formatCompact(start));
+  }
+
+  private void waitForProcesses(List<String> processIds) {
+    var missingIds = new ArrayList<>(processIds);
+    while (!missingIds.isEmpty()) {
+      List<String> polledIds = missingIds.stream().limit(MAX_POLLED_ROW_COUNT).toList();
+      if (!missingIds.removeAll(readRows(polledIds).keySet())) {
+        waitToRetry(() -> "no `workload faults` or `workload generate` reported " + polledIds);
+      }
+    }
+  }
+
+  /** Returns the sample with the shortest round trip of several. */
+  private ClockSample sampleClock() {
+    MemberConfig reference = deployment.config().getMembers(Role.PRIMARY_GROUP).getFirst();
+    var samples = new ArrayList<ClockSample>();
+    // An admin port accepts fewer connections than a run can have machines.
+    try (var adminClient = new AdminClient(deployment)) {
+      while (samples.size() < SAMPLE_COUNT) {
+        long sentAtNanos = System.nanoTime();
+        Optional<NodeStatus> status = adminClient.fetchStatus(reference).join();
+        if (status.isPresent()) {
+          samples.add(new ClockSample(sentAtNanos, System.nanoTime(), status.get().uptimeMillis()));
+        } else {
+          waitToRetry(() -> "the admin port of node=" + reference.id() + " did not answer");
+        }
+      }
+    }
+    return Collections.min(samples, Comparator.comparingLong(ClockSample::getRoundTripNanos));
+  }
+
+  private void writeRows(List<String> names, byte[] value) {
+    database
+        .commitWrites(
+            createKeys(names).stream()
+                .map(key -> new Write(key, value, Write.ANY_VERSION))
+                .toList(),
+            TIMEOUT)
+        .join();
+  }
+
+  /** Returns the values by name, without the rows that are absent or cannot be read now. */
+  private Map<String, byte[]> readRows(List<String> names) {
+    List<@Nullable SignedAnswer> answers;
+    try {
+      LogPosition floor = database.probePrimary(REQUEST_TIMEOUT).join();
+      answers =
+          database
+              .readKeys(database.getPrimary(), createKeys(names), floor, REQUEST_TIMEOUT)
+              .join()
+              .answers();
+    } catch (CompletionException e) {
+      return Map.of();
+    }
+    var values = new HashMap<String, byte[]>();
+    for (int index = 0; index < names.size(); index++) {
+      SignedAnswer signed = answers.get(index);
+      byte[] value = signed == null ? null : signed.answer().value();
+      if (value != null) {
+        values.put(names.get(index), value);
+      }
+    }
+    return values;
+  }
+
+  private static List<Key> createKeys(List<String> names) {
+    return names.stream().map(name -> Key.of(KEY_PREFIX + name)).toList();
+  }
+
+  private void waitToRetry(Supplier<String> timeoutCause) {
+    if (System.nanoTime() - deadlineNanos > 0) {
+      throw new IllegalStateException(
+          timeoutCause.get() + " within timeout_s=" + TIMEOUT.toSeconds());
+    }
+    Polling.sleep(POLL_INTERVAL);
+  }
+}
