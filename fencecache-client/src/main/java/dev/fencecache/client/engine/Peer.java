@@ -1,6 +1,7 @@
 package dev.fencecache.client.engine;
 
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.link.PeerLink;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
@@ -30,6 +31,7 @@ final class Peer implements ConnectionHandler {
   private final LargeValueLink largeLink;
   private final PeerHealth health;
   private final DeferredMessages deferredMessages;
+  private final CallBatch batch;
   private final CallTable calls = new CallTable();
   private final ArrayDeque<Call> piggybackedCalls = new ArrayDeque<>();
   private long repliedAtNanos;
@@ -38,7 +40,12 @@ final class Peer implements ConnectionHandler {
   // True during the first connection attempt too, which buffers what is sent.
   private boolean connected = true;
 
-  Peer(NodeContext context, DeadlineQueue deadlines, LatencyEstimator latency, Member member) {
+  Peer(
+      NodeContext context,
+      DeadlineQueue deadlines,
+      LatencyEstimator latency,
+      BatchDelayController batchDelay,
+      Member member) {
     this.member = member;
     this.latency = latency;
     this.largeLatency = new LatencyEstimator(Duration.ofNanos(latency.getSlowNanos()));
@@ -50,6 +57,7 @@ final class Peer implements ConnectionHandler {
     this.link = new PeerLink(context, member, this);
     this.largeLink = new LargeValueLink(context, this, link);
     this.deferredMessages = new DeferredMessages(deadlines, link);
+    this.batch = new CallBatch(deadlines, batchDelay, this);
   }
 
   /** Returns whether a call can be sent. */
@@ -130,6 +138,11 @@ final class Peer implements ConnectionHandler {
     sendMessage(call.createRequest());
   }
 
+  /** Sends {@code call} at once, or during congestion together with the next ones. */
+  void batchCall(Call call) {
+    batch.addCall(call);
+  }
+
   /** Sends {@code call} behind a later urgent message, or discards it if too many are waiting. */
   void piggybackCall(Call call) {
     if (piggybackedCalls.size() < MAX_PIGGYBACKED_CALL_COUNT) {
@@ -164,6 +177,7 @@ final class Peer implements ConnectionHandler {
 
   void close() {
     connected = false;
+    batch.sendCalls();
     deferredMessages.sendMessages();
     link.close();
     largeLink.close();
@@ -217,6 +231,9 @@ final class Peer implements ConnectionHandler {
       LatencyEstimator estimator = call.large ? largeLatency : latency;
       congestion.recordReply(estimator.isInTail(nowNanos - call.sentAtNanos));
       estimator.recordLatency(nowNanos - call.sentAtNanos, nowNanos);
+      if (!call.large && member.role() == Role.CACHE) {
+        batch.recordLatency(nowNanos - call.sentAtNanos, nowNanos);
+      }
     }
     if (message instanceof ControlMessage.Failure failure) {
       call.onError(failure.error());
@@ -228,6 +245,8 @@ final class Peer implements ConnectionHandler {
   @Override
   public void onClose(Connection connection) {
     connected = false;
+    // Registers the waiting calls, so that they are abandoned too.
+    batch.sendCalls();
     largeLink.close();
     abandonCalls(CallTable.ANY_CALL, "is disconnected");
   }

@@ -111,7 +111,7 @@ final class ReadOperation extends Operation {
       if (engine.largeKeys.containsKey(key)) {
         cacheNode.sendLargeCall(call);
       } else {
-        cacheNode.sendCall(call);
+        cacheNode.batchCall(call);
       }
     } else if (!directReadPending && !tryFallBackOnNearCache()) {
       directReadPending = true;

@@ -35,6 +35,7 @@ final class Router {
   private final DeadlineQueue deadlines;
   private final LatencyEstimator cacheLatency;
   private final LatencyEstimator replicaLatency;
+  private final BatchDelayController batchDelay;
   private final PrimaryLocator locator;
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
   private ClusterView view = EMPTY_VIEW;
@@ -49,6 +50,7 @@ final class Router {
     this.deadlines = deadlines;
     this.cacheLatency = new LatencyEstimator(minHedgeDelay);
     this.replicaLatency = new LatencyEstimator(minHedgeDelay);
+    this.batchDelay = new BatchDelayController(context.getMetrics(), deadlines.clock.readNanos());
     this.locator = new PrimaryLocator(context, EMPTY_VIEW, this::changePrimary);
   }
 
@@ -183,7 +185,8 @@ final class Router {
 
   private void changePrimary(Member member) {
     replacePrimary(
-        new Peer(context, deadlines, new LatencyEstimator(SLOW_PRIMARY_LATENCY), member));
+        new Peer(
+            context, deadlines, new LatencyEstimator(SLOW_PRIMARY_LATENCY), batchDelay, member));
   }
 
   /** Closes the previous primary's connection, which makes its callers retry. */
@@ -197,6 +200,7 @@ final class Router {
 
   private Peer connectPeer(Member member) {
     LatencyEstimator latency = member.role() == Role.CACHE ? cacheLatency : replicaLatency;
-    return peers.computeIfAbsent(member, key -> new Peer(context, deadlines, latency, key));
+    return peers.computeIfAbsent(
+        member, key -> new Peer(context, deadlines, latency, batchDelay, key));
   }
 }
