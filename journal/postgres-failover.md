@@ -43,12 +43,40 @@ Two more holes turned up on the way:
 
 - "In recovery" was not enough. A failover tool can restart a crashed new primary in recovery and promote it again, with
   its writes intact. The timeline is now compared too.
-- An old primary that could not reach the promoted standby refused probes but accepted commits without limit. A commit now
-  needs a verification from the last second.
+- An old primary that could not reach the promoted standby refused probes but accepted commits without limit. The first fix required a
+  verification from the last second, which was [not enough](#commits-after-a-promotion).
 
 A replaced primary is excluded until it is seen as a standby again; otherwise no failover could complete. A first draft
 polled the exclusions every 250 ms. A review showed that a paused origin could then skip a candidate, so each probe's own
 round returns them.
+
+## Commits after a promotion
+
+Probes needed fresh evidence, but a commit only needed some from the last second. The `promotion` part of the
+[independent check](independent-check.md) reported 535 violations of 12 promises. Its record has 8 commits to 12 keys that began after
+the promotion had ended and were acknowledged by the old primary, the last after 0.66 s. The checker rightly expected them in the new history.
+
+| Violations | Cause |
+|---|---|
+| 444: `bounded_staleness` (139), the same at return (144), `reported_age` (124), `read_your_writes` (20), `new_connection_is_current` (12), `no_lost_write` (3), `max_staleness` (2) | Reads of the new history lacked those commits, and the committing sessions' reads of the old one were compared with the new. |
+| 82: `version_matches_value` (75), `versions_rise` (6), `condition_holds` (1) | A new history raises every version by 2^32, and those sessions had the old numbers. |
+| 9: `history_change_reported` (4), `history_change_reported_once` (5) | The sessions seemed to enter the new history with no error, and got the error later. |
+
+With only those 8 replies changed to "unknown outcome", the same record has no violation. No probe was involved: after the
+promotion the old primary served no new connection, and no read later than its own staleness bound.
+
+| Option | Verdict |
+|---|---|
+| Allow the second in the checker | Tried and withdrawn. Replication lag loses commits too, but these ran after the promotion. |
+| Shorten the second | Any interval leaves a window. |
+| Verify after the commit arrives and before it runs | Not built. Every refusal would be definite, but a commit that waits for a lock, or in a paused origin, would still run after the promotion and be acknowledged. The model's mutant `CHECK_PRECEDES_COMMIT` shows that. |
+| **Verify after the commit has run** | Chosen. The commits and probes of a round share one query per standby. |
+
+The check before a commit remains, but only to turn unknown outcomes into refusals once evidence has failed or is a second old.
+
+Two related gaps were closed with it. A version conflict or a constraint violation is a read of the rows, and had only the old evidence; each now
+waits for a probe. And a round that reloaded the log from the checkpoint read the exclusions before the batches, so a commit could have
+used exclusions older than itself.
 
 ## Restarting the primary's origin
 

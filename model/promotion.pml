@@ -1,15 +1,16 @@
 /*
- * Probes of a PostgreSQL primary, which is not told when one of its standbys is promoted.
+ * Probes and commits of a PostgreSQL primary, which is not told when a standby is promoted.
  *
- * Property: a probe fails if a promoted standby accepted a write before the probe was called.
+ * Properties: a probe fails if a promoted standby accepted a write before the probe was called, and
+ * a commit is not acknowledged if one did before the commit ran.
  *
  * A standby can be promoted, written to, stopped and returned to recovery between any two steps of
- * a probe. The deployment promotes no standby that the primary lists as excluded, and excludes none
+ * a call. The deployment promotes no standby that the primary lists as excluded, and excludes none
  * that has been promoted. No step reads a clock.
  */
 #include "include/choice.pml"
 
-mtype = { UNCHECKED, SIGNAL_SEEN, CONFIRMED, IDLE, CALLED, CHECKING };
+mtype = { UNCHECKED, SIGNAL_SEEN, CONFIRMED, IDLE, COMMITTING, SEQUENCING, CHECKING };
 
 typedef Standby {
   bool running = true;
@@ -22,10 +23,10 @@ typedef Standby {
 }
 
 Standby standbys[STANDBY_COUNT];
-mtype probe = IDLE;
+mtype call = IDLE;
 
 /* The checker's record. */
-bool has_write, write_precedes_probe;
+bool has_write, call_must_fail;
 
 byte i; /* The argument of the current step. */
 
@@ -53,13 +54,26 @@ inline read_exclusions() {
   }
 }
 
-inline call_probe() {
-  probe = CALLED;
-  write_precedes_probe = has_write;
-#ifndef MUTANT_EARLIER_CHECK_REUSED
+inline discard_evidence() {
   for (i : 0 .. STANDBY_COUNT - 1) {
     STANDBY.evidence = UNCHECKED
   }
+}
+
+inline call_probe() {
+  call = SEQUENCING;
+  call_must_fail = has_write;
+#ifndef MUTANT_EARLIER_CHECK_REUSED
+  discard_evidence()
+#endif
+}
+
+/* The primary's server commits, whatever has become of its standbys. */
+inline run_commit() {
+  call = SEQUENCING;
+  call_must_fail = has_write;
+#ifndef MUTANT_CHECK_PRECEDES_COMMIT
+  discard_evidence()
 #endif
 }
 
@@ -75,18 +89,18 @@ inline check_standby() {
   fi
 }
 
-inline finish_probe() {
+inline finish_call() {
   for (i : 0 .. STANDBY_COUNT - 1) {
     if
-    :: !STANDBY.skipped && STANDBY.evidence != CONFIRMED -> probe = IDLE
+    :: !STANDBY.skipped && STANDBY.evidence != CONFIRMED -> call = IDLE
     :: else
     fi
   }
   if
-  :: probe == CHECKING -> assert(!write_precedes_probe)
+  :: call == CHECKING -> assert(!call_must_fail)
   :: else
   fi;
-  probe = IDLE
+  call = IDLE
 }
 
 active proctype deployment() {
@@ -99,15 +113,17 @@ active proctype deployment() {
        :: STANDBY.running = !STANDBY.running; STANDBY.writable = false
        :: !STANDBY.running -> STANDBY.has_signal_file = true /* It will restart in recovery. */
        :: !WAS_PROMOTED -> STANDBY.excluded = !STANDBY.excluded
-       :: probe == IDLE -> call_probe()
+       :: call == IDLE -> call_probe()
+       :: call == IDLE -> call = COMMITTING; discard_evidence()
+       :: call == COMMITTING -> run_commit()
 #ifdef MUTANT_EXCLUSIONS_CACHED
        :: read_exclusions()
-       :: probe == CALLED -> probe = CHECKING
+       :: call == SEQUENCING -> call = CHECKING
 #else
-       :: probe == CALLED -> read_exclusions(); probe = CHECKING
+       :: call == SEQUENCING -> read_exclusions(); call = CHECKING
 #endif
        :: check_standby()
-       :: probe == CHECKING -> finish_probe()
+       :: call == CHECKING -> finish_call()
        fi;
        i = 0
      }

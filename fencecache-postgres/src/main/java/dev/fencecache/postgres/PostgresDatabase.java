@@ -6,6 +6,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.database.AbstractDatabase;
 import dev.fencecache.core.database.Callback;
@@ -20,6 +21,7 @@ import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,7 +48,10 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private static final Duration OUTBOX_RETENTION = Duration.ofSeconds(75);
   private static final long MAX_OUTBOX_BYTES = 128L * 1024 * 1024;
 
-  /** Bounds how long a replaced primary accepts commits, all of which will be lost. */
+  /**
+   * Without a verification of this age, a commit is also verified before it runs, so that its
+   * caller gets a refusal instead of an unknown outcome. No promise depends on this value.
+   */
   private static final Duration MAX_VERIFICATION_AGE = Duration.ofSeconds(1);
 
   private final NodeContext context;
@@ -66,7 +71,8 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private long timeline;
 
   private List<Timer> timers = List.of();
-  private long verifiedAtNanos;
+  private List<Callback<LogPosition>> unsentVerifications = new ArrayList<>();
+  private long verifiedUntilNanos;
   private boolean isPolling;
   private @Nullable String loggedProblem;
 
@@ -81,7 +87,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     this.context = context;
     this.settings = settings;
     this.guard = guard;
-    this.verifiedAtNanos = context.getClock().readNanos() - MAX_VERIFICATION_AGE.toNanos();
+    this.verifiedUntilNanos = context.getClock().readNanos();
     this.instanceId = instanceId;
     url = settings.getInstance(instanceId).url();
     executor = new SqlExecutor(url, SOCKET_TIMEOUT, context::execute);
@@ -122,12 +128,16 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     if (!checkPrimary(callback)) {
       return;
     }
+    Callback<Receipt> resultCallback =
+        Callback.of(
+            receipt -> acknowledgeCommit(receipt, callback),
+            error -> rejectCommit(error, callback));
     Runnable enqueueAction =
-        () -> commitQueue.addCommit(new PendingCommit(transaction, callback, sequencer));
-    if (context.getClock().readNanos() - verifiedAtNanos < MAX_VERIFICATION_AGE.toNanos()) {
+        () -> commitQueue.addCommit(new PendingCommit(transaction, resultCallback, sequencer));
+    if (context.getClock().readNanos() - verifiedUntilNanos < 0) {
       enqueueAction.run();
     } else {
-      verifyPrimary(callback, enqueueAction);
+      verifyPrimary(Callback.of(_ -> enqueueAction.run(), callback::onFailure));
     }
   }
 
@@ -136,8 +146,8 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     if (checkPrimary(callback)) {
       sequencer.awaitSequencing(
           () -> false,
-          () -> verifyPrimary(callback, () -> callback.onSuccess(head)),
-          detail -> failCall(callback, detail));
+          () -> verifyPrimary(callback),
+          detail -> callback.onFailure(createError(ErrorCode.UNAVAILABLE, detail)));
     }
   }
 
@@ -195,34 +205,66 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     return false;
   }
 
+  /** A commit that ran after a promotion is not in the new history, so it gets no receipt. */
+  private void acknowledgeCommit(Receipt receipt, Callback<Receipt> callback) {
+    verifyPrimary(
+        Callback.of(
+            _ -> callback.onSuccess(receipt),
+            error ->
+                callback.onFailure(
+                    createError(
+                        ErrorCode.INDETERMINATE,
+                        "the commit ran on a server that may no longer be the primary: "
+                            + error.detail()))));
+  }
+
+  /** A conflict or a constraint violation is a read of rows, which a promotion can outdate. */
+  private void rejectCommit(RequestError error, Callback<Receipt> callback) {
+    if (error.code() == ErrorCode.CONFLICT || error.code() == ErrorCode.INVALID_REQUEST) {
+      probe(Callback.of(_ -> callback.onFailure(error), callback::onFailure));
+    } else {
+      callback.onFailure(error);
+    }
+  }
+
   /**
-   * Runs {@code successAction} if no other instance has been promoted, or fails {@code callback}.
+   * Yields the head if no other instance was promoted before this call. The calls of one event loop
+   * task, such as the commits and probes of a round, share one query per instance.
    */
-  private void verifyPrimary(Callback<?> callback, Runnable successAction) {
+  private void verifyPrimary(Callback<LogPosition> callback) {
+    if (unsentVerifications.isEmpty()) {
+      context.execute(this::sendVerifications);
+    }
+    unsentVerifications.add(callback);
+  }
+
+  private void sendVerifications() {
+    List<Callback<LogPosition>> callbacks = unsentVerifications;
+    unsentVerifications = new ArrayList<>();
     long startNanos = context.getClock().readNanos();
     guard.verifyPrimary(
         instanceId,
         timeline,
         problem -> {
+          verifiedUntilNanos = startNanos + (problem == null ? MAX_VERIFICATION_AGE.toNanos() : 0);
           if (isPrimary()) {
             publishWritableState();
           }
-          if (!checkPrimary(callback)) {
-            return;
-          }
-          if (problem == null) {
-            loggedProblem = null;
-            verifiedAtNanos = startNanos;
-            successAction.run();
-          } else {
-            failCall(callback, problem);
-          }
+          callbacks.forEach(callback -> completeVerification(callback, problem));
         });
   }
 
-  private void failCall(Callback<?> callback, String detail) {
-    logProblem(detail);
-    callback.onFailure(createError(ErrorCode.UNAVAILABLE, detail));
+  private void completeVerification(Callback<LogPosition> callback, @Nullable String problem) {
+    if (!checkPrimary(callback)) {
+      return;
+    }
+    if (problem == null) {
+      loggedProblem = null;
+      callback.onSuccess(head);
+    } else {
+      logProblem(problem);
+      callback.onFailure(createError(ErrorCode.UNAVAILABLE, problem));
+    }
   }
 
   private void pollInstance() {

@@ -27,13 +27,15 @@ final class Sequencer {
   private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(2);
 
   private static final LogPosition NO_HEAD = new LogPosition(LogPosition.NO_HISTORY, 0);
+
+  // This and CHECKPOINT_SQL read the exclusions last, after every write that they return.
   private static final String ROUND_SQL =
       Sql.wrapInTransaction(
           """
           SELECT history_id, position FROM fencecache.append_batch(?, ?, ?)
            WHERE extract(epoch FROM pg_postmaster_start_time())::text = ?;
-          %s;
-          SELECT * FROM fencecache.read_batches(?)
+          SELECT * FROM fencecache.read_batches(?);
+          %s
           """
               .formatted(Exclusion.QUERY),
           "lock_timeout=1s");
@@ -49,8 +51,10 @@ final class Sequencer {
       Sql.wrapInTransaction(
           """
           SELECT id, checkpoint_position, slot_counts FROM fencecache.history FOR SHARE;
-          SELECT * FROM fencecache.read_batches((SELECT checkpoint_position FROM fencecache.history))
-          """,
+          SELECT * FROM fencecache.read_batches((SELECT checkpoint_position FROM fencecache.history));
+          %s
+          """
+              .formatted(Exclusion.QUERY),
           "lock_timeout=1s",
           "synchronous_commit=local");
 
@@ -185,10 +189,9 @@ final class Sequencer {
       return Optional.empty();
     }
     Row head = results.get(1).getFirst();
-    List<Exclusion> exclusions = Exclusion.decodeRows(results.get(2));
     BatchLog newLog = null;
     if (head.getLong("history_id") != knownHead.historyId()
-        || head.getLong("position") != knownHead.position() + results.getLast().size()) {
+        || head.getLong("position") != knownHead.position() + results.get(2).size()) {
       results = Sql.runStatements(connection, CHECKPOINT_SQL);
       Row history = results.get(1).getFirst();
       newLog =
@@ -198,7 +201,9 @@ final class Sequencer {
     }
     return Optional.of(
         new Round(
-            newLog, results.getLast().stream().map(Sequencer::decodeBatch).toList(), exclusions));
+            newLog,
+            results.get(2).stream().map(Sequencer::decodeBatch).toList(),
+            Exclusion.decodeRows(results.get(3))));
   }
 
   private static Batch decodeBatch(Row row) {

@@ -145,17 +145,13 @@ class CommitIT extends PostgresFixture {
     runSql(
         """
         CREATE TYPE color AS ENUM ('red');
-        CREATE TABLE item (id integer PRIMARY KEY, color color);
-        CREATE FUNCTION await_lock() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0
-        AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NEW; END';
-        CREATE TRIGGER await_lock BEFORE INSERT ON item FOR EACH ROW EXECUTE FUNCTION await_lock()
+        CREATE TABLE item (id integer PRIMARY KEY, color color)
         """);
     installTable("item");
     origin.commit(createWrite("item:2", "{}"));
-    Connection blocker = beginTransaction("SELECT pg_advisory_xact_lock(1)");
+    Connection blocker = blockWrites("item");
     var commit = origin.startCommit(createTransaction(createWrite("item:1", "{}")));
-    TestOrigin.waitUntil(
-        () -> queryLong(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);
+    waitForBlockedSession();
 
     runSql("ALTER TYPE color RENAME VALUE 'red' TO 'crimson'");
     origin.probe();

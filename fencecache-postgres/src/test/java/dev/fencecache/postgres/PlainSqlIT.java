@@ -195,8 +195,7 @@ class PlainSqlIT extends PostgresFixture {
   void findsRowAfterWaitingForTableRewrite() throws SQLException {
     Connection migration = beginTransaction("ALTER TABLE product ALTER price TYPE bigint USING 77");
     CompletableFuture<Answer> read = origin.startRead("product:1");
-    TestOrigin.waitUntil(
-        () -> queryLong(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);
+    waitForBlockedSession();
 
     migration.commit();
 

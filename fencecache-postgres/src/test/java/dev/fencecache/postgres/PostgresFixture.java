@@ -112,6 +112,24 @@ abstract class PostgresFixture {
     return session;
   }
 
+  /** Makes writes to {@code table} wait, with no timeout, until the returned session commits. */
+  Connection blockWrites(String table) throws SQLException {
+    runSql(
+        """
+        CREATE FUNCTION await_lock() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0
+        AS 'BEGIN PERFORM pg_advisory_xact_lock(1); RETURN NEW; END';
+        CREATE TRIGGER await_lock BEFORE INSERT OR UPDATE ON %s
+        FOR EACH ROW EXECUTE FUNCTION await_lock()
+        """
+            .formatted(table));
+    return beginTransaction("SELECT pg_advisory_xact_lock(1)");
+  }
+
+  void waitForBlockedSession() {
+    TestOrigin.waitUntil(
+        () -> queryLong(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);
+  }
+
   void runSql(String statements) throws SQLException {
     Sql.runStatements(connection, statements);
   }

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The old primary stops proving freshness when a standby is, or may have been, promoted. */
+/** The old primary answers no probe or commit once a standby is, or may have been, promoted. */
 class PromotionIT extends PostgresFixture {
   private static final String STANDBY_ID = "replica-1";
 
@@ -61,6 +61,28 @@ class PromotionIT extends PostgresFixture {
     standby.crash();
     assertThat(oldPrimary.canProbe()).isFalse();
     assertThat(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances).canProbe()).isFalse();
+  }
+
+  @Test
+  void acknowledgesNoCommitThatRunsAfterPromotion() throws SQLException {
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+
+    assertThat(commitAfterPromotion(origin, "{\"price\": 11}"))
+        .as("commit on the replaced primary")
+        .contains("INDETERMINATE", "may have been promoted");
+
+    assertThatThrownBy(() -> origin.commit(TestOrigin.createWrite("product:2", null)))
+        .hasMessageContaining("UNAVAILABLE");
+    assertThat(queryLong(connection, "SELECT sum(price) FROM product")).isEqualTo(11 + 20);
+  }
+
+  @Test
+  void reportsNoConstraintViolationThatIsFoundAfterPromotion() throws SQLException {
+    runSql("CREATE UNIQUE INDEX ON product (price)");
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+
+    assertThat(commitAfterPromotion(origin, "{\"price\": 20}"))
+        .contains("UNAVAILABLE", "may have been promoted");
   }
 
   @Test
@@ -138,6 +160,8 @@ class PromotionIT extends PostgresFixture {
     standby.crash();
 
     assertThat(origin.probe().historyId()).isEqualTo(start.historyId());
+    assertThat(origin.commit(TestOrigin.createWrite("product:1", null)).historyId())
+        .isEqualTo(start.historyId());
   }
 
   @Test
@@ -167,6 +191,7 @@ class PromotionIT extends PostgresFixture {
     runShell("kill -STOP " + pids + " || true");
     try {
       assertThat(origin.canProbe()).isTrue();
+      assertThat(origin.commit(TestOrigin.createWrite("product:1", null)).versions()).hasSize(1);
     } finally {
       runShell("kill -CONT " + pids + " || true");
     }
@@ -220,6 +245,28 @@ class PromotionIT extends PostgresFixture {
     assertThat(countExclusions()).isOne();
     candidates.includeInstance(STANDBY_ID);
     assertThat(countExclusions()).isZero();
+  }
+
+  /**
+   * Returns the outcome of a write to {@code product:1} that {@code origin} accepts before the
+   * standby's promotion, and that PostgreSQL runs once the promoted standby is down.
+   */
+  private String commitAfterPromotion(TestOrigin origin, String value) throws SQLException {
+    Connection blocker = blockWrites("product");
+    origin.probe();
+    var commit =
+        origin.startCommit(
+            TestOrigin.createTransaction(TestOrigin.createWrite("product:1", value)));
+    waitForBlockedSession();
+    origin.runWhilePaused(
+        () -> {
+          standby.runSql("SELECT pg_promote()", "DELETE FROM product");
+          standby.crash();
+        });
+    blocker.commit();
+    return commit
+        .handle((_, failure) -> failure == null ? "acknowledged" : failure.getMessage())
+        .join();
   }
 
   private long countExclusions() {

@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Proves that no other instance has been promoted. PostgreSQL does not tell a primary that it has
- * been replaced, so each probe needs fresh evidence about every instance that could replace it.
- * Confined to the event loop, except for {@link #close}.
+ * been replaced, so each probe and commit needs fresh evidence about every instance that could
+ * replace it. Confined to the event loop, except for {@link #close}.
  */
 public final class PromotionGuard implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PromotionGuard.class);
@@ -135,7 +135,7 @@ public final class PromotionGuard implements AutoCloseable {
     }
   }
 
-  /** Each probe's own round calls this, so that no probe relies on an outdated exclusion. */
+  /** Each round calls this, so that no probe or commit relies on an outdated exclusion. */
   public void setExclusions(List<Exclusion> exclusions) {
     exclusionCount = (int) exclusions.stream().map(Exclusion::nodeId).distinct().count();
     monitors.forEach(
