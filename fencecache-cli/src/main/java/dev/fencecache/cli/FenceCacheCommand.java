@@ -84,8 +84,17 @@ public final class FenceCacheCommand {
         // A key or value can start with "@".
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .registerConverter(ByteSize.class, ByteSize::parse)
+        .registerConverter(ByteSize.class, FenceCacheCommand::parseByteSize)
         .setExecutionExceptionHandler((error, command, parsed) -> reportError(error, command));
+  }
+
+  private static ByteSize parseByteSize(String text) {
+    try {
+      return ByteSize.parse(text);
+    } catch (IllegalArgumentException e) {
+      // For any other exception, picocli prints the names of the Java classes.
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
   }
 
   private static int reportError(Throwable error, CommandLine command) {

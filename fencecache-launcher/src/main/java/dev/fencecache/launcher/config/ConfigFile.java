@@ -73,7 +73,8 @@ public final class ConfigFile {
     return (location == null ? "" : ", line " + location.getLineNr()) + path;
   }
 
-  private static String describeProblem(JsonProcessingException error) {
+  /** Describes invalid settings without naming a Java class. */
+  public static String describeProblem(JsonProcessingException error) {
     if (error.getCause() instanceof IllegalArgumentException cause) {
       return String.valueOf(cause.getMessage());
     }

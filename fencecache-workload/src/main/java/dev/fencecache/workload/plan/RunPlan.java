@@ -1,10 +1,12 @@
 package dev.fencecache.workload.plan;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.server.admin.Json;
 import dev.fencecache.workload.format.TrafficStream;
@@ -12,6 +14,7 @@ import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.system.MemoryBudget;
 import dev.fencecache.workload.traffic.Table;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,18 +55,11 @@ public record RunPlan(RunOptions options, long tableBytes, MemoryBudget memory) 
         .cacheMemory(new ByteSize(Math.max(1, memory.serverBytes())))
         .storeHeap(ByteSize.ofMebibytes(estimateStoreHeapBytes(workload) >> 20))
         .faultInjection(true);
-    ObjectNode fields = Json.parseKnownKeys(Json.formatCompact(settings), ObjectNode.class);
-    try {
-      for (var setting : options.clusterSettings().entrySet()) {
-        fields.set(
-            setting.getKey(),
-            Json.parse(setting.getValue().getBytes(StandardCharsets.UTF_8), JsonNode.class));
-      }
-      return Json.parse(Json.formatCompact(fields), ClusterConfig.Builder.class);
-    } catch (IOException e) {
-      throw new IllegalArgumentException(
-          "--set " + options.clusterSettings() + " is invalid: " + e.getMessage(), e);
+    ClusterConfig.Builder result = settings;
+    for (var setting : options.clusterSettings().entrySet()) {
+      result = applySetting(result, setting.getKey(), setting.getValue());
     }
+    return result;
   }
 
   /** Throws unless {@code config} has the workload's numbers of replicas and cache nodes. */
@@ -75,6 +71,20 @@ public record RunPlan(RunOptions options, long tableBytes, MemoryBudget memory) 
       throw new IllegalArgumentException(
           "the cluster has %d replicas and %d cache nodes, but the workload has replica_count=%d and cache_count=%d"
               .formatted(replicaCount, cacheCount, topology.replicaCount(), topology.cacheCount()));
+    }
+  }
+
+  private static ClusterConfig.Builder applySetting(
+      ClusterConfig.Builder settings, String field, String json) {
+    ObjectNode fields = Json.parseKnownKeys(Json.formatCompact(settings), ObjectNode.class);
+    try {
+      fields.set(field, Json.parse(json.getBytes(StandardCharsets.UTF_8), JsonNode.class));
+      return Json.parse(Json.formatCompact(fields), ClusterConfig.Builder.class);
+    } catch (JsonProcessingException e) {
+      throw new IllegalArgumentException(
+          "--set " + field + "=" + json + ": " + ConfigFile.describeProblem(e), e);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -1,0 +1,29 @@
+package dev.fencecache.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class UsageErrorTest {
+  private static final String RUN = "run src/test/resources/workloads/every_fault.json ";
+
+  @ParameterizedTest
+  @CsvSource({
+    "up --cache-memory 4GB --data-dir, such as 256MiB",
+    RUN + "--set foo=1 --output, --set foo=1: unknown key",
+    RUN + "--set copy_count=1.5 --output, must be an integer",
+    RUN + "--set uncached_prefixes=1 --output, expected an array"
+  })
+  void namesTheCauseAndNoJavaClass(String arguments, String expectedText, @TempDir Path directory) {
+    CommandResult result =
+        CommandResult.runCommand(
+            Stream.concat(Stream.of(arguments.split(" ", -1)), Stream.of(directory)).toArray());
+
+    result.assertError(FenceCacheCommand.EXIT_USAGE, expectedText);
+    assertThat(result.errorOutput()).doesNotContain("java.", "dev.fencecache", "Exception");
+  }
+}
