@@ -3,6 +3,7 @@ package dev.fencecache.transport;
 import dev.fencecache.core.data.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,7 @@ final class BufferCache {
   private final List<ByteBuf> largeBuffers = new ArrayList<>();
 
   private @Nullable ByteBuf readBuffer;
+  private @Nullable ByteBuf recordBuffer;
   private int cachedSendBytes;
 
   ByteBuf takeSendBuffer() {
@@ -77,15 +79,23 @@ final class BufferCache {
     return readBuffer.clear();
   }
 
+  /** Lends the loop's one buffer for TLS records and wake-ups, emptied, until the next call. */
+  ByteBuf borrowRecordBuffer() {
+    if (recordBuffer == null) {
+      recordBuffer = allocateBuffer(READ_BUFFER_BYTES);
+    }
+    return recordBuffer.clear();
+  }
+
   void releaseBuffers() {
     while (!sendBuffers.isEmpty()) {
       takeSendBuffer().release();
     }
     largeBuffers.forEach(ByteBuf::release);
     largeBuffers.clear();
-    if (readBuffer != null) {
-      readBuffer.release();
-      readBuffer = null;
-    }
+    ReferenceCountUtil.release(readBuffer);
+    readBuffer = null;
+    ReferenceCountUtil.release(recordBuffer);
+    recordBuffer = null;
   }
 }

@@ -36,7 +36,7 @@ final class ChannelEvents extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    connection.close();
+    connection.handleEndOfInput();
   }
 
   @Override

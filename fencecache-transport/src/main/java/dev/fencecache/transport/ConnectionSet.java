@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +23,8 @@ final class ConnectionSet {
   private final PacedEventLoop eventLoop;
   private final int loopIndex;
   private final Metrics metrics;
+  private final MessageCodec codec;
+  private final Executor blockingExecutor;
   private final Set<NettyConnection> connections = new HashSet<>();
   private final ArrayDeque<NettyConnection> flushQueue = new ArrayDeque<>();
 
@@ -34,11 +37,30 @@ final class ConnectionSet {
   private volatile @Nullable RequestError lastHandshakeError;
 
   ConnectionSet(
-      PacedEventLoop eventLoop, int loopIndex, TransportSettings settings, Metrics metrics) {
+      PacedEventLoop eventLoop,
+      int loopIndex,
+      TransportSettings settings,
+      Metrics metrics,
+      Executor blockingExecutor) {
     this.eventLoop = eventLoop;
     this.loopIndex = loopIndex;
     this.maxBufferedBytes = settings.maxBufferedBytes();
     this.metrics = metrics;
+    this.codec = settings.codec();
+    this.blockingExecutor = blockingExecutor;
+  }
+
+  MessageCodec getCodec() {
+    return codec;
+  }
+
+  /** Runs {@code task} off the event loop, or on it once the runtime is closing. */
+  void runBlockingTask(Runnable task) {
+    if (eventLoop.isShuttingDown()) {
+      task.run();
+    } else {
+      blockingExecutor.execute(task);
+    }
   }
 
   BufferCache getBuffers() {

@@ -5,10 +5,13 @@ import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
+import io.netty.channel.SelectStrategy;
 import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
+import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.io.IOException;
 import java.util.IdentityHashMap;
 import java.util.function.BooleanSupplier;
@@ -16,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Wraps Netty's epoll handler so that a connection can take a socket's read events itself, which
- * skips the channel's allocator and pipeline. All other events still reach the channel.
+ * skips the channel's allocator and pipeline. All other events still reach the channel. Shared
+ * memory is polled after the sockets.
  */
 final class DirectReadIoHandler implements IoHandler {
   private static final int READABLE = EpollIoOps.EPOLLIN.value();
@@ -24,8 +28,17 @@ final class DirectReadIoHandler implements IoHandler {
   private final IoHandler delegate;
   private final IdentityHashMap<FileDescriptor, Handle> handles = new IdentityHashMap<>();
 
-  DirectReadIoHandler(IoHandler delegate) {
-    this.delegate = delegate;
+  private final SharedMemoryPoller poller = new SharedMemoryPoller();
+
+  DirectReadIoHandler(ThreadAwareExecutor executor) {
+    SelectStrategy strategy =
+        (nonBlockingPoll, hasTasks) ->
+            !hasTasks && poller.prepareToSleep() ? SelectStrategy.SELECT : nonBlockingPoll.get();
+    delegate = EpollIoHandler.newFactory(0, () -> strategy).newHandler(executor);
+  }
+
+  SharedMemoryPoller getPoller() {
+    return poller;
   }
 
   /**
@@ -54,7 +67,7 @@ final class DirectReadIoHandler implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
-    return delegate.run(context);
+    return delegate.run(context) + poller.pollLinks();
   }
 
   @Override

@@ -8,11 +8,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 
 /**
- * Reads and writes a plaintext epoll channel past its pipeline and outbound buffer. A failure
- * transfers nothing, and the caller's next use of the channel itself finds and handles it. Confined
- * to the event loop.
+ * Reads and writes an epoll channel past its pipeline and outbound buffer. A failure transfers
+ * nothing, and the caller's next use of the channel itself finds and handles it. Confined to the
+ * event loop.
  */
-final class DirectSocket {
+final class DirectSocket implements ByteStream {
   private final Channel channel;
   private final Socket descriptor;
   private boolean channelMayHaveOutput = true;
@@ -22,8 +22,8 @@ final class DirectSocket {
     this.descriptor = (Socket) channel.fd();
   }
 
-  /** Appends up to {@code maxBytes} to {@code target}. Returns their count, or -1 on failure. */
-  int readBytes(ByteBuf target, int maxBytes) {
+  @Override
+  public int readBytes(ByteBuf target, int maxBytes) {
     int index = target.writerIndex();
     int byteCount;
     try {
@@ -42,8 +42,8 @@ final class DirectSocket {
     return byteCount;
   }
 
-  /** Consumes as much of {@code source} as the socket takes, and returns whether that was all. */
-  boolean writeBytes(ByteBuf source) {
+  @Override
+  public boolean writeBytes(ByteBuf source) {
     if (!isIdle() || !source.isDirect()) {
       return false;
     }
@@ -62,8 +62,8 @@ final class DirectSocket {
     }
   }
 
-  /** Like {@link #writeBytes(ByteBuf)}, for {@code head} followed by {@code tail}. */
-  boolean writeBytes(ByteBuf head, ByteBuffer tail) {
+  @Override
+  public boolean writeBytes(ByteBuf head, ByteBuffer tail) {
     if (!isIdle() || !head.isDirect() || !tail.isDirect()) {
       return false;
     }
@@ -83,7 +83,24 @@ final class DirectSocket {
     channelMayHaveOutput = true;
   }
 
-  private boolean isIdle() {
+  /**
+   * Writes all of {@code source}, past any TLS handler. The channel queues a copy of what the
+   * socket does not take.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
+  void writeOrQueueBytes(ByteBuf source) {
+    if (!writeBytes(source) && channel.isOpen()) {
+      recordChannelWrite();
+      // A void promise would report a failure, and so close the connection, inside this call.
+      channel
+          .pipeline()
+          .firstContext()
+          .writeAndFlush(channel.alloc().directBuffer(source.readableBytes()).writeBytes(source));
+    }
+  }
+
+  /** Returns whether a direct write would overtake nothing. */
+  boolean isIdle() {
     channelMayHaveOutput =
         channelMayHaveOutput
             && channel.bytesBeforeUnwritable() <= channel.config().getWriteBufferHighWaterMark();

@@ -20,7 +20,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.epoll.AbstractEpollStreamChannel;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
+import io.netty.handler.ssl.SslHandler;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +65,7 @@ final class NettyConnection implements Connection {
   private final ConnectionSet connections;
   private final ConnectionHandler handler;
   private final boolean accepted;
+
   private final boolean plaintext;
   private final ChannelEvents channelEvents;
   private final SendQueue sendQueue;
@@ -69,6 +73,10 @@ final class NettyConnection implements Connection {
   private final Timer handshakeTimer;
   private @Nullable Channel channel;
   private @Nullable DirectSocket socket;
+  private @Nullable ByteStream input;
+  private @Nullable SharedMemoryUpgrade upgrade;
+  private @Nullable SharedMemoryLink link;
+
   private State state = State.HANDSHAKE;
   private volatile String peerId;
   private Set<Permission> permissions = Set.of();
@@ -98,6 +106,7 @@ final class NettyConnection implements Connection {
     this.peerId = peerId;
     channelEvents = new ChannelEvents(this, connections, accepted);
     plaintext = settings.tls() == null;
+
     sendQueue =
         new SendQueue(
             context, settings.codec(), connections.getBuffers(), connections.getSlicePolicy());
@@ -126,6 +135,9 @@ final class NettyConnection implements Connection {
       return;
     }
     sendQueue.addHit(hit);
+    if (upgrade != null) {
+      upgrade.recordHit(hit.valueBytes());
+    }
     completeSend();
     if (sendQueue.getTotalByteCount() - turnStartByteCount > MAX_TURN_REPLY_BYTES) {
       backpressured = true;
@@ -170,6 +182,9 @@ final class NettyConnection implements Connection {
     }
     sendQueue.discardFrames();
     receiveBuffer.discardBytes();
+    if (upgrade != null) {
+      upgrade.releaseFile();
+    }
     connections.removeConnection(this);
     context.execute(() -> handler.onClose(this));
   }
@@ -186,6 +201,10 @@ final class NettyConnection implements Connection {
 
   boolean isClosed() {
     return state == State.CLOSED;
+  }
+
+  boolean isAccepted() {
+    return accepted;
   }
 
   void abort(String reason, String detail) {
@@ -206,6 +225,9 @@ final class NettyConnection implements Connection {
       return;
     }
     long waitNanos = writeDueFrames();
+    if (link != null) {
+      link.startWritingIfDue();
+    }
     if (waitNanos > 0 && !delayedFlushScheduled) {
       delayedFlushScheduled = true;
       context.schedule(
@@ -264,6 +286,11 @@ final class NettyConnection implements Connection {
 
   /** Takes ownership of {@code received}. */
   void receiveBytes(ByteBuf received) {
+    if (link != null && link.isReading()) {
+      received.release();
+      link.handleWakeup();
+      return;
+    }
     receiveBuffer.addBytes(received);
     if (isClosed()) {
       receiveBuffer.discardBytes();
@@ -273,20 +300,51 @@ final class NettyConnection implements Connection {
     }
   }
 
+  /** Handles the frames that the peer left in shared memory, and closes the connection. */
+  void handleEndOfInput() {
+    if (link != null && link.isReading()) {
+      readInput();
+    }
+    close();
+  }
+
+  void attachSharedMemory(SharedMemoryFile file) {
+    link = new SharedMemoryLink(this, Objects.requireNonNull(socket), sendQueue, connections, file);
+  }
+
+  void detachSharedMemory() {
+    SharedMemoryLink detached = link;
+    link = null;
+    if (detached != null) {
+      if (detached.isReading()) {
+        close();
+      }
+      detached.getStream().detachMemory();
+    }
+  }
+
   /** Serves a read event past the pipeline. Returns false if the channel must handle it. */
-  private boolean readDirectly(DirectSocket source) {
+  private boolean handleReadEvent() {
+    if (link != null && link.isReading()) {
+      return link.receiveWakeups();
+    }
     if (isStalled()) {
       setReadingPaused(true);
-      return true;
     }
+    return readInput();
+  }
+
+  /** Reads and dispatches one turn's messages. Returns false if the socket failed. */
+  boolean readInput() {
     var result = ReceiveBuffer.ReadResult.FILLED;
     for (int readCount = 0;
         result == ReceiveBuffer.ReadResult.FILLED
             && readCount < MAX_TURN_READ_COUNT
+            && input != null
             && !isStalled();
         readCount++) {
       try {
-        result = receiveBuffer.readFrom(source);
+        result = receiveBuffer.readFrom(input);
         dispatchMessages();
       } catch (RuntimeException | Error e) {
         channelEvents.handleFailure(e);
@@ -295,12 +353,15 @@ final class NettyConnection implements Connection {
     return result != ReceiveBuffer.ReadResult.FAILED;
   }
 
-  private boolean isStalled() {
+  boolean isStalled() {
     return isClosed() || (accepted && backpressured);
   }
 
   private void setReadingPaused(boolean paused) {
-    if (paused != readingPaused && channel != null && !isClosed()) {
+    if (link != null && link.isReading()) {
+      // The socket stays readable, for the wake-up that reports space for replies.
+      link.resumePolling();
+    } else if (paused != readingPaused && channel != null && !isClosed()) {
       readingPaused = paused;
       channel.config().setAutoRead(!paused);
     }
@@ -356,6 +417,12 @@ final class NettyConnection implements Connection {
       }
       if (state == State.HANDSHAKE) {
         completeHandshake(message);
+      } else if (message instanceof HandshakeMessage.Wakeup) {
+        startReadingSharedMemory();
+      } else if (!accepted && message instanceof HandshakeMessage.SharedMemoryOffer offer) {
+        if (upgrade != null) {
+          upgrade.openFile(offer.fileId());
+        }
       } else if (accepted && !hasPermission(message.getRequiredPermission())) {
         send(
             new ControlMessage.Failure(
@@ -373,6 +440,19 @@ final class NettyConnection implements Connection {
     }
     if (!isClosed()) {
       connections.enforceBufferLimit(this);
+    }
+  }
+
+  private void startReadingSharedMemory() {
+    if (link == null) {
+      throw new MalformedMessageException("a wake-up requires shared memory");
+    }
+    if (!link.isReading()) {
+      setReadingPaused(false);
+      receiveBuffer.discardBytes();
+      input = link.getStream();
+      link.startReading();
+      context.getMetrics().getCounter("shared_memory_connections_total").increment();
     }
   }
 
@@ -404,17 +484,33 @@ final class NettyConnection implements Connection {
             ? MAX_READER_FRAME_BYTES
             : MessageCodec.MAX_MESSAGE_BYTES;
     reader = hasPermission(Permission.READ);
-    if (plaintext && channel instanceof AbstractEpollStreamChannel epollChannel) {
-      // The handshake loads the channel's own paths. If a failing peer caused that later, the new
-      // classes would deoptimize the buffer allocator at the worst time.
-      writeDueFrames();
-      var directSocket = new DirectSocket(epollChannel);
-      socket = directSocket;
-      sendQueue.setDirectSocket(directSocket);
-      connections.getEventLoop().setDirectReader(epollChannel, () -> readDirectly(directSocket));
+    if (channel instanceof AbstractEpollStreamChannel epollChannel) {
+      bypassPipeline(epollChannel);
     }
     handshakeTimer.cancel();
     handler.onOpen(this);
+  }
+
+  private void bypassPipeline(AbstractEpollStreamChannel epollChannel) {
+    // The handshake loads the channel's own paths. If a failing peer caused that later, the new
+    // classes would deoptimize the buffer allocator at the worst time.
+    writeDueFrames();
+    var directSocket = new DirectSocket(epollChannel);
+    SslHandler tlsHandler = epollChannel.pipeline().get(SslHandler.class);
+    if (plaintext) {
+      input = directSocket;
+      if (SharedMemoryUpgrade.isPossible(epollChannel)) {
+        upgrade = new SharedMemoryUpgrade(context, this, connections);
+      }
+    } else if (tlsHandler != null
+        && tlsHandler.engine() instanceof ReferenceCountedOpenSslEngine engine) {
+      input = new DirectTlsSocket(directSocket, engine, connections.getBuffers());
+    } else {
+      return;
+    }
+    socket = directSocket;
+    sendQueue.setStream(input, directSocket);
+    connections.getEventLoop().setDirectReader(epollChannel, this::handleReadEvent);
   }
 
   void refuse(RequestError error) {

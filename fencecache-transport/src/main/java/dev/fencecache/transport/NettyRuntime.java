@@ -49,9 +49,9 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
   private final PacedEventLoop eventLoop;
   private final ConnectionSet connections;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-  // Name resolution blocks, so it stays off the event loop.
-  private final ExecutorService resolver =
-      Executors.newFixedThreadPool(2, new DefaultThreadFactory("fencecache-resolver", true));
+  // Name resolution and file operations stay off the event loop.
+  private final ExecutorService blockingExecutor =
+      Executors.newFixedThreadPool(2, new DefaultThreadFactory("fencecache-blocking", true));
   private final AtomicInteger adoptedCount = new AtomicInteger();
   private volatile List<NettyRuntime> workers = List.of();
   private volatile boolean domainSocketsEnabled;
@@ -72,7 +72,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
     this.settings = settings;
     this.metrics = metrics;
     eventLoop = new PacedEventLoop();
-    connections = new ConnectionSet(eventLoop, loopIndex, settings, metrics);
+    connections = new ConnectionSet(eventLoop, loopIndex, settings, metrics, blockingExecutor);
     eventLoop.setFlushTask(connections::flushConnections);
   }
 
@@ -173,7 +173,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
       return connection;
     }
     CompletableFuture.supplyAsync(
-            () -> new InetSocketAddress(member.host(), member.port()), resolver)
+            () -> new InetSocketAddress(member.host(), member.port()), blockingExecutor)
         .thenAcceptAsync(address -> openChannel(member, address, connection), this::execute)
         .exceptionally(
             failure -> {
@@ -348,7 +348,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
         () -> {
           eventLoop.shutdownGracefully(0, 2, TimeUnit.SECONDS);
           connections.closeAll();
-          resolver.shutdownNow();
+          blockingExecutor.shutdown();
         });
     if (!eventLoop.inEventLoop()) {
       eventLoop.terminationFuture().awaitUninterruptibly(5, TimeUnit.SECONDS);

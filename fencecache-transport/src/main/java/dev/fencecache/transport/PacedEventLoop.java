@@ -41,6 +41,11 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
     ((DirectReadIoHandler) ioHandler()).setReader(channel.fd(), reader);
   }
 
+  /** Requires epoll. */
+  SharedMemoryPoller getSharedMemoryPoller() {
+    return ((DirectReadIoHandler) ioHandler()).getPoller();
+  }
+
   @Override
   protected void afterRunningAllTasks() {
     super.afterRunningAllTasks();
@@ -56,6 +61,9 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
     PollPacer current = pacer;
     if (current == null) {
       return super.runIo();
+    }
+    if (ioHandler() instanceof DirectReadIoHandler handler) {
+      handler.getPoller().setPaced(current.isPacing());
     }
     LockSupport.parkNanos(current.computeDelayNanos(System.nanoTime()));
     long polledAtNanos = System.nanoTime();

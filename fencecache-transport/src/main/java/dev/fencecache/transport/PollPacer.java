@@ -25,6 +25,10 @@ final class PollPacer {
     this.windowStartNanos = nowNanos;
   }
 
+  boolean isPacing() {
+    return pacing;
+  }
+
   long computeDelayNanos(long nowNanos) {
     return pacing ? Math.max(0, polledAtNanos + intervalNanos - nowNanos) : 0;
   }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReceiveBuffer {
   enum ReadResult {
-    /** The socket had no more bytes. */
+    /** The stream had no more bytes. */
     DRAINED,
     /** The buffer had no more room. */
     FILLED,
@@ -66,22 +66,24 @@ final class ReceiveBuffer {
   }
 
   /**
-   * Reads from {@code socket} once. The caller must call {@link #returnBorrowedBuffer} before any
+   * Reads from {@code stream} once. The caller must call {@link #returnBorrowedBuffer} before any
    * other connection reads.
    */
-  ReadResult readFrom(DirectSocket socket) {
-    int maxBytes;
+  ReadResult readFrom(ByteStream stream) {
+    int excessBytes = stream.getMaxExcessBytes();
+    int maxBytes = BufferCache.READ_BUFFER_BYTES;
     if (bytes.readableBytes() < MIN_DEDICATED_BYTES) {
       moveBytesTo(buffers.borrowReadBuffer());
       borrowed = true;
-      maxBytes = bytes.writableBytes();
     } else {
-      reserveBytes(1);
+      reserveBytes(1 + excessBytes);
       long missingBytes = getFrameBytes() - bytes.readableBytes();
-      maxBytes =
-          (int) Math.min(bytes.writableBytes(), missingBytes > 0 ? missingBytes : Long.MAX_VALUE);
+      if (missingBytes > 0) {
+        maxBytes = (int) Math.min(maxBytes, missingBytes);
+      }
     }
-    int byteCount = socket.readBytes(bytes, maxBytes);
+    maxBytes = Math.min(maxBytes, bytes.writableBytes() - excessBytes);
+    int byteCount = stream.readBytes(bytes, maxBytes);
     if (byteCount < 0) {
       return ReadResult.FAILED;
     }

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Frames that have not reached the channel yet: those of this event loop iteration, and those held
- * back by the connection attempt or an injected fault. Confined to the event loop.
+ * back by the connection attempt, full shared memory or an injected fault. Confined to the event
+ * loop.
  */
 final class SendQueue {
 
@@ -38,6 +39,7 @@ final class SendQueue {
   private long byteCount;
   private long totalByteCount;
   private @Nullable DirectSocket socket;
+  private @Nullable ByteStream stream;
 
   SendQueue(NodeContext context, MessageCodec codec, BufferCache buffers, SlicePolicy slicePolicy) {
     this.context = context;
@@ -55,8 +57,15 @@ final class SendQueue {
     return totalByteCount;
   }
 
-  void setDirectSocket(DirectSocket directSocket) {
-    socket = directSocket;
+  /**
+   * Sets the path of later writes.
+   *
+   * @param fallbackSocket the socket whose channel queues what {@code newStream} does not take, or
+   *     null if that must wait here
+   */
+  void setStream(ByteStream newStream, @Nullable DirectSocket fallbackSocket) {
+    stream = newStream;
+    socket = fallbackSocket;
   }
 
   /** Appends a frame: a 4-byte length, then the message. Appends nothing if encoding fails. */
@@ -101,7 +110,7 @@ final class SendQueue {
   /** The common case of {@link #flushTo}. Returns whether the queue is empty now. */
   boolean tryWriteDirectly() {
     ByteBuf chunk = openChunk;
-    DirectSocket target = findUnobstructedSocket();
+    ByteStream target = findUnobstructedStream();
     if (chunk != null && target != null) {
       boolean complete = target.writeBytes(chunk);
       byteCount = chunk.readableBytes();
@@ -115,7 +124,7 @@ final class SendQueue {
 
   /**
    * Writes and flushes the frames that are due. Returns the time until the next one is due, or 0 if
-   * none remains.
+   * none remains or the stream is full.
    */
   long flushTo(Channel channel) {
     sealChunk();
@@ -125,8 +134,9 @@ final class SendQueue {
       waitNanos =
           chunk.delayed() ? Math.max(0, chunk.dueNanos() - context.getClock().readNanos()) : 0;
       if (waitNanos == 0) {
-        byteCount -= sealedChunks.remove().frames().readableBytes();
-        writeChunk(channel, chunk);
+        if (!writeFirstChunk(channel)) {
+          return 0;
+        }
         waitNanos = chunk.slice() && !sealedChunks.isEmpty() ? 1 : 0;
       }
     }
@@ -158,7 +168,7 @@ final class SendQueue {
   }
 
   private void addLargeValue(ByteBuf chunk, ByteBuffer value) {
-    DirectSocket target = findUnobstructedSocket();
+    ByteStream target = findUnobstructedStream();
     boolean sliced = slicePolicy.shouldSlice(value.remaining(), context.getClock().readNanos());
     if (target != null && !sliced) {
       boolean complete = target.writeBytes(chunk, value);
@@ -181,33 +191,38 @@ final class SendQueue {
     copy.release();
   }
 
-  /**
-   * Returns the direct socket, unless earlier chunks or an injected fault hold the open chunk back.
-   */
-  private @Nullable DirectSocket findUnobstructedSocket() {
+  /** Returns the stream, unless earlier chunks or an injected fault hold the open chunk back. */
+  private @Nullable ByteStream findUnobstructedStream() {
     InjectedFaults faults = context.getFaults();
     return sealedChunks.isEmpty()
             && faults.sendDelayMillis() == 0
             && faults.blockedPeerIds().isEmpty()
-        ? socket
+        ? stream
         : null;
   }
 
+  /** Returns false if part of the chunk must stay in the queue. */
   @SuppressWarnings("FutureReturnValueIgnored") // The void promise reports to the pipeline.
-  private void writeChunk(Channel channel, Chunk chunk) {
-    ByteBuf frames = chunk.frames();
-    if (socket != null) {
-      if (socket.writeBytes(frames)) {
-        if (chunk.slice()) {
+  private boolean writeFirstChunk(Channel channel) {
+    ByteBuf frames = sealedChunks.element().frames();
+    byteCount -= frames.readableBytes();
+    if (stream != null) {
+      if (stream.writeBytes(frames)) {
+        if (sealedChunks.remove().slice()) {
           frames.release();
         } else {
           buffers.recycleSendBuffer(frames);
         }
-        return;
+        return true;
+      }
+      if (socket == null) {
+        byteCount += frames.readableBytes();
+        return false;
       }
       socket.recordChannelWrite();
     }
-    channel.writeAndFlush(frames, channel.voidPromise());
+    channel.writeAndFlush(sealedChunks.remove().frames(), channel.voidPromise());
+    return true;
   }
 
   private void sealChunk() {

@@ -7,7 +7,6 @@ import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollDomainSocketChannel;
-import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerDomainSocketChannel;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
@@ -52,7 +51,7 @@ final class Sockets {
 
   static IoHandler createIoHandler(ThreadAwareExecutor executor) {
     return Epoll.isAvailable()
-        ? new DirectReadIoHandler(EpollIoHandler.newFactory().newHandler(executor))
+        ? new DirectReadIoHandler(executor)
         : NioIoHandler.newFactory().newHandler(executor);
   }
 

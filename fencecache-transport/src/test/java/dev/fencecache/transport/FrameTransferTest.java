@@ -1,6 +1,7 @@
 package dev.fencecache.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
@@ -14,9 +15,11 @@ import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.Permission;
+import io.netty.channel.epoll.Epoll;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -24,8 +27,9 @@ import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Frames of every size, on connections that share an event loop's buffers. */
 @Timeout(120)
@@ -38,22 +42,44 @@ class FrameTransferTest {
 
   private final ByteBuffer storage = ByteBuffer.allocateDirect(Limits.MAX_VALUE_BYTES);
 
+  enum Transport {
+    TCP,
+    DOMAIN_SOCKET,
+    TLS,
+    SHARED_MEMORY
+  }
+
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void echoesEveryByteFromStorageThatIsOverwrittenAfterEachReply(boolean domainSockets)
-      throws Exception {
-    try (var server = new NettyRuntime("cache-1", SETTINGS);
-        var client = new NettyRuntime("client-1", SETTINGS)) {
+  @EnumSource
+  void echoesEveryByteFromStorageThatIsOverwrittenAfterEachReply(
+      Transport transport, @TempDir Path directory) throws Exception {
+    assumeTrue(transport != Transport.SHARED_MEMORY || Epoll.isAvailable());
+    TransportSettings settings =
+        SETTINGS.withTls(
+            transport == Transport.TLS
+                ? TestCertificates.createTls(directory, "trusted", "localhost")
+                : null);
+    try (var server = new NettyRuntime("cache-1", settings);
+        var client = new NettyRuntime("client-1", settings)) {
       var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
       var member =
           new Member(
               "cache-1", Role.CACHE, "localhost", server.listen(address, this::echoFill).getPort());
-      if (domainSockets) {
+      if (transport == Transport.DOMAIN_SOCKET) {
         client.enableDomainSockets();
       }
       var replyQueues = new ArrayList<BlockingQueue<Message>>();
       for (int seed = 0; seed < CONNECTION_COUNT; seed++) {
-        replyQueues.add(sendFills(client, member, createValues(seed)));
+        var replies = new LinkedBlockingQueue<Message>();
+        replyQueues.add(replies);
+        Connection connection =
+            client.call(() -> client.connect(member, (source, reply) -> replies.add(reply)));
+        do {
+          sendFills(client, connection, List.of(new byte[1]));
+          replies.take();
+        } while (transport == Transport.SHARED_MEMORY
+            && SharedMemoryTest.countUpgrades(client) <= seed);
+        sendFills(client, connection, createValues(seed));
       }
 
       for (int seed = 0; seed < CONNECTION_COUNT; seed++) {
@@ -72,18 +98,14 @@ class FrameTransferTest {
     connection.sendHit(new BorrowedHit(1, 2, 3, 4, 5, storage, 0, storage.limit()));
   }
 
-  private static BlockingQueue<Message> sendFills(
-      NettyRuntime client, Member member, List<byte[]> values) {
-    var replies = new LinkedBlockingQueue<Message>();
+  private static void sendFills(NettyRuntime client, Connection connection, List<byte[]> values) {
     client.execute(
         () -> {
-          Connection connection = client.connect(member, (source, reply) -> replies.add(reply));
           for (byte[] value : values) {
             var answer = new SignedAnswer(new Answer(1, value, 1, 1, 1), new Signature(0, 0));
             connection.send(new CacheMessage.Fill(Key.of("key"), 0, answer));
           }
         });
-    return replies;
   }
 
   private static List<byte[]> createValues(long seed) {

@@ -23,13 +23,10 @@ import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.Permission;
-import io.netty.pkitesting.CertificateBuilder;
-import io.netty.pkitesting.X509Bundle;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -107,20 +104,6 @@ class NettyRuntimeTest {
                             ? new CacheMessage.Hit(message.callId(), largestAnswer)
                             : new Pong(message.callId())))
             .getPort();
-  }
-
-  private TlsContexts createTls(String name, String host) throws Exception {
-    X509Bundle authority =
-        new CertificateBuilder()
-            .subject("CN=" + name)
-            .setIsCertificateAuthority(true)
-            .buildSelfSigned();
-    X509Bundle node =
-        new CertificateBuilder().subject("CN=node").addSanDnsName(host).buildIssuedBy(authority);
-    return TlsContexts.loadForNode(
-        Files.writeString(directory.resolve(name + ".ca"), authority.getCertificatePEM()),
-        Files.writeString(directory.resolve(name + ".crt"), node.getCertificatePEM()),
-        Files.writeString(directory.resolve(name + ".key"), node.getPrivateKeyPEM()));
   }
 
   @AfterEach
@@ -247,19 +230,21 @@ class NettyRuntimeTest {
 
   @Test
   void connectsOverTlsOnlyWithTheTrustedAuthority() throws Exception {
-    TlsContexts trusted = createTls("trusted", "localhost");
+    TlsContexts trusted = TestCertificates.createTls(directory, "trusted", "localhost");
     startServer(settings.withTls(trusted));
     var peer = new Peer(settings.withTls(trusted));
     assertThat(peer.exchange(new CacheMessage.Get(1, Key.of("large"), 1, 1))).isEqualTo(1L);
     assertThat(peer.exchange(new Ping(2))).isEqualTo(new Pong(2));
-    assertThat(new Peer(settings.withTls(createTls("other", "localhost"))).exchange(new Ping(1)))
+    assertThat(
+            new Peer(settings.withTls(TestCertificates.createTls(directory, "other", "localhost")))
+                .exchange(new Ping(1)))
         .isEqualTo(CLOSED);
     assertThat(new Peer(settings).exchange(new Ping(1))).isEqualTo(CLOSED);
   }
 
   @Test
   void refusesACertificateForAnotherHost() throws Exception {
-    TlsContexts tls = createTls("trusted", "other.example");
+    TlsContexts tls = TestCertificates.createTls(directory, "trusted", "other.example");
     startServer(settings.withTls(tls));
     var peer = new Peer(settings.withTls(tls));
     assertThat(peer.exchange(new Ping(1))).isEqualTo(CLOSED);

@@ -48,7 +48,7 @@ final class NodeProtocol implements WireProtocol {
       valueConsumer.accept(frame.nioBuffer(ReadCodec.HIT_HEADER_BYTES, valueBytes));
       return Reply.HIT;
     }
-    return codec.decodeMessage(frame) instanceof HandshakeMessage.HelloReply
+    return codec.decodeMessage(frame) instanceof HandshakeMessage
         ? readReply(input, valueConsumer)
         : Reply.NO_VALUE;
   }

@@ -3,6 +3,7 @@ package dev.fencecache.core.codec;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.HandshakeMessage;
+import java.util.UUID;
 
 /** Wire encodings of {@link ControlMessage}, with type ids from 1. */
 final class ControlMessageCodec {
@@ -62,5 +63,17 @@ final class ControlMessageCodec {
         in ->
             new ControlMessage.ViewUpdate(
                 ClusterViewCodec.decodeView(in.readBytes(Limits.MAX_VALUE_BYTES))));
+    codec.registerType(
+        10,
+        HandshakeMessage.SharedMemoryOffer.class,
+        (out, message) ->
+            out.writeLong(message.fileId().getMostSignificantBits())
+                .writeLong(message.fileId().getLeastSignificantBits()),
+        in -> new HandshakeMessage.SharedMemoryOffer(new UUID(in.readLong(), in.readLong())));
+    codec.registerType(
+        11,
+        HandshakeMessage.Wakeup.class,
+        (out, message) -> {},
+        in -> new HandshakeMessage.Wakeup());
   }
 }

@@ -1,8 +1,10 @@
 package dev.fencecache.core.message;
 
+import java.util.UUID;
+
 /** The first message in each direction of a connection. Only the transport sees these. */
 public sealed interface HandshakeMessage extends Message {
-  int PROTOCOL_VERSION = 2;
+  int PROTOCOL_VERSION = 3;
 
   /** Introduces the connecting side. {@code credential} is empty for an anonymous peer. */
   record Hello(int protocolVersion, String senderId, String credential)
@@ -15,4 +17,13 @@ public sealed interface HandshakeMessage extends Message {
 
   /** Accepts a {@link Hello}. */
   record HelloReply(String senderId) implements HandshakeMessage {}
+
+  /**
+   * The accepting side's proposal to continue the connection in a shared memory file. The other
+   * side may ignore it.
+   */
+  record SharedMemoryOffer(UUID fileId) implements HandshakeMessage {}
+
+  /** Tells the receiver to check the shared memory, which carries all the sender's later frames. */
+  record Wakeup() implements HandshakeMessage {}
 }
