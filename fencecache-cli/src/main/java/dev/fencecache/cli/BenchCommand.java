@@ -1,8 +1,10 @@
 package dev.fencecache.cli;
 
+import dev.fencecache.cli.bench.BenchConnectionsCommand;
 import dev.fencecache.cli.bench.BenchCoresCommand;
 import dev.fencecache.cli.bench.BenchOperationsCommand;
 import dev.fencecache.cli.bench.BenchPeersCommand;
+import dev.fencecache.cli.bench.BenchRestartCommand;
 import dev.fencecache.cli.bench.BenchSocketsCommand;
 import dev.fencecache.cli.postgres.BenchPostgresCommand;
 import dev.fencecache.cli.store.BenchStoreCommand;
@@ -16,6 +18,8 @@ import picocli.CommandLine.Command;
       BenchPeersCommand.class,
       BenchOperationsCommand.class,
       BenchCoresCommand.class,
+      BenchConnectionsCommand.class,
+      BenchRestartCommand.class,
       BenchStoreCommand.class,
       BenchPostgresCommand.class,
       BenchRelayCommand.class,

@@ -74,7 +74,7 @@ public record SharedMemoryFile(UUID id, ByteBuffer memory) {
    * Frees the memory, which no thread may access afterwards. Where the JVM does not allow that, the
    * garbage collector frees it.
    */
-  void release() {
+  public void release() {
     withdraw();
     if (PlatformDependent.hasUnsafe()) {
       try {

@@ -17,6 +17,7 @@ import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.process.CpuScheduling;
+import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.workload.database.DatabaseClient;
 import java.time.Duration;
@@ -28,8 +29,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A primary group, one relay, one cache node and one gateway. The database's read capacity is
- * unlimited.
+ * By default a primary group, one relay, one cache node and one gateway. The database's read
+ * capacity is unlimited.
  */
 public final class BenchmarkCluster implements AutoCloseable {
   public static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -49,13 +50,24 @@ public final class BenchmarkCluster implements AutoCloseable {
   }
 
   public BenchmarkCluster(CpuLayout layout, long cacheMemoryBytes, boolean tls, int cacheThreads) {
+    this(
+        layout,
+        new Topology(Topology.PRIMARY_GROUP_SIZE, 0, 1, 1, 1),
+        cacheMemoryBytes,
+        tls,
+        cacheThreads);
+  }
+
+  /** With several cache nodes, each key has two copies. */
+  public BenchmarkCluster(
+      CpuLayout layout, Topology topology, long cacheMemoryBytes, boolean tls, int cacheThreads) {
     this.layout = layout;
     cluster =
         LocalCluster.create(
             FileOperations.createTemporaryDirectory(),
-            new Topology(Topology.PRIMARY_GROUP_SIZE, 0, 1, 1, 1),
+            topology,
             ClusterConfig.builder()
-                .copyCount(1)
+                .copyCount(Math.min(2, topology.cacheCount()))
                 .primaryReadsPerS(100_000_000)
                 .storeHeap(new ByteSize(Math.max(4L << 30, 2 * cacheMemoryBytes)))
                 .cacheMemory(new ByteSize(cacheMemoryBytes))
@@ -85,6 +97,10 @@ public final class BenchmarkCluster implements AutoCloseable {
   public void unpinNodes() {
     listProcesses(Role.values())
         .forEach(process -> CpuScheduling.pinProcess(process, layout.getAllCpus()));
+  }
+
+  public LocalCluster getLocalCluster() {
+    return cluster;
   }
 
   public Deployment getDeployment() {
@@ -151,10 +167,18 @@ public final class BenchmarkCluster implements AutoCloseable {
     }
   }
 
-  /** Reads every row, so that each miss fills the cache node. */
-  public void readRows(Dataset rows) {
+  /** Reads every row, so that each miss fills the cache node. Returns the database read count. */
+  public long readRows(Dataset rows) {
     try (FenceCacheClient client = connectClient(getDeployment(), 0)) {
       runBatches(rows, ids -> readBatch(client, rows, ids));
+      return client.getStatistics().databaseReadCount();
+    }
+  }
+
+  /** Repeats {@link #readRows}, because a client bypasses a slow node without a fill. */
+  public void fillCache(Dataset rows) {
+    if (!Polling.waitUntil(TIMEOUT, () -> readRows(rows) == 0)) {
+      throw new IllegalStateException("the cache lacks rows after timeout=" + TIMEOUT);
     }
   }
 

@@ -6,7 +6,9 @@ import dev.fencecache.benchmarks.harness.Dataset;
 import dev.fencecache.benchmarks.harness.InFlightWindow;
 import dev.fencecache.benchmarks.harness.LoadThreads;
 import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.server.admin.Json;
+import io.lettuce.core.RedisURI;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
@@ -47,8 +49,8 @@ public final class ApplicationMain<R> {
   }
 
   /**
-   * Takes the library, its port or configuration file, the row count, the local entry count and the
-   * limit on reads in flight.
+   * Takes the library, its port, socket file or configuration file, the row count, the local entry
+   * count and the limit on reads in flight.
    */
   public static void main(String[] arguments) {
     try {
@@ -70,13 +72,15 @@ public final class ApplicationMain<R> {
       throws IOException {
     RowClient<?> client =
         switch (library) {
-          case FENCECACHE ->
+          case FENCECACHE, FENCECACHE_TCP ->
               new FenceCacheRowClient(Deployment.load(Path.of(address)), rows, localEntryCount);
           case LETTUCE, LETTUCE_BATCHING ->
               new LettuceRowClient(
-                  Integer.parseInt(address),
+                  RedisURI.create(MemberConfig.LOOPBACK_HOST, Integer.parseInt(address)),
                   localEntryCount,
                   library == ClientLibrary.LETTUCE_BATCHING);
+          case LETTUCE_UNIX_SOCKET ->
+              new LettuceRowClient(RedisURI.Builder.socket(address).build(), localEntryCount, true);
           case JEDIS -> new JedisRowClient(Integer.parseInt(address));
         };
     var application = new ApplicationMain<>(rows, client);

@@ -38,6 +38,7 @@ final class ApplicationProcess implements AutoCloseable {
             "-XX:ActiveProcessorCount=" + settings.layout().getClientCpuCount(),
             "-XX:-UsePerfData",
             "-Xlog:disable",
+            "-Dfencecache.shared_memory=" + (library.transport == Transport.SHARED_MEMORY),
             "-Dio.netty.leakDetection.level=disabled");
     process =
         OwnedProcesses.start(

@@ -2,17 +2,20 @@ package dev.fencecache.benchmarks.peers;
 
 import dev.fencecache.benchmarks.harness.BenchmarkCluster;
 import dev.fencecache.benchmarks.harness.Dataset;
+import dev.fencecache.core.message.HandshakeMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.transport.SharedMemoryFile;
+import dev.fencecache.transport.SharedMemoryStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection with one batch of requests in flight. The caller busy-polls it, because waking a
@@ -22,24 +25,36 @@ final class BatchConnection implements AutoCloseable {
   private static final int READ_BYTES = 64 * 1024;
 
   private final WireProtocol protocol;
+  private final Transport transport;
   private final Dataset rows;
   private final SocketChannel channel;
   private final ByteBuf output = Unpooled.directBuffer();
   private final ByteBuf input = Unpooled.directBuffer();
+  private @Nullable SharedMemoryStream sharedMemory;
+  private @Nullable SharedMemoryFile sharedFile;
+  private boolean upgraded;
   private int[] ids = {};
   private int replyCount;
   private long sentAtNanos;
 
-  BatchConnection(int port, WireProtocol protocol, Dataset rows) {
-    this.protocol = protocol;
+  BatchConnection(Endpoint endpoint, Transport transport, Dataset rows) {
+    this.protocol = endpoint.protocol();
+    this.transport = transport;
     this.rows = rows;
     try {
-      channel = SocketChannel.open(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
-      channel.setOption(StandardSocketOptions.TCP_NODELAY, true).configureBlocking(false);
+      channel = SocketChannel.open(endpoint.getAddress(transport));
+      if (transport != Transport.UNIX_SOCKET) {
+        channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      }
+      channel.configureBlocking(false);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     protocol.writeHandshake(output);
+  }
+
+  boolean usesItsTransport() {
+    return upgraded || transport != Transport.SHARED_MEMORY;
   }
 
   void sendGets(int[] batchIds) {
@@ -68,7 +83,9 @@ final class BatchConnection implements AutoCloseable {
       if (reply == WireProtocol.Reply.HIT) {
         hitConsumer.accept(id);
       }
-      if (reply != WireProtocol.Reply.INCOMPLETE) {
+      if (reply == WireProtocol.Reply.HANDSHAKE) {
+        continueHandshake(NodeProtocol.readFrame(input));
+      } else if (reply != WireProtocol.Reply.INCOMPLETE) {
         replyCount++;
       } else if (transferBytes() == 0) {
         if (System.nanoTime() - sentAtNanos > BenchmarkCluster.TIMEOUT.toNanos()) {
@@ -94,6 +111,10 @@ final class BatchConnection implements AutoCloseable {
   public void close() {
     output.release();
     input.release();
+    sharedMemory = null;
+    if (sharedFile != null) {
+      sharedFile.release();
+    }
     try {
       channel.close();
     } catch (IOException e) {
@@ -101,7 +122,44 @@ final class BatchConnection implements AutoCloseable {
     }
   }
 
+  private void continueHandshake(Message message) {
+    if (message instanceof HandshakeMessage.Wakeup) {
+      upgraded = true;
+    } else if (message instanceof HandshakeMessage.SharedMemoryOffer offer
+        && transport == Transport.SHARED_MEMORY) {
+      while (output.isReadable()) {
+        transferBytes();
+      }
+      try {
+        sharedFile = SharedMemoryFile.claim(offer.fileId());
+        sharedMemory = new SharedMemoryStream(sharedFile.memory(), false, this::sendWakeup);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      sendWakeup();
+    }
+  }
+
+  private void sendWakeup() {
+    ByteBuf frame = Unpooled.buffer(Long.BYTES);
+    NodeProtocol.writeFrame(frame, new HandshakeMessage.Wakeup());
+    try {
+      while (frame.isReadable()) {
+        frame.readBytes(channel, frame.readableBytes());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private int transferBytes() {
+    if (sharedMemory != null && output.isReadable()) {
+      return sharedMemory.writeBytes(output) ? 1 : 0;
+    }
+    if (sharedMemory != null && upgraded) {
+      return sharedMemory.readBytes(
+          input.discardReadBytes().ensureWritable(READ_BYTES), READ_BYTES);
+    }
     try {
       int byteCount =
           output.isReadable()

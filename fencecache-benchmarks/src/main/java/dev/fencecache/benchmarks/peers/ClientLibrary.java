@@ -2,14 +2,18 @@ package dev.fencecache.benchmarks.peers;
 
 /** The client libraries that are compared. */
 enum ClientLibrary {
-  FENCECACHE("fencecache"),
-  LETTUCE("Lettuce + Valkey"),
-  LETTUCE_BATCHING("Lettuce (flush consolidation) + Valkey"),
-  JEDIS("Jedis + Valkey");
+  FENCECACHE(Comparison.OUR_NAME, Transport.SHARED_MEMORY),
+  FENCECACHE_TCP(Comparison.OUR_NAME, Transport.TCP),
+  LETTUCE("Lettuce + Valkey", Transport.TCP),
+  LETTUCE_BATCHING("Lettuce (flush consolidation) + Valkey", Transport.TCP),
+  LETTUCE_UNIX_SOCKET("Lettuce (flush consolidation) + Valkey", Transport.UNIX_SOCKET),
+  JEDIS("Jedis + Valkey", Transport.TCP);
 
   final String label;
+  final Transport transport;
 
-  ClientLibrary(String label) {
-    this.label = label;
+  ClientLibrary(String name, Transport transport) {
+    this.label = transport.formatName(name);
+    this.transport = transport;
   }
 }

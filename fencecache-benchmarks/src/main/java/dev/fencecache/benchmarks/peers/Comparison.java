@@ -14,7 +14,7 @@ import java.util.function.Function;
  *
  * @param peer the peer with the best median
  * @param advantage the ratio of the medians, above 1 where fencecache is better
- * @param systems fencecache, then every peer
+ * @param systems fencecache on its default transport, then every other system and transport
  */
 public record Comparison(
     String name,
@@ -24,6 +24,8 @@ public record Comparison(
     List<Double> peerRuns,
     double advantage,
     List<SystemResult> systems) {
+  static final String OUR_NAME = "fencecache";
+
   /** One system's runs in order, and the median of each further figure. */
   public record SystemResult(
       String name, double median, List<Double> runs, Map<String, Double> details) {}
@@ -47,7 +49,10 @@ public record Comparison(
     Function<SystemResult, Double> advantageOver =
         peer -> kind.higherIsBetter ? ours.median() / peer.median() : peer.median() / ours.median();
     SystemResult bestPeer =
-        systems.stream().skip(1).min(Comparator.comparing(advantageOver)).orElseThrow();
+        systems.stream()
+            .filter(system -> !system.name().startsWith(OUR_NAME))
+            .min(Comparator.comparing(advantageOver))
+            .orElseThrow();
     return new Comparison(
         kind.toString(),
         bestPeer.name(),

@@ -16,26 +16,39 @@ import java.util.stream.Stream;
 public final class HitLoad implements AutoCloseable {
   private static final int CONNECTION_COUNT = 64;
 
+  private final String name;
   private final Endpoint endpoint;
   private final Dataset rows;
   private final List<BatchConnection> allConnections;
 
-  HitLoad(Endpoint endpoint, Dataset rows) {
+  HitLoad(Endpoint endpoint, Transport transport, Dataset rows) {
+    this.name = transport.formatName(endpoint.name());
     this.endpoint = endpoint;
     this.rows = rows;
     allConnections =
-        Stream.generate(() -> new BatchConnection(endpoint.port(), endpoint.protocol(), rows))
+        Stream.generate(() -> new BatchConnection(endpoint, transport, rows))
             .limit(CONNECTION_COUNT)
             .toList();
-    // A cache node closes a connection whose handshake is late.
-    pollConnections(allConnections, 1, Duration.ZERO);
+    // A cache node closes a connection whose handshake is late, and offers shared memory only to a
+    // busy one.
+    long startNanos = System.nanoTime();
+    do {
+      if (System.nanoTime() - startNanos > BenchmarkCluster.TIMEOUT.toNanos()) {
+        throw new IllegalStateException("system=" + name + " did not offer its transport");
+      }
+      pollConnections(allConnections, 1, Duration.ZERO);
+    } while (!allConnections.stream().allMatch(BatchConnection::usesItsTransport));
   }
 
   /** Commits {@code rows}, fills the cache node with them, and connects to it. */
   public static HitLoad connectToFilledNode(BenchmarkCluster cluster, Dataset rows) {
     Endpoint node = PeerBenchmark.createNodeEndpoint(cluster, cluster.commitRows(rows));
     PeerBenchmark.fillNode(cluster, node, rows);
-    return new HitLoad(node, rows);
+    return new HitLoad(node, Transport.TCP, rows);
+  }
+
+  String getName() {
+    return name;
   }
 
   Endpoint getEndpoint() {

@@ -2,7 +2,6 @@ package dev.fencecache.benchmarks.peers;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.fencecache.launcher.config.MemberConfig;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.TrackingArgs;
@@ -32,7 +31,7 @@ final class LettuceRowClient implements RowClient<byte[]> {
    * With {@code batching}, commands issued together share a system call; by default each has its
    * own.
    */
-  LettuceRowClient(int port, long localEntryCount, boolean batching) {
+  LettuceRowClient(RedisURI address, long localEntryCount, boolean batching) {
 
     ClientResources.Builder resources = ClientResources.builder();
     if (batching) {
@@ -48,8 +47,7 @@ final class LettuceRowClient implements RowClient<byte[]> {
             }
           });
     }
-    RedisClient client =
-        RedisClient.create(resources.build(), RedisURI.create(MemberConfig.LOOPBACK_HOST, port));
+    RedisClient client = RedisClient.create(resources.build(), address);
     RedisCodec<String, byte[]> codec = RedisCodec.of(StringCodec.ASCII, ByteArrayCodec.INSTANCE);
     reader = client.connect(codec);
     writer = client.connect(codec);

@@ -14,7 +14,8 @@ import java.util.function.Consumer;
 /** The protocol of a fencecache cache node. */
 final class NodeProtocol implements WireProtocol {
 
-  private final MessageCodec codec = new MessageCodec();
+  private static final MessageCodec CODEC = new MessageCodec();
+
   private final long historyId;
 
   NodeProtocol(long historyId) {
@@ -40,7 +41,7 @@ final class NodeProtocol implements WireProtocol {
         || input.readableBytes() < Integer.BYTES + input.getInt(input.readerIndex())) {
       return Reply.INCOMPLETE;
     }
-    ByteBuf frame = input.readSlice(input.readInt());
+    ByteBuf frame = input.readSlice(input.markReaderIndex().readInt());
     int valueBytes = frame.readableBytes() - ReadCodec.HIT_HEADER_BYTES;
     // As with the peers' protocols, the value is verified in place.
     if (frame.getByte(0) == ReadCodec.HIT_TYPE_ID
@@ -48,14 +49,20 @@ final class NodeProtocol implements WireProtocol {
       valueConsumer.accept(frame.nioBuffer(ReadCodec.HIT_HEADER_BYTES, valueBytes));
       return Reply.HIT;
     }
-    return codec.decodeMessage(frame) instanceof HandshakeMessage
-        ? readReply(input, valueConsumer)
-        : Reply.NO_VALUE;
+    if (CODEC.decodeMessage(frame) instanceof HandshakeMessage) {
+      input.resetReaderIndex();
+      return Reply.HANDSHAKE;
+    }
+    return Reply.NO_VALUE;
   }
 
-  private void writeFrame(ByteBuf output, Message message) {
+  static Message readFrame(ByteBuf input) {
+    return CODEC.decodeMessage(input.readSlice(input.readInt()));
+  }
+
+  static void writeFrame(ByteBuf output, Message message) {
     int startIndex = output.writerIndex();
-    codec.encodeMessage(message, output.writeInt(0));
+    CODEC.encodeMessage(message, output.writeInt(0));
     output.setInt(startIndex, output.writerIndex() - startIndex - Integer.BYTES);
   }
 }

@@ -58,9 +58,10 @@ public final class PeerBenchmark {
 
   static Endpoint createNodeEndpoint(BenchmarkCluster cluster, long historyId) {
     return new Endpoint(
-        "fencecache",
+        Comparison.OUR_NAME,
         cluster.listProcesses(Role.CACHE).getFirst(),
         cluster.getMember(Role.CACHE).port(),
+        null,
         new NodeProtocol(historyId));
   }
 
@@ -74,7 +75,12 @@ public final class PeerBenchmark {
     // A cache node's entries are on huge pages, and a gateway's heap is not.
     boolean hugePages = kind != ComparisonKind.GATEWAY_RESP;
     try (var valkey =
-        new RunningPeer(PeerProgram.VALKEY, computeMemoryBytes(settings), hugePages, settings)) {
+        new RunningPeer(
+            PeerProgram.VALKEY,
+            Transport.UNIX_SOCKET,
+            computeMemoryBytes(settings),
+            hugePages,
+            settings)) {
       return switch (kind) {
         case CLIENT_NEAR_CACHE ->
             compareClients(kind, valkey, rows.getRowCount() / ROWS_PER_LOCAL_ENTRY);
@@ -105,15 +111,21 @@ public final class PeerBenchmark {
     try {
       var contenders = new ArrayList<Contender>();
       for (ClientLibrary library : ClientLibrary.values()) {
-        // Jedis's own client-side cache refuses to work with Valkey.
-        if (library == ClientLibrary.JEDIS && localEntryCount > 0) {
+        // Jedis's own client-side cache refuses to work with Valkey. A second application of ours
+        // would
+        // invalidate the first one's near cache between its runs.
+        if (localEntryCount > 0
+            && (library == ClientLibrary.JEDIS || library == ClientLibrary.FENCECACHE_TCP)) {
           continue;
         }
-        boolean ours = library == ClientLibrary.FENCECACHE;
+        boolean ours = library.label.startsWith(Comparison.OUR_NAME);
         String address =
             ours
                 ? cluster.getDeployment().configFile().toString()
-                : String.valueOf(valkey.getEndpoint().port());
+                : String.valueOf(
+                    library.transport == Transport.UNIX_SOCKET
+                        ? valkey.getEndpoint().socketFile()
+                        : valkey.getEndpoint().port());
         var application = new ApplicationProcess(library, address, localEntryCount, settings);
         applications.add(application);
         contenders.add(
@@ -135,11 +147,25 @@ public final class PeerBenchmark {
 
   private Comparison compareNodes(ComparisonKind kind, RunningPeer valkey, int depth) {
     try (var memcached =
-        new RunningPeer(PeerProgram.MEMCACHED, computeMemoryBytes(settings), true, settings)) {
-      valkey.storeRows(rows);
-      memcached.storeRows(rows);
+            new RunningPeer(PeerProgram.MEMCACHED, computeMemoryBytes(settings), true, settings);
+        var localMemcached =
+            new RunningPeer(
+                PeerProgram.MEMCACHED,
+                Transport.UNIX_SOCKET,
+                computeMemoryBytes(settings),
+                true,
+                settings)) {
+      List.of(valkey, memcached, localMemcached).forEach(peer -> peer.storeRows(rows));
       return compareHitRates(
-          kind, List.of(node, valkey.getEndpoint(), memcached.getEndpoint()), rows, depth);
+          kind,
+          List.of(
+              new HitLoad(node, Transport.SHARED_MEMORY, rows),
+              new HitLoad(valkey.getEndpoint(), Transport.UNIX_SOCKET, rows),
+              new HitLoad(localMemcached.getEndpoint(), Transport.UNIX_SOCKET, rows),
+              new HitLoad(node, Transport.TCP, rows),
+              new HitLoad(valkey.getEndpoint(), Transport.TCP, rows),
+              new HitLoad(memcached.getEndpoint(), Transport.TCP, rows)),
+          depth);
     }
   }
 
@@ -147,27 +173,28 @@ public final class PeerBenchmark {
     Dataset localRows = rows.selectFirstRows(Math.min(rows.getRowCount(), MAX_GATEWAY_ROW_COUNT));
     var gateway =
         new Endpoint(
-            "fencecache",
+            Comparison.OUR_NAME,
             cluster.listProcesses(Role.GATEWAY).getFirst(),
             Objects.requireNonNull(cluster.getMember(Role.GATEWAY).respPort()),
+            null,
             TextProtocol.RESP);
     valkey.storeRows(localRows);
     return compareHitRates(
-        ComparisonKind.GATEWAY_RESP, List.of(gateway, valkey.getEndpoint()), localRows, 16);
+        ComparisonKind.GATEWAY_RESP,
+        List.of(
+            new HitLoad(gateway, Transport.TCP, localRows),
+            new HitLoad(valkey.getEndpoint(), Transport.TCP, localRows)),
+        16);
   }
 
-  private Comparison compareHitRates(
-      ComparisonKind kind, List<Endpoint> endpoints, Dataset readRows, int depth) {
-    List<HitLoad> loads =
-        endpoints.stream().map(endpoint -> new HitLoad(endpoint, readRows)).toList();
+  private Comparison compareHitRates(ComparisonKind kind, List<HitLoad> loads, int depth) {
     try {
       List<Contender> contenders =
           loads.stream()
               .map(
                   load ->
                       new Contender(
-                          load.getEndpoint().name(),
-                          duration -> measureHitRate(load, depth, duration)))
+                          load.getName(), duration -> measureHitRate(load, depth, duration)))
               .toList();
       contenders.getFirst().warmUp(settings.warmupDuration());
       cluster.pinNodes(1);

@@ -1,10 +1,16 @@
 package dev.fencecache.benchmarks.peers;
 
 import dev.fencecache.benchmarks.harness.Dataset;
+import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.process.CpuScheduling;
 import dev.fencecache.launcher.process.PortReservation;
 import dev.fencecache.workload.peer.PeerProgram;
 import dev.fencecache.workload.peer.PeerServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.net.UnixDomainSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,11 +24,22 @@ final class RunningPeer implements AutoCloseable {
           "JE_MALLOC_CONF=thp:always");
 
   private final PortReservation ports = PortReservation.reserve(1);
+  private final Path socketDirectory = FileOperations.createTemporaryDirectory();
   private final PeerServer server;
   private final TextProtocol protocol;
   private final Endpoint endpoint;
 
   RunningPeer(PeerProgram program, long memoryBytes, boolean hugePages, PeerSettings settings) {
+    this(program, Transport.TCP, memoryBytes, hugePages, settings);
+  }
+
+  /** With a Unix socket, Valkey also listens on TCP, and memcached does not. */
+  RunningPeer(
+      PeerProgram program,
+      Transport transport,
+      long memoryBytes,
+      boolean hugePages,
+      PeerSettings settings) {
     boolean valkey = program == PeerProgram.VALKEY;
     String name = valkey ? "Valkey" : "memcached";
     int port = ports.getPorts().getFirst();
@@ -31,10 +48,18 @@ final class RunningPeer implements AutoCloseable {
       command.addAll(0, HUGE_PAGE_ENVIRONMENT);
       command.addAll(valkey ? List.of("--disable-thp", "no") : List.of("--enable-largepages"));
     }
-    server = new PeerServer(name, command, port, settings.outputDirectory().resolve(name + ".log"));
+    Path socketFile = null;
+    SocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), port);
+    if (transport == Transport.UNIX_SOCKET) {
+      socketFile = socketDirectory.resolve("peer.socket");
+      command.addAll(List.of(valkey ? "--unixsocket" : "--unix-socket", socketFile.toString()));
+      address = UnixDomainSocketAddress.of(socketFile);
+    }
+    server =
+        new PeerServer(name, command, address, settings.outputDirectory().resolve(name + ".log"));
     CpuScheduling.pinProcess(server.getHandle(), settings.layout().getServerCpus(1));
     protocol = valkey ? TextProtocol.RESP : TextProtocol.MEMCACHED;
-    endpoint = new Endpoint(name, server.getHandle(), port, protocol);
+    endpoint = new Endpoint(name, server.getHandle(), port, socketFile, protocol);
   }
 
   Endpoint getEndpoint() {
@@ -55,5 +80,6 @@ final class RunningPeer implements AutoCloseable {
   public void close() {
     server.close();
     ports.close();
+    FileOperations.deleteRecursively(socketDirectory);
   }
 }

@@ -8,6 +8,8 @@ import java.util.function.Consumer;
 interface WireProtocol {
   enum Reply {
     INCOMPLETE,
+    /** The next frame, which was not consumed, is a cache node's handshake message. */
+    HANDSHAKE,
     HIT,
     NO_VALUE
   }

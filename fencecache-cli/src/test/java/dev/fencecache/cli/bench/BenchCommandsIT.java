@@ -65,6 +65,30 @@ class BenchCommandsIT {
   }
 
   @Test
+  void verifiesEveryHitOnManyTlsConnections() {
+    assertThat(
+            CommandResult.runCommand(
+                    "bench", "connections", "--tls", "--connections=50", "--run-ms=50")
+                .assertSuccess())
+        .containsPattern("(?m)^( +[0-9.]+){7}$");
+  }
+
+  @Test
+  void getsHitsFromARestartedNode() {
+    assertThat(
+            CommandResult.runCommand(
+                    "bench",
+                    "restart",
+                    "--caches=2",
+                    "--rows=1000",
+                    "--reads-per-s=1000",
+                    "--runs=1",
+                    "--pause-ms=100")
+                .assertSuccess())
+        .containsPattern("(?m)^( +[0-9.]+){6}$");
+  }
+
+  @Test
   void reportsSocketCostAtEachDepth() {
     assertThat(CommandResult.runCommand("bench", "sockets", "--batches=20").assertSuccess())
         .contains("depth=1 client_us=", "depth=128 client_us=");

@@ -11,7 +11,9 @@ import dev.fencecache.server.admin.NodeStatus;
 import dev.fencecache.workload.process.ManagedProcess;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.Socket;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -25,15 +27,19 @@ public final class PeerServer implements ManagedProcess {
 
   private final String id;
   private final List<String> command;
-  private final int port;
+  private final SocketAddress address;
   private final Path logFile;
   private volatile Process process;
 
   /** Starts {@code command}, from {@link PeerProgram#createCommand}, and waits until it listens. */
   public PeerServer(String id, List<String> command, int port, Path logFile) {
+    this(id, command, new InetSocketAddress(InetAddress.getLoopbackAddress(), port), logFile);
+  }
+
+  public PeerServer(String id, List<String> command, SocketAddress address, Path logFile) {
     this.id = id;
     this.command = command;
-    this.port = port;
+    this.address = address;
     this.logFile = logFile.toAbsolutePath();
     FileOperations.replaceFile(logFile, "");
     this.process = launchProcess();
@@ -113,13 +119,14 @@ public final class PeerServer implements ManagedProcess {
     if (!Polling.waitUntil(START_TIMEOUT, () -> !started.isAlive() || isListening())
         || !started.isAlive()) {
       started.destroyForcibly();
-      throw new IllegalStateException(id + " did not listen on port=" + port + "; see " + logFile);
+      throw new IllegalStateException(
+          id + " did not listen on address=" + address + "; see " + logFile);
     }
     return started;
   }
 
   private boolean isListening() {
-    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+    try (var socket = SocketChannel.open(address)) {
       return socket.isConnected();
     } catch (IOException e) {
       return false;
