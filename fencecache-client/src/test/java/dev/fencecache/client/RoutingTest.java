@@ -8,7 +8,6 @@ import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.CacheMessage;
-import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.OriginMessage;
 import java.time.Duration;
 import java.util.Collections;
@@ -111,32 +110,6 @@ class RoutingTest {
 
     assertThat(client.getStatistics().databaseReadCount()).isEqualTo(1);
     assertThat(cluster.listReceived(OriginMessage.ReadRequest.class)).hasSizeBetween(5, 9);
-  }
-
-  @Test
-  void sendsWritesButNoReadsToRestartedNodeUntilItsSlowStartEnds() {
-    String ownerId = cluster.getOwner("a", 0).process.getNodeId();
-    cluster.getNode(ownerId).process.kill();
-    var restarted = new FakeNode(cluster, ownerId);
-    restarted.refuseRequests(
-        ControlMessage.Ping.class, RequestError.of(ErrorCode.UNAVAILABLE, "starting"));
-    cluster.advanceMillis(1000);
-
-    cluster.commitText(client, "a", "new");
-    cluster.readText(client, "a");
-    cluster.advanceMillis(50);
-    assertThat(restarted.listReceived(CacheMessage.class))
-        .singleElement()
-        .isInstanceOf(CacheMessage.Replace.class);
-
-    restarted.refusalPolicy = message -> null;
-    cluster.advanceMillis(300);
-    cluster.readText(client, "a");
-    assertThat(restarted.listReceived(CacheMessage.Get.class)).isEmpty();
-
-    cluster.advanceMillis(90_000);
-    cluster.readText(client, "a");
-    assertThat(restarted.listReceived(CacheMessage.Get.class)).hasSize(1);
   }
 
   @Test

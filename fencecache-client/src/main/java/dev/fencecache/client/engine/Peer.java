@@ -75,6 +75,11 @@ final class Peer implements ConnectionHandler {
     return isResponsive() && !health.isInSlowStart();
   }
 
+  /** Returns whether a recently started peer gets this read of a slot that prefers it. */
+  boolean tryAdmitSlowStartRead(int slot) {
+    return isConnected() && health.tryAdmitSlowStartRead(slot);
+  }
+
   /** Returns whether the peer is responsive, or has stalled too briefly to give up on it. */
   boolean isWorthAwaiting() {
     return isConnected() && !health.hasLastingSuspicion();
@@ -227,7 +232,8 @@ final class Peer implements ConnectionHandler {
     }
     deadlines.cancel(call);
     // Pings go mostly to slow peers, which must not raise the threshold that excludes them.
-    if (!(message instanceof ControlMessage.Pong)) {
+    if (!(message instanceof ControlMessage.Pong
+        || message instanceof ControlMessage.RefillProgress)) {
       LatencyEstimator estimator = call.large ? largeLatency : latency;
       congestion.recordReply(estimator.isInTail(nowNanos - call.sentAtNanos));
       estimator.recordLatency(nowNanos - call.sentAtNanos, nowNanos);

@@ -4,9 +4,7 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.NodeContext;
-import dev.fencecache.core.runtime.Timer;
 import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Detects a paused, cut-off or slow peer. A slow call alone proves little, since it may be waiting
@@ -14,18 +12,13 @@ import org.jspecify.annotations.Nullable;
  * test a suspected peer. Confined to the event loop.
  */
 final class PeerHealth extends DeadlineQueue.Entry {
+  private static final long MIN_PING_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
   private static final long MAX_PING_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
   private static final long MAX_USEFUL_LATENCY_NANOS = Duration.ofMillis(600).toNanos();
 
   /** Collection pauses and scheduling delays are shorter than this. */
   private static final long LASTING_SUSPICION_NANOS = Duration.ofMillis(40).toNanos();
-
-  /**
-   * Each client returns to a restarted node at a random time within this period. The node's load
-   * then rises gradually while its JVM compiles.
-   */
-  private static final long SLOW_START_NANOS = Duration.ofSeconds(90).toNanos();
 
   private enum State {
     HEALTHY,
@@ -40,10 +33,10 @@ final class PeerHealth extends DeadlineQueue.Entry {
   private final NodeContext context;
   private final DeadlineQueue deadlines;
   private final Peer peer;
-  private final Runnable slowStartEndTask = this::endSlowStart;
+  private final SlowStart slowStart;
   private State state = State.HEALTHY;
   private boolean starting;
-  private @Nullable Timer slowStartTimer;
+  private long reconnectedAtNanos;
   private long suspectedAtNanos;
   private long pongAtNanos;
   private long pingLatencyNanos;
@@ -52,6 +45,8 @@ final class PeerHealth extends DeadlineQueue.Entry {
     this.context = context;
     this.deadlines = deadlines;
     this.peer = peer;
+    slowStart = new SlowStart(context);
+    reconnectedAtNanos = readNanos();
   }
 
   boolean isSuspected() {
@@ -69,11 +64,17 @@ final class PeerHealth extends DeadlineQueue.Entry {
   }
 
   boolean isInSlowStart() {
-    return slowStartTimer != null;
+    return slowStart.isRamping();
+  }
+
+  boolean tryAdmitSlowStartRead(int slot) {
+    return (starting || !isSuspected()) && slowStart.tryAdmitRead(slot);
   }
 
   void checkPeer() {
-    if (state == State.HEALTHY) {
+    if (starting) {
+      slowStart.recordSlowCall();
+    } else if (state == State.HEALTHY) {
       state = State.CHECKING;
       peer.sendCall(new PingCall(peer));
     }
@@ -81,9 +82,15 @@ final class PeerHealth extends DeadlineQueue.Entry {
 
   /** Keeps reads off a peer that has reconnected, until it answers a ping. */
   void checkRestartedPeer() {
-    starting = true;
-    markUnavailable();
+    reconnectedAtNanos = readNanos();
+    markStarting();
     peer.sendCall(new PingCall(peer));
+  }
+
+  private void markStarting() {
+    starting = true;
+    slowStart.stop();
+    markUnavailable();
   }
 
   private void markUnavailable() {
@@ -98,11 +105,7 @@ final class PeerHealth extends DeadlineQueue.Entry {
   private void clearSuspicion() {
     if (starting) {
       starting = false;
-      if (slowStartTimer != null) {
-        slowStartTimer.cancel();
-      }
-      slowStartTimer =
-          context.schedule(context.getRandom().nextLong(SLOW_START_NANOS), slowStartEndTask);
+      slowStart.startRamp();
     }
     state = State.HEALTHY;
     deadlines.cancel(this);
@@ -119,10 +122,6 @@ final class PeerHealth extends DeadlineQueue.Entry {
     }
     deadlines.schedule(this, readNanos() + MAX_PING_INTERVAL_NANOS);
     peer.sendCall(new PingCall(peer));
-  }
-
-  private void endSlowStart() {
-    slowStartTimer = null;
   }
 
   private long readNanos() {
@@ -143,7 +142,16 @@ final class PeerHealth extends DeadlineQueue.Entry {
     void onReply(Message reply) {
       pongAtNanos = readNanos();
       pingLatencyNanos = pongAtNanos - sentAtNanos;
-      if (!slow) {
+      if (reply instanceof ControlMessage.RefillProgress progress) {
+        markStarting();
+        if (!slow) {
+          slowStart.admitCopiedSlots(progress.servedSlots());
+        }
+        // The first slots are copied soon after the node starts to listen.
+        long delayNanos = Math.max(MIN_PING_INTERVAL_NANOS, (pongAtNanos - reconnectedAtNanos) / 4);
+        deadlines.schedule(
+            PeerHealth.this, pongAtNanos + Math.min(MAX_PING_INTERVAL_NANOS, delayNanos));
+      } else if (!slow) {
         clearSuspicion();
       } else if (isSuspected()) {
         state = State.SLOW;
@@ -156,8 +164,7 @@ final class PeerHealth extends DeadlineQueue.Entry {
 
     @Override
     void onError(RequestError error) {
-      starting = true;
-      markUnavailable();
+      markStarting();
     }
 
     @Override

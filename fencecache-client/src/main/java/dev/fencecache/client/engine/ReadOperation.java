@@ -162,7 +162,7 @@ final class ReadOperation extends Operation {
       return null;
     }
     Peer[] nodes = engine.router.getPreferenceList(key);
-    int rank = engine.router.selectRank(nodes, triedRanks);
+    int rank = engine.router.selectReadRank(key, nodes, triedRanks);
     if (rank == Router.NO_RANK) {
       return null;
     }

@@ -128,6 +128,12 @@ final class Router {
     return rank == NO_RANK ? findRank(nodes, nodes.length, excludedRanks, IS_REACHABLE) : rank;
   }
 
+  /** Like {@link #selectRank}, but gives a restarted node its share of first attempts. */
+  int selectReadRank(Key key, Peer[] nodes, int triedRanks) {
+    int rank = selectRank(nodes, triedRanks);
+    return rank > 0 && triedRanks == 0 && nodes[0].tryAdmitSlowStartRead(key.getSlot()) ? 0 : rank;
+  }
+
   /** Like {@link #selectRank}, among the responsive nodes that keep the slot's values. */
   int findResponsiveCopy(Peer[] nodes, int excludedRanks) {
     int rank = findRank(nodes, view.copyCount(), excludedRanks, Peer::isWarm);

@@ -75,5 +75,12 @@ final class ControlMessageCodec {
         HandshakeMessage.Wakeup.class,
         (out, message) -> {},
         in -> new HandshakeMessage.Wakeup());
+    codec.registerType(
+        12,
+        ControlMessage.RefillProgress.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeObject(message.servedSlots(), DataCodec::writeSlots),
+        in -> new ControlMessage.RefillProgress(in.readLong(), DataCodec.readSlots(in)));
   }
 }

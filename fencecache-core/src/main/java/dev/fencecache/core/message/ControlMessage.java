@@ -3,6 +3,7 @@ package dev.fencecache.core.message;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.SlotSet;
 
 /** Messages that origins, relays and cache nodes all serve. */
 public sealed interface ControlMessage extends Message {
@@ -14,6 +15,12 @@ public sealed interface ControlMessage extends Message {
 
   /** The reply to a {@link Ping}. */
   record Pong(long callId) implements ControlMessage {}
+
+  /**
+   * The reply to a {@link Ping} from a starting cache node, which serves only the slots that it has
+   * copied so far.
+   */
+  record RefillProgress(long callId, SlotSet servedSlots) implements ControlMessage {}
 
   /** Asks for the result of a database probe that starts after this request arrives. */
   record ProbeRequest(long callId) implements ControlMessage, ReaderMessage {}

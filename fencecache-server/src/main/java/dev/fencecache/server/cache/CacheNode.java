@@ -5,6 +5,7 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.link.FailoverProber;
 import dev.fencecache.core.link.HistoryTracker;
@@ -101,8 +102,9 @@ public final class CacheNode implements ConnectionHandler {
       }
     } else if (message instanceof ControlMessage.Ping
         && (service == null || service.isStarting())) {
-      // Clients send no reads to a node whose pings fail.
-      connection.send(new ControlMessage.Failure(message.callId(), STARTING_ERROR));
+      connection.send(
+          new ControlMessage.RefillProgress(
+              message.callId(), service == null ? SlotSet.of() : service.findServedSlots()));
     } else {
       control.handleMessage(connection, message);
     }

@@ -80,6 +80,10 @@ final class CacheService {
     return refill.isStarting();
   }
 
+  SlotSet findServedSlots() {
+    return refill.findServedSlots();
+  }
+
   boolean isReady() {
     return follower.getLowestAppliedPosition() != CacheState.NO_STREAM && refill.isFinished();
   }

@@ -11,6 +11,7 @@ import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
@@ -87,24 +88,35 @@ final class PeerRefill {
     return starting;
   }
 
+  SlotSet findServedSlots() {
+    BitSet slots = BitSet.valueOf(storedSlots.toBitmap());
+    slots.andNot(pendingSlots);
+    return SlotSet.fromBitmap(slots.toByteArray());
+  }
+
   boolean isFinished() {
     return pendingSlots.isEmpty();
   }
 
   /**
-   * Queues the slots that are new in either set.
+   * Queues the slots that are new in either set, beginning with those that readers ask this node
+   * for first.
    *
    * @param newStoredSlots the subset of {@code newTrackedSlots} whose entries this node keeps
    */
   void updateSlots(SlotAssignment assignment, SlotSet newTrackedSlots, SlotSet newStoredSlots) {
+    SlotSet preferredSlots = assignment.findSlots(context.getNodeId(), 1);
+    var otherCopies = new ArrayList<SlotCopy>();
     for (int slot : newTrackedSlots.toArray()) {
       boolean withEntries = newStoredSlots.contains(slot) && !storedSlots.contains(slot);
       List<Member> sources = findSources(assignment, slot);
       if ((withEntries || !trackedSlots.contains(slot)) && !sources.isEmpty()) {
         pendingSlots.set(slot);
-        queue.add(new SlotCopy(slot, withEntries ? Content.ENTRIES : Content.FENCES, sources));
+        (preferredSlots.contains(slot) ? queue : otherCopies)
+            .add(new SlotCopy(slot, withEntries ? Content.ENTRIES : Content.FENCES, sources));
       }
     }
+    queue.addAll(otherCopies);
     starting = starting && !isFinished();
     trackedSlots = newTrackedSlots;
     storedSlots = newStoredSlots;

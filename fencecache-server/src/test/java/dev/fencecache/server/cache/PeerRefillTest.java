@@ -5,11 +5,14 @@ import static dev.fencecache.server.cache.CacheFixture.SAME_SLOT_KEYS;
 import static dev.fencecache.server.cache.CacheFixture.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,15 +34,14 @@ class PeerRefillTest {
   }
 
   @Test
-  void refusesReadsAndPingsUntilEveryPageIsCopied() {
+  void servesNoSlotUntilEveryPageOfItIsCopied() {
     String value = "x".repeat(40_000);
     SAME_SLOT_KEYS.forEach(
         key -> peer.fillWithoutLease(key, upstream.commitWrite(key, value).position()));
     CacheFixture.Node node = startNodeWhilePeerIsPaused();
     assertThat(node.sendGet(KEY, 1).getErrorCode()).isEqualTo(ErrorCode.UNAVAILABLE);
 
-    assertThat(node.sendMessage(new ControlMessage.Ping(1)).getErrorCode())
-        .isEqualTo(ErrorCode.UNAVAILABLE);
+    assertThat(findServedSlots(node).size()).isZero();
 
     finishCopy(node);
 
@@ -67,13 +69,14 @@ class PeerRefillTest {
   @Test
   void servesAtOnceAndLaterCopiesDeletesThatItMissed() {
     CacheFixture.Node node = fixture.startNode(2, SETTINGS);
+    fixture.advanceMillis(100);
+    SlotSet servedSlots = findServedSlots(node);
     Key firstSlotKey =
         IntStream.iterate(0, index -> index + 1)
             .mapToObj(index -> Key.of("key:" + index))
-            .filter(key -> key.getSlot() == 0)
+            .filter(key -> servedSlots.contains(key.getSlot()))
             .findFirst()
             .orElseThrow();
-    fixture.advanceMillis(100);
     node.fillWithoutLease(firstSlotKey, 1);
     assertThat(node.sendGet(firstSlotKey, 1).getAnswer().validThrough()).isEqualTo(1);
 
@@ -81,6 +84,16 @@ class PeerRefillTest {
     fixture.advanceMillis(3000);
 
     assertThat(node.sendGet(firstSlotKey, 1).getLease().leaseFloor()).isEqualTo(2);
+  }
+
+  @Test
+  void copiesTheSlotsThatPreferItFirst() {
+    CacheFixture.Node node = fixture.startNode(2, SETTINGS);
+    fixture.advanceMillis(100);
+
+    assertThat(Arrays.stream(findServedSlots(node).toArray()))
+        .isNotEmpty()
+        .allMatch(new SlotAssignment(fixture.view).findSlots("cache-2", 1)::contains);
   }
 
   @Test
@@ -130,6 +143,12 @@ class PeerRefillTest {
     fixture.advanceMillis(3000);
 
     assertThat(node.sendGet(KEY, 1).getLease().leaseFloor()).isEqualTo(1);
+  }
+
+  private static SlotSet findServedSlots(CacheFixture.Node node) {
+    return node.sendMessage(new ControlMessage.Ping(1))
+        .getReply(ControlMessage.RefillProgress.class)
+        .servedSlots();
   }
 
   private CacheFixture.Node startNodeWhilePeerIsPaused() {

@@ -1,0 +1,80 @@
+package dev.fencecache.client.engine;
+
+import dev.fencecache.core.data.SlotSet;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Limits the share of its reads that a restarted cache node gets, so that its load rises gradually
+ * while its JVM compiles. The share is minimal while the node copies its slots, and then rises
+ * linearly. Confined to the event loop.
+ */
+final class SlowStart {
+  private static final long DURATION_NANOS = Duration.ofSeconds(90).toNanos();
+  private static final double MIN_SHARE = 1.0 / 32;
+
+  /** How many reads a node loses with each slow call while it copies. */
+  private static final int SLOW_CALL_PENALTY = 8;
+
+  private static final SlotSet NO_SLOTS = SlotSet.of();
+
+  private final NodeContext context;
+  private final Runnable stopTask = this::stop;
+  private SlotSet servedSlots = NO_SLOTS;
+  private @Nullable Timer rampTimer;
+  private long rampStartNanos;
+  private double readCredit = 1;
+  private boolean hasAdmittedRead;
+
+  SlowStart(NodeContext context) {
+    this.context = context;
+  }
+
+  boolean isRamping() {
+    return rampTimer != null;
+  }
+
+  /** Admits the minimal share, in the slots that a starting node has copied. */
+  void admitCopiedSlots(SlotSet slots) {
+    stop();
+    servedSlots = slots;
+  }
+
+  void startRamp() {
+    admitCopiedSlots(SlotSet.ALL);
+    rampStartNanos = context.getClock().readNanos();
+    rampTimer = context.schedule(DURATION_NANOS, stopTask);
+  }
+
+  /** Admits no read until the node reports its slots again, and fewer then if one was slow. */
+  void recordSlowCall() {
+    if (hasAdmittedRead) {
+      readCredit = -SLOW_CALL_PENALTY;
+    }
+    stop();
+  }
+
+  void stop() {
+    hasAdmittedRead = false;
+    servedSlots = NO_SLOTS;
+    if (rampTimer != null) {
+      rampTimer.cancel();
+      rampTimer = null;
+    }
+  }
+
+  /** Counts a read that the node would get if it were warm, and returns whether it gets it. */
+  boolean tryAdmitRead(int slot) {
+    long rampNanos = isRamping() ? context.getClock().readNanos() - rampStartNanos : 0;
+    readCredit =
+        Math.min(1, readCredit) + Math.max(MIN_SHARE, (double) rampNanos / (double) DURATION_NANOS);
+    if (readCredit < 1 || !servedSlots.contains(slot)) {
+      return false;
+    }
+    readCredit--;
+    hasAdmittedRead = true;
+    return true;
+  }
+}
