@@ -72,7 +72,7 @@ final class NearCache {
     if (entry == null) {
       return null;
     }
-    entry.recordUse();
+    entry.recordRead();
     Answer answer = entry.toAnswer();
     boolean current =
         entry.isReusable(nowNanos)
@@ -111,25 +111,24 @@ final class NearCache {
       replaceEntry(key, previous, answer);
       return;
     }
-    int byteCount = NearEntry.computeByteCount(key.getBytes(), answer.value());
-    if (table.isTooLarge(byteCount)) {
-      return;
-    }
-    boolean missedRecently = table.recordMiss(key);
-    if (missedRecently || table.tryFitSpeculativeEntry(byteCount)) {
+    float frequency =
+        table.admitKey(key, NearEntry.computeByteCount(key.getBytes(), answer.value()));
+    if (frequency != NearTable.NOT_ADMITTED) {
       NearEntry entry = createEntry(key, answer, null);
-      entry.useCount = missedRecently ? 0 : NearEntry.SPECULATIVE;
-      table.addEntry(entry);
+      entry.grantRefreshCredit((int) frequency);
+      table.addEntry(entry, frequency);
     }
   }
 
   /**
    * Returns whether the entry that {@code record} outdated should be refreshed. Each refresh spends
-   * one recorded use, so refreshes never outnumber reads.
+   * one recorded read, so refreshes never outnumber reads.
    */
   boolean tryJustifyRefresh(OutboxRecord record) {
     NearEntry entry = entries.findEntry(record.key());
-    return entry != null && entry.computeValidThrough() < record.position() && entry.trySpendUse();
+    return entry != null
+        && entry.computeValidThrough() < record.position()
+        && entry.trySpendRefreshCredit();
   }
 
   /** Replaces the key's entry, if it still has one in the answer's history. */

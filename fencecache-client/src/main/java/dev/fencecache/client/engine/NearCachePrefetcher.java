@@ -31,14 +31,14 @@ final class NearCachePrefetcher {
     var entries = new @Nullable NearEntry[keys.size()];
     long sum = 0;
     for (int index = 0; index < entries.length; index++) {
-      entries[index] = nearIndex.getFirstInBucket(keys.get(index).getHash());
+      entries[index] = nearIndex.getFirstInBucket(keys.get(index).hashCode());
       sum += session.prefetchFloor(keys.get(index));
     }
     for (NearEntry entry : entries) {
       sum += entry == null ? 0 : entry.loadFields();
     }
     for (NearEntry entry : entries) {
-      sum += entry == null ? 0 : entry.getByteCount();
+      sum += entry == null ? 0 : entry.loadArrayHeaders();
     }
     for (NearEntry entry : entries) {
       sum += entry == null ? 0 : entry.loadValueStart();

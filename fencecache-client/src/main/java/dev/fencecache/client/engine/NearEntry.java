@@ -9,17 +9,16 @@ import org.jspecify.annotations.Nullable;
  * An answer in the near cache. While it is attached to a stream, it is proven through that stream's
  * position. It is detached at most once, and then stays frozen at the position proven so far.
  *
- * <p>Any thread may read an entry; only the event loop changes it, apart from {@link #useCount} and
+ * <p>Any thread may read an entry; only the event loop changes it, apart from its read counts and
  * the end of its reuse, which prove nothing.
  */
 final class NearEntry {
-  /** This object, two array headers with padding, and the eviction list's reference. */
-  private static final int OVERHEAD_BYTES = 144;
+  /** This object, two array headers with padding, and its elements of the eviction arrays. */
+  private static final int OVERHEAD_BYTES = 148;
 
-  /** The {@link #useCount} of an entry whose key has been read only once. */
-  static final int SPECULATIVE = -1;
+  // The counts saturate, so that the readers of a popular entry do not write to it.
+  private static final int MAX_READ_COUNT = 7;
 
-  private static final int MAX_USE_COUNT = 3;
   private static final int CACHE_LINE_BYTES = 64;
   private static final int MAX_PREFETCH_BYTES = 1024;
 
@@ -34,12 +33,14 @@ final class NearEntry {
     }
   }
 
-  final long keyHash;
+  final int keyHashCode;
+  final int byteCount;
   volatile @Nullable NearEntry nextInBucket;
   int evictionIndex;
 
-  // Updated without synchronization: a lost update affects only the choice of a victim.
-  int useCount;
+  // Updated without synchronization: a lost update affects only evictions and refreshes.
+  private byte recentReadCount;
+  private byte refreshCredit;
 
   // The answer's fields are inlined to save a cache miss per hit.
   private final byte[] keyBytes;
@@ -65,30 +66,36 @@ final class NearEntry {
     // Keeping the tenured arrays spares the collector from copying their duplicates.
     this.keyBytes = previous == null ? key.getBytes() : previous.keyBytes;
     this.value = previous != null && unchanged ? previous.value : answer.value();
-    this.keyHash = key.getHash();
+    this.keyHashCode = key.hashCode();
+    this.byteCount = computeByteCount(key.getBytes(), answer.value());
     this.historyId = answer.historyId();
     this.version = answer.version();
     this.validFrom = answer.validFrom();
     this.validThrough = answer.validThrough();
     this.stream = stream;
     this.reuseEndNanos = reuseEndNanos;
+    if (previous != null) {
+      recentReadCount = previous.recentReadCount;
+      refreshCredit = previous.refreshCredit;
+    }
   }
 
   static int computeByteCount(byte[] keyBytes, byte @Nullable [] value) {
     return OVERHEAD_BYTES + keyBytes.length + (value == null ? 0 : value.length);
   }
 
-  int getByteCount() {
+  /** Loads the headers of both arrays into the processor's cache; the result is arbitrary. */
+  int loadArrayHeaders() {
     return computeByteCount(keyBytes, value);
   }
 
   boolean hasKey(Key key) {
-    return keyHash == key.getHash() && Arrays.equals(keyBytes, key.getBytes());
+    return keyHashCode == key.hashCode() && Arrays.equals(keyBytes, key.getBytes());
   }
 
   /** Loads both ends of this object into the processor's cache; the result is arbitrary. */
-  long loadFields() {
-    return keyHash + (stream == null ? 0 : 1);
+  int loadFields() {
+    return keyHashCode + (stream == null ? 0 : 1);
   }
 
   /** Loads the start of the value into the processor's cache; the result is arbitrary. */
@@ -135,18 +142,31 @@ final class NearEntry {
     stream = null;
   }
 
-  boolean trySpendUse() {
-    int count = useCount;
-    if (count > 0) {
-      useCount = count - 1;
+  void recordRead() {
+    if (recentReadCount < MAX_READ_COUNT) {
+      recentReadCount++;
     }
-    return count > 0;
+    if (refreshCredit < MAX_READ_COUNT) {
+      refreshCredit++;
+    }
   }
 
-  void recordUse() {
-    int count = useCount;
-    if (count < MAX_USE_COUNT) {
-      useCount = Math.max(0, count) + 1;
+  boolean trySpendRefreshCredit() {
+    int credit = refreshCredit;
+    if (credit > 0) {
+      refreshCredit = (byte) (credit - 1);
     }
+    return credit > 0;
+  }
+
+  void grantRefreshCredit(int readCount) {
+    refreshCredit = (byte) Math.min(MAX_READ_COUNT, readCount);
+  }
+
+  /** Returns the number of reads since the last call. */
+  int takeReadCount() {
+    int count = recentReadCount;
+    recentReadCount = 0;
+    return count;
   }
 }

@@ -21,21 +21,21 @@ final class NearIndex {
     buckets = new NearEntry[bucketCount];
   }
 
-  @Nullable NearEntry getFirstInBucket(long keyHash) {
-    return (NearEntry) BUCKET.getVolatile(buckets, getBucketIndex(keyHash));
+  @Nullable NearEntry getFirstInBucket(int keyHashCode) {
+    return (NearEntry) BUCKET.getVolatile(buckets, getBucketIndex(keyHashCode));
   }
 
   /** Loads the key's entry with its arrays into the processor's cache; the result is arbitrary. */
   int prefetchEntry(Key key) {
-    NearEntry entry = getFirstInBucket(key.getHash());
-    while (entry != null && entry.keyHash != key.getHash()) {
+    NearEntry entry = getFirstInBucket(key.hashCode());
+    while (entry != null && entry.keyHashCode != key.hashCode()) {
       entry = entry.nextInBucket;
     }
-    return entry == null ? 0 : entry.getByteCount() + entry.loadValueStart();
+    return entry == null ? 0 : entry.loadArrayHeaders() + entry.loadValueStart();
   }
 
   @Nullable NearEntry findEntry(Key key) {
-    NearEntry entry = getFirstInBucket(key.getHash());
+    NearEntry entry = getFirstInBucket(key.hashCode());
     while (entry != null && !entry.hasKey(key)) {
       entry = entry.nextInBucket;
     }
@@ -43,15 +43,16 @@ final class NearIndex {
   }
 
   void linkEntry(NearEntry entry) {
-    entry.nextInBucket = getFirstInBucket(entry.keyHash);
-    BUCKET.setVolatile(buckets, getBucketIndex(entry.keyHash), entry);
+    entry.nextInBucket = getFirstInBucket(entry.keyHashCode);
+    BUCKET.setVolatile(buckets, getBucketIndex(entry.keyHashCode), entry);
   }
 
   void unlinkEntry(NearEntry entry) {
-    if (BUCKET.compareAndSet(buckets, getBucketIndex(entry.keyHash), entry, entry.nextInBucket)) {
+    if (BUCKET.compareAndSet(
+        buckets, getBucketIndex(entry.keyHashCode), entry, entry.nextInBucket)) {
       return;
     }
-    for (NearEntry other = getFirstInBucket(entry.keyHash);
+    for (NearEntry other = getFirstInBucket(entry.keyHashCode);
         other != null;
         other = other.nextInBucket) {
       if (entry.equals(other.nextInBucket)) {
@@ -61,7 +62,7 @@ final class NearIndex {
     }
   }
 
-  private int getBucketIndex(long keyHash) {
-    return (int) keyHash & (buckets.length - 1);
+  private int getBucketIndex(int keyHashCode) {
+    return keyHashCode & (buckets.length - 1);
   }
 }

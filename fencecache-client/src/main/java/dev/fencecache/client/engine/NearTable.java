@@ -2,37 +2,51 @@ package dev.fencecache.client.engine;
 
 import dev.fencecache.core.data.Key;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * The near cache's entries, bounded in bytes by CLOCK eviction. A key's first recent miss makes a
- * speculative entry, which may take only free space or that of another. So a scan evicts nothing
- * that was read twice, and a new cache does not stay full of keys read once. Confined to the event
- * loop, except {@link #index}.
+ * The near cache's entries, bounded in bytes. The victim is the entry with the fewest reads per
+ * byte among the next few of a circular scan. Only keys that were read before make the others'
+ * frequencies decay, so a sequential read of the table evicts no popular entry. Confined to the
+ * event loop, except {@link #index}.
  */
 final class NearTable {
+  /** The result of {@link #admitKey} for a key that gets no entry. */
+  static final float NOT_ADMITTED = 0;
+
   private static final int BYTES_PER_BUCKET = 256;
-  private static final int BUCKETS_PER_RECENT_MISS = 4;
+  private static final int HISTORY_CELLS_PER_BUCKET = 2;
   private static final int MIN_ENTRY_COUNT = 8;
+  private static final int CANDIDATE_COUNT = 16;
+  private static final int MAX_RETAINED_VICTIM_COUNT = 64;
+  private static final float DECAY_FACTOR = 1 - 1f / 64;
+
+  /** Most keys that have been read once are not read again. */
+  private static final float FIRST_READ_FREQUENCY = 0.33f;
+
+  /** Among entries of similar value, the newer one is preferred. */
+  private static final float NEW_KEY_BIAS = 1.25f;
 
   final NearIndex index;
 
-  private final int[] recentMisses;
+  private final FrequencyHistory history;
   private final List<NearEntry> evictionList = new ArrayList<>();
   private final long maxBytes;
+
+  // The decayed reads per byte of each entry in evictionList, without those that it still counts.
+  private float[] priorities = new float[CANDIDATE_COUNT];
   private long usedBytes;
-  private int clockIndex;
-  // The search for speculative entries stops after one pass without success.
-  private int searchIndex;
-  private int remainingSearchCount;
+  private int scanIndex;
+  private int retainedVictimCount;
 
   NearTable(long maxBytes) {
     int bucketCount =
-        Integer.highestOneBit((int) Math.max(BUCKETS_PER_RECENT_MISS, maxBytes / BYTES_PER_BUCKET));
+        Integer.highestOneBit((int) Math.min(1 << 28, Math.max(1, maxBytes / BYTES_PER_BUCKET)));
     this.maxBytes = maxBytes;
     index = new NearIndex(bucketCount);
-    recentMisses = new int[bucketCount / BUCKETS_PER_RECENT_MISS];
-    usedBytes = (long) Integer.BYTES * (bucketCount + recentMisses.length);
+    history = new FrequencyHistory(bucketCount * HISTORY_CELLS_PER_BUCKET);
+    usedBytes = (long) Integer.BYTES * bucketCount + history.getByteCount();
   }
 
   long getUsedBytes() {
@@ -43,57 +57,62 @@ final class NearTable {
     return evictionList.size();
   }
 
-  boolean isTooLarge(int byteCount) {
-    return byteCount > maxBytes / MIN_ENTRY_COUNT;
-  }
-
-  /** Records a miss, and returns whether the key had another one recently. */
-  boolean recordMiss(Key key) {
-    int fingerprint = (int) (key.getHash() >>> Integer.SIZE);
-    boolean missedRecently = recentMisses[getMissIndex(key)] == fingerprint;
-    recentMisses[getMissIndex(key)] = missedRecently ? 0 : fingerprint;
-    return missedRecently;
-  }
-
-  /** Returns whether {@code byteCount} fits, after evicting at most one speculative entry. */
-  boolean tryFitSpeculativeEntry(int byteCount) {
-    if (usedBytes + byteCount > maxBytes && remainingSearchCount > 0 && !evictionList.isEmpty()) {
-      remainingSearchCount--;
-      searchIndex = searchIndex + 1 < evictionList.size() ? searchIndex + 1 : 0;
-      NearEntry candidate = evictionList.get(searchIndex);
-      if (candidate.useCount == NearEntry.SPECULATIVE) {
-        removeEntry(candidate);
+  /**
+   * Records a miss of {@code key}, and frees {@code byteCount} bytes for it if it is worth more
+   * than the victims.
+   *
+   * @return the frequency of the entry to add, or {@link #NOT_ADMITTED}
+   */
+  float admitKey(Key key, int byteCount) {
+    if (byteCount > maxBytes / MIN_ENTRY_COUNT) {
+      return NOT_ADMITTED;
+    }
+    float pastFrequency = history.takeFrequency(key.hashCode());
+    boolean readBefore = pastFrequency > 0;
+    float frequency = readBefore ? pastFrequency + 1 : FIRST_READ_FREQUENCY;
+    while (usedBytes + byteCount > maxBytes && !evictionList.isEmpty()) {
+      int victimIndex = selectVictim(readBefore);
+      if (!readBefore && priorities[victimIndex] > NEW_KEY_BIAS * frequency / byteCount) {
+        history.putFrequency(key.hashCode(), frequency);
+        return NOT_ADMITTED;
       }
+      evictUnlessRead(victimIndex);
     }
-    boolean fits = usedBytes + byteCount <= maxBytes;
-    if (fits) {
-      remainingSearchCount = evictionList.size();
-    }
-    return fits;
+    return frequency;
   }
 
-  /** Adds an entry for a key that has none. */
-  void addEntry(NearEntry entry) {
+  /** Adds the entry of a key that {@link #admitKey} has just admitted with {@code frequency}. */
+  void addEntry(NearEntry entry, float frequency) {
     entry.evictionIndex = evictionList.size();
     evictionList.add(entry);
+    if (entry.evictionIndex == priorities.length) {
+      priorities = Arrays.copyOf(priorities, priorities.length * 3 / 2);
+    }
+    priorities[entry.evictionIndex] = frequency / entry.byteCount;
     linkEntry(entry);
-    evictExcessEntries();
   }
 
   void replaceEntry(NearEntry previous, NearEntry entry) {
-    entry.useCount = previous.useCount;
     entry.evictionIndex = previous.evictionIndex;
     evictionList.set(entry.evictionIndex, entry);
+    if (entry.byteCount != previous.byteCount) {
+      priorities[entry.evictionIndex] *= (float) previous.byteCount / entry.byteCount;
+    }
     linkEntry(entry);
     unlinkEntry(previous);
-    evictExcessEntries();
+    while (usedBytes > maxBytes && !evictionList.isEmpty()) {
+      evictUnlessRead(selectVictim(/* decay= */ false));
+    }
   }
 
   void removeEntry(NearEntry entry) {
-    NearEntry last = evictionList.get(evictionList.size() - 1);
+    int lastIndex = evictionList.size() - 1;
+    NearEntry last = evictionList.get(lastIndex);
+    history.putFrequency(entry.keyHashCode, priorities[entry.evictionIndex] * entry.byteCount);
+    priorities[entry.evictionIndex] = priorities[lastIndex];
     last.evictionIndex = entry.evictionIndex;
     evictionList.set(last.evictionIndex, last);
-    evictionList.remove(evictionList.size() - 1);
+    evictionList.remove(lastIndex);
     unlinkEntry(entry);
   }
 
@@ -102,29 +121,43 @@ final class NearTable {
     evictionList.clear();
   }
 
-  private void evictExcessEntries() {
-    while (usedBytes > maxBytes && !evictionList.isEmpty()) {
-      clockIndex = clockIndex + 1 < evictionList.size() ? clockIndex + 1 : 0;
-      NearEntry candidate = evictionList.get(clockIndex);
-      if (!candidate.trySpendUse()) {
-        removeEntry(candidate);
+  private int selectVictim(boolean decay) {
+    int victimIndex = 0;
+    float lowestPriority = Float.POSITIVE_INFINITY;
+    for (int count = Math.min(CANDIDATE_COUNT, evictionList.size()); count > 0; count--) {
+      scanIndex = scanIndex + 1 < evictionList.size() ? scanIndex + 1 : 0;
+      if (decay) {
+        priorities[scanIndex] *= DECAY_FACTOR;
       }
+      if (priorities[scanIndex] < lowestPriority) {
+        lowestPriority = priorities[scanIndex];
+        victimIndex = scanIndex;
+      }
+    }
+    return victimIndex;
+  }
+
+  /** Evicts the entry, or raises its priority if that omitted some reads. */
+  private void evictUnlessRead(int evictionIndex) {
+    NearEntry entry = evictionList.get(evictionIndex);
+    int readCount = entry.takeReadCount();
+    priorities[evictionIndex] += (float) readCount / entry.byteCount;
+    // Concurrent readers could otherwise keep every entry from being evicted.
+    if (readCount == 0 || ++retainedVictimCount == MAX_RETAINED_VICTIM_COUNT) {
+      retainedVictimCount = 0;
+      removeEntry(entry);
     }
   }
 
   private void linkEntry(NearEntry entry) {
     index.linkEntry(entry);
-    usedBytes += entry.getByteCount();
+    usedBytes += entry.byteCount;
   }
 
   private void unlinkEntry(NearEntry entry) {
     // A reader can still hold the entry, which no invalidation will find from now on.
     entry.detach();
-    usedBytes -= entry.getByteCount();
+    usedBytes -= entry.byteCount;
     index.unlinkEntry(entry);
-  }
-
-  private int getMissIndex(Key key) {
-    return (int) key.getHash() & (recentMisses.length - 1);
   }
 }
