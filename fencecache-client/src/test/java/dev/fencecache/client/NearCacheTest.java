@@ -239,10 +239,11 @@ class NearCacheTest {
   @Test
   void replacesKeysReadOnceWithoutWaitingForSecondMiss() {
     startSteadyReads();
-    IntStream.range(0, 1000).forEach(index -> cluster.readText(client, "row:" + index));
+    // Keys of equal length have equal priority.
+    IntStream.range(1000, 2000).forEach(index -> cluster.readText(client, "row:" + index));
 
-    assertThat(client.getAsync("row:999")).isCompleted();
-    assertThat(client.getAsync("row:0")).isNotDone();
+    assertThat(client.getAsync("row:1999")).isCompleted();
+    assertThat(client.getAsync("row:1000")).isNotDone();
   }
 
   @Test
@@ -259,6 +260,35 @@ class NearCacheTest {
     assertThat(cluster.getOwner("a", 0).listReceived(CacheMessage.ReadSample.class))
         .filteredOn(sample -> sample.key().toString().equals("a"))
         .hasSizeBetween(70, 130);
+  }
+
+  @Test
+  void keepsServingWhenProbeReplyWasDelayedByFailover() {
+    startSteadyReads();
+    cluster.readText(client, "a");
+    cluster.listNodes(Role.values()).forEach(node -> node.process.pause());
+    cluster.advanceMillis(800);
+    cluster.getNode("relay-1").maxPosition = cluster.database.position;
+    cluster.database.putRow("other", "value");
+    cluster.listNodes(Role.values()).forEach(node -> node.process.resume());
+    cluster.advanceMillis(50);
+
+    assertThat(client.getAsync("a")).isCompleted();
+  }
+
+  @Test
+  void prefersSmallValuesAmongKeysReadEquallyOften() {
+    IntStream.range(0, 400)
+        .forEach(index -> cluster.database.putRow("row:" + index, "v".repeat(index % 2 * 2000)));
+    startSteadyReads();
+
+    IntStream.range(0, 400).forEach(index -> cluster.readText(client, "row:" + index));
+
+    assertThat(
+            IntStream.range(0, 200)
+                .filter(index -> client.getAsync("row:" + 2 * index).isDone())
+                .count())
+        .isGreaterThan(150);
   }
 
   @Test

@@ -211,6 +211,7 @@ public final class ClientEngine {
   }
 
   private void closeOnEventLoop() {
+    components.backgroundQueue.runAllTasks();
     for (DeadlineQueue.Entry entry : components.deadlines.listEntries()) {
       if (entry instanceof Operation operation) {
         operation.fail(new UnavailableException(SubmissionQueue.CLOSED_MESSAGE));

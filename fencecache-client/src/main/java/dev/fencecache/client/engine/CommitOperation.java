@@ -29,9 +29,15 @@ final class CommitOperation extends Operation {
 
   private static final int OVERHEAD_BYTES = 1024;
 
+  /** The cost of a resend or a reply, in the unit of {@link BackgroundQueue}. */
+  private static final int COST_PER_WRITE = 8;
+
   private final Transaction transaction;
   private final ResultCallback<Receipt> callback;
   private final int byteCount;
+
+  // Linked in advance: doing so at the first failover would stall the event loop.
+  private final Runnable resumeTask = this::resume;
 
   // Attempts that were sent and have not been refused, so that each may still commit.
   private int unresolvedAttemptCount;
@@ -71,6 +77,11 @@ final class CommitOperation extends Operation {
     return unresolvedAttemptCount == 0
         ? super.detectHistoryChange(window)
         : !session.isInHistoryOf(window);
+  }
+
+  @Override
+  void retry() {
+    runInBackground(resumeTask);
   }
 
   @Override
@@ -115,6 +126,10 @@ final class CommitOperation extends Operation {
     var unknown = new CommitOutcomeUnknownException(String.valueOf(error.getMessage()), requestId);
     unknown.initCause(error);
     callback.onFailure(unknown);
+  }
+
+  private void runInBackground(Runnable action) {
+    engine.backgroundQueue.addTask(COST_PER_WRITE * transaction.writes().size(), action);
   }
 
   private long computeRetryDelayNanos() {
@@ -186,7 +201,7 @@ final class CommitOperation extends Operation {
     @Override
     void onReply(Message reply) {
       if (reply instanceof OriginMessage.CommitReply commitReply) {
-        handleReply(commitReply);
+        runInBackground(() -> handleReply(commitReply));
       } else {
         rejectReply(reply);
       }

@@ -18,6 +18,7 @@ final class EngineComponents {
   final long timeoutNanos;
   final ClientCounters counters;
   final DeadlineQueue deadlines;
+  final BackgroundQueue backgroundQueue;
   final Prober prober;
   final FreshnessRule rule;
   final NearCache nearCache;
@@ -39,11 +40,10 @@ final class EngineComponents {
     timeoutNanos = settings.timeout().toNanos();
     counters = new ClientCounters(context.getMetrics());
     deadlines = new DeadlineQueue(context);
+    backgroundQueue = new BackgroundQueue(context);
     prober = new Prober(context, settings);
     rule = new FreshnessRule(clock, prober);
-    nearCache =
-        new NearCache(
-            context, prober, settings, new NearCacheRefresher(this, settings.nearCache()));
+    nearCache = new NearCache(this, settings.nearCache());
     router = new Router(context, deadlines, settings.minHedgeDelay());
     hedgeBudget = new HedgeBudget(context.getMetrics());
     cacheUpdater = new CacheUpdater(clock, router);

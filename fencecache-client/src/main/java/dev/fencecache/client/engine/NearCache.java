@@ -11,6 +11,7 @@ import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,7 @@ final class NearCache {
 
   private final Clock clock;
   private final Prober prober;
+  private final BackgroundQueue backgroundQueue;
   private final NearCacheRefresher refresher;
   private final NearTable table;
   private final NearIndex entries;
@@ -43,12 +45,13 @@ final class NearCache {
   private NearEntry.@Nullable StreamProgress stream;
   private long historyId = LogPosition.NO_HISTORY;
 
-  NearCache(
-      NodeContext context, Prober prober, ClientSettings settings, NearCacheRefresher refresher) {
-    long maxBytes = settings.nearCache().maxBytes();
-    this.clock = context.getClock();
-    this.prober = prober;
-    this.refresher = refresher;
+  NearCache(EngineComponents engine, NearCacheSettings settings) {
+    long maxBytes = settings.maxBytes();
+    NodeContext context = engine.context;
+    this.clock = engine.clock;
+    this.prober = engine.prober;
+    this.backgroundQueue = engine.backgroundQueue;
+    this.refresher = new NearCacheRefresher(engine, settings);
     fences =
         new long
             [Integer.highestOneBit(
@@ -56,7 +59,7 @@ final class NearCache {
     long fenceBytes = (long) fences.length * Long.BYTES;
     table = new NearTable(maxBytes - fenceBytes);
     entries = table.index;
-    reuseNanos = settings.nearCache().reuseDuration().toNanos();
+    reuseNanos = settings.reuseDuration().toNanos();
 
     context.getMetrics().registerGauge("near_cache_entries", table::getEntryCount);
     context
@@ -164,9 +167,10 @@ final class NearCache {
     }
   }
 
-  /** Applies the batch that continues the stream without a gap. */
-  void applyBatch(OutboxBatch batch) {
-    if (stream == null || batch.historyId() != historyId) {
+  /** Schedules the application of the batch that continues the stream without a gap. */
+  void addBatch(OutboxBatch batch) {
+    NearEntry.StreamProgress batchStream = stream;
+    if (batchStream == null || batch.historyId() != historyId) {
       return;
     }
     if (batch.everyKey()) {
@@ -177,7 +181,25 @@ final class NearCache {
     boolean lagging =
         prober.getWindow().estimateLagNanos(batch.completeThrough(), nowNanos)
             > MAX_STREAM_LAG_NANOS;
-    for (OutboxRecord record : batch.records()) {
+
+    backgroundQueue.addChunks(
+        batch.records(),
+        records -> {
+          if (!batchStream.ended) {
+            applyRecords(records, nowNanos, lagging);
+          }
+        });
+    backgroundQueue.addTask(
+        1,
+        () -> {
+          if (!batchStream.ended) {
+            batchStream.appliedPosition = batch.completeThrough();
+          }
+        });
+  }
+
+  private void applyRecords(List<OutboxRecord> records, long nowNanos, boolean lagging) {
+    for (OutboxRecord record : records) {
       fences[getFenceIndex(record.key())] = record.position();
       NearEntry entry = entries.findEntry(record.key());
       if (entry != null && entry.isTracked() && entry.computeValidThrough() < record.position()) {
@@ -189,7 +211,6 @@ final class NearCache {
         entry.detach();
       }
     }
-    stream.appliedPosition = batch.completeThrough();
   }
 
   NearCachePrefetcher createPrefetcher() {

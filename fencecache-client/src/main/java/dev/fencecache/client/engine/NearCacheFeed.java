@@ -187,7 +187,7 @@ final class NearCacheFeed {
 
     @Override
     public void onBatch(OutboxBatch batch) {
-      engine.nearCache.applyBatch(batch);
+      engine.nearCache.addBatch(batch);
       receivedRecordCount += batch.records().size();
       receivedPositionCount += batch.completeThrough() - batch.after();
       recordCredit -= batch.records().size();

@@ -51,6 +51,11 @@ abstract class Operation extends DeadlineQueue.Entry implements Prober.Waiter {
     return session.takeHistoryChange(window);
   }
 
+  /** Resumes the operation when the delay of {@link #resumeAfter} has passed. */
+  void retry() {
+    resume();
+  }
+
   /** Makes an attempt. The session is verified and in the history of {@code window}. */
   abstract void sendAttempt(ProbeWindow window);
 
@@ -148,7 +153,8 @@ abstract class Operation extends DeadlineQueue.Entry implements Prober.Waiter {
     if (delayedFailure != null) {
       fail(delayedFailure);
     } else if (engine.clock.readNanos() - getDeadlineNanos() < 0) {
-      start();
+      engine.deadlines.schedule(this, getDeadlineNanos());
+      retry();
     } else {
       long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
       fail(

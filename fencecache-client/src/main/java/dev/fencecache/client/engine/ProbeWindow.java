@@ -21,10 +21,13 @@ final class ProbeWindow {
   // Bounds the sample count when callers probe continuously.
   private static final long MIN_SAMPLE_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
+  // A slower probe has waited, as for an election, and its position did not exist when it was sent.
+  private static final long MAX_REPLY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   /**
    * A probed position, with both clocks as read before the probe was sent.
    *
-   * @param firstSeenAtNanos the send time of the first probe that reached this position
+   * @param firstSeenAtNanos about when the primary first reported this position
    */
   private record Sample(
       long sentAtNanos, long sentAtWallMillis, long position, long firstSeenAtNanos) {
@@ -53,10 +56,16 @@ final class ProbeWindow {
     return new ProbeWindow(openingProbe.historyId(), openingProbe.position(), new Sample[0]);
   }
 
-  /** Returns this window with the result of a probe that was sent after all of its samples. */
-  ProbeWindow addSample(long sentAtNanos, long sentAtWallMillis, long position) {
+  /**
+   * Returns this window with the result of a probe that was sent after all of its samples.
+   *
+   * @param receivedAtNanos used only by {@link #estimateLagNanos}
+   */
+  ProbeWindow addSample(
+      long sentAtNanos, long sentAtWallMillis, long position, long receivedAtNanos) {
     var retained = new ArrayList<Sample>(samples.length + 1);
-    long firstSeenAtNanos = sentAtNanos;
+    long firstSeenAtNanos =
+        receivedAtNanos - Math.min(receivedAtNanos - sentAtNanos, MAX_REPLY_DELAY_NANOS);
     for (Sample older : samples) {
       if (older.position() >= position) {
         firstSeenAtNanos = older.firstSeenAtNanos();

@@ -128,7 +128,11 @@ final class Prober {
     if (ticket.sequence() >= newestSampleSequence) {
       newestSampleSequence = ticket.sequence();
       window =
-          current.addSample(ticket.sentAtNanos(), ticket.sentAtWallMillis(), result.position());
+          current.addSample(
+              ticket.sentAtNanos(),
+              ticket.sentAtWallMillis(),
+              result.position(),
+              context.getClock().readNanos());
     }
     var answered = new ArrayList<Waiter>();
     for (Map.Entry<Waiter, Long> entry : waiters.entrySet()) {
