@@ -11,6 +11,7 @@
 #include "include/database.pml"
 
 byte applied_position, fence_floor, recorded_fence;
+byte requested_after, node_fence_floor; /* Arguments of a poll. Zero between steps. */
 
 mtype = { UNUSED, IN_TABLE, REMOVED, DETACHED, CURRENT_STREAM, ENDED_STREAM };
 
@@ -53,31 +54,71 @@ inline replace_stream() {
   fence_floor = applied_position
 }
 
+inline invalidate_key(fence) {
+  recorded_fence = MAX(recorded_fence, fence);
+  if
+  :: entry_state == IN_TABLE && entry_stream == CURRENT_STREAM &&
+     MAX(entry_through, applied_position) < fence -> detach_entry()
+  :: else
+  fi
+}
+
 /* Applies the batch (position, valid_through]. */
 inline apply_batch() {
-  atomic { position = applied_position; choose_value(valid_through, position, LAST_POSITION) }
+  atomic {
+    /* Polls can have advanced the slot beyond the relay's batches. */
+    choose_value(position, 0, applied_position);
+    choose_value(valid_through, position, LAST_POSITION)
+  }
 #ifdef MUTANT_POSITION_PUBLISHED_FIRST
   applied_position = valid_through;
 #endif
   for (version : 1 .. WRITE_COUNT) {
     if
     :: position < write_position[version] && write_position[version] <= valid_through ->
-       recorded_fence = write_position[version];
-       if
-       :: entry_state == IN_TABLE && entry_stream == CURRENT_STREAM &&
-          entry_through < write_position[version] -> detach_entry()
-       :: else
-       fi
+       invalidate_key(write_position[version])
     :: else
     fi
   }
-  atomic { applied_position = valid_through; clear_arguments() }
+  atomic { applied_position = MAX(applied_position, valid_through); clear_arguments() }
+}
+
+/*
+ * Applies a cache node's reply to a poll. The node is in any state that has its invariant: no write
+ * is in (MAX(its recorded fence, its fenceFloor), its appliedPosition]. Its recorded fence is in
+ * position, and can exceed its appliedPosition, which is in valid_through.
+ */
+inline apply_polled_fence() {
+  atomic {
+    choose_value(requested_after, 0, applied_position);
+    choose_value(node_fence_floor, 0, LAST_POSITION);
+    choose_value(position, 0, LAST_POSITION + 1);
+    choose_value(valid_through, 0, LAST_POSITION);
+    for (version : 1 .. WRITE_COUNT) {
+      if
+      :: MAX(position, node_fence_floor) < write_position[version] &&
+         write_position[version] <= valid_through -> valid_through = write_position[version] - 1
+      :: else
+      fi
+    }
+    position = (position > requested_after -> position : 0);
+#ifndef MUTANT_POLL_IGNORES_FENCE_FLOOR
+    if
+    :: node_fence_floor > requested_after -> clear_arguments() /* The node declines the slot. */
+    :: else
+    fi;
+#endif
+    requested_after = 0; node_fence_floor = 0; version = 0
+  }
+  invalidate_key(position);
+  atomic { applied_position = MAX(applied_position, valid_through); clear_arguments() }
 }
 
 active proctype event_loop() {
   atomic { choose_history() }
   do
   :: apply_batch()
+  :: apply_polled_fence()
   :: atomic { replace_stream() }
   :: atomic { entry_state == UNUSED -> store_answer() }
   :: entry_state == IN_TABLE -> /* Eviction or replacement. */

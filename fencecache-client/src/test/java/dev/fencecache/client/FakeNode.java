@@ -20,6 +20,7 @@ import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.simulatedruntime.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -28,7 +29,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
-/** A scriptable node of any role. As a cache node it has no stream and no fences. */
+/** A scriptable node of any role. As a cache node it has no stream, and its entries no fences. */
 final class FakeNode implements ConnectionHandler {
   private static final Signature SIGNATURE = new Signature(0, 0);
 
@@ -46,6 +47,7 @@ final class FakeNode implements ConnectionHandler {
   Duration replyDelay = Duration.ZERO;
   long maxPosition = Long.MAX_VALUE;
   boolean ignoresFloors;
+  boolean answersPolls;
   boolean invalidatesEveryKey;
 
   private final FakeCluster cluster;
@@ -172,6 +174,8 @@ final class FakeNode implements ConnectionHandler {
       return usable
           ? new CacheMessage.Hit(get.callId(), entry)
           : new CacheMessage.LeaseGrant(get.callId(), get.callId(), get.floor(), get.floor());
+    } else if (message instanceof CacheMessage.RecentFencesRequest request) {
+      return listRecentFences(request);
     } else if (message instanceof CacheMessage.Fill fill) {
       entries.put(fill.key(), fill.answer().answer());
     } else if (message instanceof CacheMessage.Delete delete) {
@@ -180,6 +184,19 @@ final class FakeNode implements ConnectionHandler {
       entries.put(replace.delete().record().key(), replace.answer().answer());
     }
     return null;
+  }
+
+  private Message listRecentFences(CacheMessage.RecentFencesRequest request) {
+    long[] positions = new long[request.slots().length];
+    Arrays.fill(positions, answersPolls ? database.position : CacheMessage.RecentFences.DECLINED);
+    var fences = new ArrayList<CacheMessage.Fence>();
+    for (OutboxRecord record : answersPolls ? database.outbox : List.<OutboxRecord>of()) {
+      int index = Arrays.binarySearch(request.slots(), record.key().getSlot());
+      if (index >= 0 && record.position() > request.afterPositions()[index]) {
+        fences.add(new CacheMessage.Fence(record.key().getHash(), record.position()));
+      }
+    }
+    return new CacheMessage.RecentFences(request.callId(), positions, fences);
   }
 
   private LogPosition getPosition() {

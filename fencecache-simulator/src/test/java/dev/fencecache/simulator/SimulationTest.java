@@ -47,6 +47,7 @@ class SimulationTest {
             "cache stream_gaps_total",
             "cache stream_truncations_total",
             "client bypass_reads_total",
+            "client near_cache_polls_total",
             "client rejected_answers_total",
             "client history_changes_total",
             "primary floor_probes_total",

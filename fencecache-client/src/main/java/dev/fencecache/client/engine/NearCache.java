@@ -7,25 +7,25 @@ import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Write;
+import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
-import java.util.Arrays;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers kept in the client's heap, and the rules that prove them. They pass the same {@link
  * FreshnessRule} as any other answer, so all timing here concerns only how soon a write is visible.
  *
- * <p>Invariant: no write to a key has a position in {@code (fence(key), appliedPosition]}.
+ * <p>Invariant: no write to a key has a position in {@code (fence(key), position]}, where {@code
+ * position} is that of its slot in the stream.
  *
  * <p>Any thread may call {@link #findCurrentAnswer} and {@link #recordFetch}; the rest is confined
  * to the event loop.
  */
 final class NearCache {
-  private static final int BYTES_PER_FENCE = 1024;
-  private static final int MAX_FENCE_COUNT = 65_536;
+  private static final int BYTES_PER_FENCE_CELL = 2048;
+  private static final int MAX_FENCE_CELL_COUNT = 16_384;
   private static final int EXTENSIONS_PER_REUSE = 4;
 
   /** Beyond this lag the cache nodes, which also get the writers' deletes, are likely fresher. */
@@ -39,10 +39,9 @@ final class NearCache {
   private final NearIndex entries;
   private final long reuseNanos;
 
-  // Indexed by key hash. Keys that collide share the higher fence, so none is ever forgotten.
-  private final long[] fences;
+  private final NearFences fences;
   private long fenceFloor;
-  private NearEntry.@Nullable StreamProgress stream;
+  private @Nullable NearStream stream;
   private long historyId = LogPosition.NO_HISTORY;
 
   NearCache(EngineComponents engine, NearCacheSettings settings) {
@@ -53,10 +52,10 @@ final class NearCache {
     this.backgroundQueue = engine.backgroundQueue;
     this.refresher = new NearCacheRefresher(engine, settings);
     fences =
-        new long
-            [Integer.highestOneBit(
-                (int) Math.min(MAX_FENCE_COUNT, 1 + maxBytes / BYTES_PER_FENCE))];
-    long fenceBytes = (long) fences.length * Long.BYTES;
+        new NearFences(
+            Integer.highestOneBit(
+                (int) Math.min(MAX_FENCE_CELL_COUNT, 1 + maxBytes / BYTES_PER_FENCE_CELL)));
+    long fenceBytes = fences.getByteCount();
     table = new NearTable(maxBytes - fenceBytes);
     entries = table.index;
     reuseNanos = settings.reuseDuration().toNanos();
@@ -80,8 +79,9 @@ final class NearCache {
     boolean current =
         entry.isReusable(nowNanos)
             || (entry.isTracked()
-                && prober.getWindow().estimateLagNanos(answer.validThrough(), nowNanos)
-                    < MAX_STREAM_LAG_NANOS);
+                && (prober.getWindow().estimateLagNanos(answer.validThrough(), nowNanos)
+                        < MAX_STREAM_LAG_NANOS
+                    || entry.isPolledSince(nowNanos - MAX_STREAM_LAG_NANOS)));
     return current ? answer : null;
   }
 
@@ -123,17 +123,6 @@ final class NearCache {
     }
   }
 
-  /**
-   * Returns whether the entry that {@code record} outdated should be refreshed. Each refresh spends
-   * one recorded read, so refreshes never outnumber reads.
-   */
-  boolean tryJustifyRefresh(OutboxRecord record) {
-    NearEntry entry = entries.findEntry(record.key());
-    return entry != null
-        && entry.computeValidThrough() < record.position()
-        && entry.trySpendRefreshCredit();
-  }
-
   /** Replaces the key's entry, if it still has one in the answer's history. */
   void refreshEntry(Key key, Answer answer) {
     NearEntry previous = entries.findEntry(key);
@@ -157,19 +146,27 @@ final class NearCache {
     enterHistory(start.historyId());
     endStream();
     fenceFloor = start.position();
-    stream = new NearEntry.StreamProgress(start.position());
+    stream = new NearStream(start.position());
   }
 
   void endStream() {
     if (stream != null) {
-      stream.ended = true;
+      stream.end();
       stream = null;
     }
   }
 
+  @Nullable NearStream getStream() {
+    return stream;
+  }
+
+  long getHistoryId() {
+    return historyId;
+  }
+
   /** Schedules the application of the batch that continues the stream without a gap. */
   void addBatch(OutboxBatch batch) {
-    NearEntry.StreamProgress batchStream = stream;
+    NearStream batchStream = stream;
     if (batchStream == null || batch.historyId() != historyId) {
       return;
     }
@@ -178,39 +175,41 @@ final class NearCache {
       return;
     }
     long nowNanos = clock.readNanos();
-    boolean lagging =
-        prober.getWindow().estimateLagNanos(batch.completeThrough(), nowNanos)
-            > MAX_STREAM_LAG_NANOS;
-
+    long lagNanos = prober.getWindow().estimateLagNanos(batch.completeThrough(), nowNanos);
+    long reuseEndNanos = nowNanos + (lagNanos > MAX_STREAM_LAG_NANOS ? 0 : reuseNanos);
     backgroundQueue.addChunks(
         batch.records(),
         records -> {
-          if (!batchStream.ended) {
-            applyRecords(records, nowNanos, lagging);
+          for (OutboxRecord record : records) {
+            invalidateKey(
+                batchStream, record.key().getHash(), record.position(), nowNanos, reuseEndNanos);
+          }
+        });
+    backgroundQueue.addTask(1, () -> batchStream.advanceAllSlots(batch.completeThrough()));
+  }
+
+  /** Applies a node's reply to a request that named positions of {@code polledStream}. */
+  void addFences(
+      NearStream polledStream, int[] slots, CacheMessage.RecentFences reply, long sentAtNanos) {
+    // A poll reports a write later than a healthy stream does.
+    long reuseEndNanos = sentAtNanos + reuseNanos * 2 / 3;
+    backgroundQueue.addChunks(
+        reply.fences(),
+        chunk -> {
+          for (CacheMessage.Fence fence : chunk) {
+            invalidateKey(
+                polledStream, fence.keyHash(), fence.position(), sentAtNanos, reuseEndNanos);
           }
         });
     backgroundQueue.addTask(
-        1,
+        1 + slots.length / 16,
         () -> {
-          if (!batchStream.ended) {
-            batchStream.appliedPosition = batch.completeThrough();
+          for (int index = 0; index < slots.length; index++) {
+            if (reply.positions()[index] != CacheMessage.RecentFences.DECLINED) {
+              polledStream.advanceSlot(slots[index], reply.positions()[index], sentAtNanos);
+            }
           }
         });
-  }
-
-  private void applyRecords(List<OutboxRecord> records, long nowNanos, boolean lagging) {
-    for (OutboxRecord record : records) {
-      fences[getFenceIndex(record.key())] = record.position();
-      NearEntry entry = entries.findEntry(record.key());
-      if (entry != null && entry.isTracked() && entry.computeValidThrough() < record.position()) {
-        if (!lagging) {
-          // A key that is edited often would otherwise be fetched once per edit and client.
-          entry.setReuseEnd(nowNanos + reuseNanos);
-          refresher.scheduleRefresh(record, nowNanos);
-        }
-        entry.detach();
-      }
-    }
   }
 
   NearCachePrefetcher createPrefetcher() {
@@ -225,7 +224,7 @@ final class NearCache {
     if (newHistoryId != historyId) {
       historyId = newHistoryId;
       endStream();
-      Arrays.fill(fences, 0);
+      fences.clear();
       table.clear();
     }
   }
@@ -237,12 +236,32 @@ final class NearCache {
   }
 
   private NearEntry createEntry(Key key, Answer answer, @Nullable NearEntry previous) {
-    boolean passesFence = answer.validThrough() >= Math.max(fenceFloor, fences[getFenceIndex(key)]);
+    boolean passesFence =
+        answer.validThrough() >= Math.max(fenceFloor, fences.getFence(key.getHash()));
     return new NearEntry(
         key, answer, passesFence ? stream : null, clock.readNanos() + reuseNanos, previous);
   }
 
-  private int getFenceIndex(Key key) {
-    return (int) key.getHash() & (fences.length - 1);
+  /** Applies a write at or before {@code position}, unless {@code source} has ended. */
+  private void invalidateKey(
+      NearStream source, long keyHash, long position, long nowNanos, long reuseEndNanos) {
+    if (source.hasEnded()) {
+      return;
+    }
+    fences.raiseFence(keyHash, position);
+    for (NearEntry entry = entries.getFirstInBucket((int) keyHash);
+        entry != null;
+        entry = entry.nextInBucket) {
+      if (entry.keyHashCode == (int) keyHash
+          && entry.isTracked()
+          && entry.computeValidThrough() < position) {
+        if (reuseEndNanos != nowNanos) {
+          // A key that is edited often would otherwise be fetched once per edit and client.
+          entry.setReuseEnd(reuseEndNanos);
+          refresher.scheduleRefresh(entry, position, reuseEndNanos);
+        }
+        entry.detach();
+      }
+    }
   }
 }

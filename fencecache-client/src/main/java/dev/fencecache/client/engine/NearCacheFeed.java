@@ -31,6 +31,7 @@ final class NearCacheFeed {
 
   private final EngineComponents engine;
   private final NearCacheSettings settings;
+  private final FencePoller poller;
   private @Nullable Timer timer;
   private @Nullable StreamSubscriber subscriber;
   private long subscribedHistoryId;
@@ -47,6 +48,7 @@ final class NearCacheFeed {
   NearCacheFeed(EngineComponents engine, NearCacheSettings settings) {
     this.engine = engine;
     this.settings = settings;
+    this.poller = new FencePoller(engine);
   }
 
   void start() {
@@ -80,6 +82,7 @@ final class NearCacheFeed {
     long readCount = countReads();
     long earnedCredit = (readCount - previousReadCount) * settings.maxRecordsPerRead() - FIXED_COST;
     previousReadCount = readCount;
+    poller.setBudget(earnedCredit, CHECK_INTERVAL_NANOS);
     ProbeWindow window = engine.prober.getWindow();
     if (subscriber == null || skippingBacklog) {
       // The limit keeps a past bulk transaction from preventing all later subscriptions.
@@ -105,6 +108,7 @@ final class NearCacheFeed {
     if (remainingPauseCount > 0) {
       remainingPauseCount--;
     } else if (subscriber != null) {
+      poller.checkLag();
       checkBacklog(window, subscriber.getPosition());
     } else if (recordCredit > 0) {
       startStream(window);
@@ -117,10 +121,25 @@ final class NearCacheFeed {
         (double) (window.getNewestPosition() - position) * estimateRecordsPerPosition();
     if (skippingBacklog) {
       if (lagNanos < CHECK_INTERVAL_NANOS) {
-        startStream(window);
+        resumeStream(window);
       }
     } else if (lagNanos > MAX_BACKLOG_NANOS && recordCount > MAX_BACKLOG_RECORD_COUNT) {
       subscribe(new LogPosition(window.historyId, position), SlotSet.of());
+      if (!poller.isPolling()) {
+        engine.nearCache.endStream();
+      }
+    }
+  }
+
+  /** Continues the stream where the polls have brought it, or else starts a new one. */
+  private void resumeStream(ProbeWindow window) {
+    NearStream stream = engine.nearCache.getStream();
+    long position = stream == null ? 0 : stream.findLowestPosition();
+    if (stream == null
+        || window.estimateLagNanos(position, engine.clock.readNanos()) > MAX_BACKLOG_NANOS) {
+      startStream(window);
+    } else {
+      subscribe(new LogPosition(subscribedHistoryId, position), SlotSet.ALL);
     }
   }
 
@@ -140,7 +159,9 @@ final class NearCacheFeed {
   }
 
   private void subscribe(LogPosition start, SlotSet slots) {
-    unsubscribe();
+    if (subscriber != null) {
+      subscriber.close();
+    }
     subscribedHistoryId = start.historyId();
     skippingBacklog = slots.size() == 0;
     subscriber =
@@ -187,6 +208,7 @@ final class NearCacheFeed {
 
     @Override
     public void onBatch(OutboxBatch batch) {
+      poller.checkLag();
       engine.nearCache.addBatch(batch);
       receivedRecordCount += batch.records().size();
       receivedPositionCount += batch.completeThrough() - batch.after();

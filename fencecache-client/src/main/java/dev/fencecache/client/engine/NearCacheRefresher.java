@@ -1,6 +1,6 @@
 package dev.fencecache.client.engine;
 
-import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
@@ -14,29 +14,31 @@ import java.util.ArrayDeque;
  */
 final class NearCacheRefresher extends DeadlineQueue.Entry {
   private static final int MAX_QUEUED_COUNT = 8192;
-  private static final int CHECKS_PER_DELAY = 4;
+  private static final int CHECKS_PER_LEAD_TIME = 4;
 
-  private record Invalidation(OutboxRecord record, long dueAtNanos) {}
+  private record Invalidation(NearEntry entry, long position, long dueAtNanos) {}
 
   private final EngineComponents engine;
   private final Counter refreshCounter;
-  // The delay merges the edits of one key, and lets the writer's value reach the node.
-  private final long delayNanos;
+  // A refresh is due this long before the entry's reuse ends. The wait until then merges the edits
+  // of one key, and lets the writer's value reach the node.
+  private final long leadNanos;
   private final ArrayDeque<Invalidation> invalidations = new ArrayDeque<>();
 
   NearCacheRefresher(EngineComponents engine, NearCacheSettings settings) {
     this.engine = engine;
     this.refreshCounter = engine.context.getMetrics().getCounter("near_cache_refreshes_total");
-    this.delayNanos = settings.reuseDuration().toNanos() / 2;
+    this.leadNanos = settings.reuseDuration().toNanos() / 2;
   }
 
-  void scheduleRefresh(OutboxRecord record, long nowNanos) {
-
+  /** Schedules the refresh of an entry that a write at {@code position} has outdated. */
+  void scheduleRefresh(NearEntry entry, long position, long reuseEndNanos) {
+    long dueAtNanos = reuseEndNanos - leadNanos;
     if (invalidations.isEmpty()) {
-      engine.deadlines.schedule(this, nowNanos + delayNanos);
+      engine.deadlines.schedule(this, dueAtNanos);
     }
     if (invalidations.size() < MAX_QUEUED_COUNT) {
-      invalidations.add(new Invalidation(record, nowNanos + delayNanos));
+      invalidations.add(new Invalidation(entry, position, dueAtNanos));
     }
   }
 
@@ -44,39 +46,44 @@ final class NearCacheRefresher extends DeadlineQueue.Entry {
   void onDeadline() {
     long nowNanos = engine.clock.readNanos();
     while (!invalidations.isEmpty() && invalidations.element().dueAtNanos() - nowNanos <= 0) {
-      requestRefresh(invalidations.remove().record());
+      Invalidation due = invalidations.remove();
+      requestRefresh(due.entry(), due.position());
     }
     if (!invalidations.isEmpty()) {
-      engine.deadlines.schedule(this, nowNanos + delayNanos / CHECKS_PER_DELAY);
+      engine.deadlines.schedule(this, nowNanos + leadNanos / CHECKS_PER_LEAD_TIME);
     }
   }
 
-  private void requestRefresh(OutboxRecord record) {
-    if (!engine.nearCache.tryJustifyRefresh(record)) {
+  /** Each refresh spends one recorded read, so refreshes never outnumber reads. */
+  private void requestRefresh(NearEntry entry, long position) {
+    if (entry.evictionIndex == NearEntry.REMOVED || !entry.trySpendRefreshCredit()) {
       return;
     }
-    Peer[] nodes = engine.router.getPreferenceList(record.key());
+    Key key = entry.createKey();
+    Peer[] nodes = engine.router.getPreferenceList(key);
     int rank = engine.router.findResponsiveCopy(nodes, 0);
     if (rank != Router.NO_RANK) {
-      nodes[rank].piggybackCall(new RefreshCall(nodes[rank], record));
+      nodes[rank].piggybackCall(new RefreshCall(nodes[rank], key, position));
     }
   }
 
   private final class RefreshCall extends Call {
-    private final OutboxRecord record;
+    private final Key key;
+    private final long floor;
 
-    RefreshCall(Peer cacheNode, OutboxRecord record) {
+    RefreshCall(Peer cacheNode, Key key, long floor) {
       super(cacheNode);
-      this.record = record;
+      this.key = key;
+      this.floor = floor;
     }
 
     @Override
     Message createRequest() {
       return new CacheMessage.Get(
           callId,
-          record.key(),
+          key,
           engine.prober.getWindow().historyId,
-          record.position(),
+          floor,
           LargeValueLink.MAX_SMALL_VALUE_BYTES,
           /* hitOnly= */ true);
     }
@@ -85,7 +92,7 @@ final class NearCacheRefresher extends DeadlineQueue.Entry {
     void onReply(Message reply) {
       if (reply instanceof CacheMessage.Hit hit) {
         refreshCounter.increment();
-        engine.nearCache.refreshEntry(record.key(), hit.answer());
+        engine.nearCache.refreshEntry(key, hit.answer());
       }
     }
 

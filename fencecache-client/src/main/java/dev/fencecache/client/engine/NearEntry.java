@@ -16,22 +16,14 @@ final class NearEntry {
   /** This object, two array headers with padding, and its elements of the eviction arrays. */
   private static final int OVERHEAD_BYTES = 148;
 
+  /** The {@link #evictionIndex} of an entry that has left the table. */
+  static final int REMOVED = -1;
+
   // The counts saturate, so that the readers of a popular entry do not write to it.
   private static final int MAX_READ_COUNT = 7;
 
   private static final int CACHE_LINE_BYTES = 64;
   private static final int MAX_PREFETCH_BYTES = 1024;
-
-  /** The progress of one gap-free stream. */
-  static final class StreamProgress {
-    // Invariant: every entry that a write at or before this position outdates has been detached.
-    volatile long appliedPosition;
-    volatile boolean ended;
-
-    StreamProgress(long startPosition) {
-      appliedPosition = startPosition;
-    }
-  }
 
   final int keyHashCode;
   final int byteCount;
@@ -44,19 +36,20 @@ final class NearEntry {
 
   // The answer's fields are inlined to save a cache miss per hit.
   private final byte[] keyBytes;
+  private final short slot;
   private final long historyId;
   private final byte @Nullable [] value;
   private final long version;
   private final long validFrom;
   private volatile long validThrough;
-  private volatile @Nullable StreamProgress stream;
+  private volatile @Nullable NearStream stream;
   private volatile long reuseEndNanos;
 
   /** {@code stream} must have applied no write to the key after {@code answer.validThrough}. */
   NearEntry(
       Key key,
       Answer answer,
-      @Nullable StreamProgress stream,
+      @Nullable NearStream stream,
       long reuseEndNanos,
       @Nullable NearEntry previous) {
     boolean unchanged =
@@ -66,6 +59,7 @@ final class NearEntry {
     // Keeping the tenured arrays spares the collector from copying their duplicates.
     this.keyBytes = previous == null ? key.getBytes() : previous.keyBytes;
     this.value = previous != null && unchanged ? previous.value : answer.value();
+    this.slot = (short) key.getSlot();
     this.keyHashCode = key.hashCode();
     this.byteCount = computeByteCount(key.getBytes(), answer.value());
     this.historyId = answer.historyId();
@@ -87,6 +81,10 @@ final class NearEntry {
   /** Loads the headers of both arrays into the processor's cache; the result is arbitrary. */
   int loadArrayHeaders() {
     return computeByteCount(keyBytes, value);
+  }
+
+  Key createKey() {
+    return Key.wrap(keyBytes);
   }
 
   boolean hasKey(Key key) {
@@ -116,16 +114,21 @@ final class NearEntry {
   }
 
   long computeValidThrough() {
-    StreamProgress attached = stream;
-    long appliedPosition = attached == null ? 0 : attached.appliedPosition;
+    NearStream attached = stream;
+    long appliedPosition = attached == null ? 0 : attached.getPosition(slot);
     // The position is a proof only if the entry was still attached after the position was read.
     return stream == null ? validThrough : Math.max(validThrough, appliedPosition);
   }
 
   /** Returns whether a write to the key would detach this entry. */
   boolean isTracked() {
-    StreamProgress attached = stream;
-    return attached != null && !attached.ended;
+    NearStream attached = stream;
+    return attached != null && !attached.hasEnded();
+  }
+
+  boolean isPolledSince(long timeNanos) {
+    NearStream attached = stream;
+    return attached != null && attached.isPolledSince(slot, timeNanos);
   }
 
   boolean isReusable(long nowNanos) {

@@ -157,6 +157,7 @@ final class NearTable {
   private void unlinkEntry(NearEntry entry) {
     // A reader can still hold the entry, which no invalidation will find from now on.
     entry.detach();
+    entry.evictionIndex = NearEntry.REMOVED;
     usedBytes -= entry.byteCount;
     index.unlinkEntry(entry);
   }

@@ -100,7 +100,10 @@ final class Router {
 
   /** Returns the cache nodes for {@code key}, most preferred first. Must not be modified. */
   Peer[] getPreferenceList(Key key) {
-    int slot = key.getSlot();
+    return getPreferenceList(key.getSlot());
+  }
+
+  Peer[] getPreferenceList(int slot) {
     if (preferenceLists[slot] == null) {
       int[] indexes = assignment.getPreferenceList(slot);
       Peer[] nodes = new Peer[indexes.length];

@@ -16,9 +16,13 @@ public sealed interface CacheMessage extends Message {
   /** The {@code leaseId} of a fill that holds no lease. */
   long NO_LEASE = 0;
 
-  /** A call about one slot in one history. */
+  /** A call within one history. */
   sealed interface Request extends CacheMessage {
     long historyId();
+  }
+
+  /** A call about one slot. */
+  sealed interface SlotRequest extends Request {
 
     int slot();
   }
@@ -32,7 +36,7 @@ public sealed interface CacheMessage extends Message {
    * @param hitOnly whether a miss fails at once, without taking or awaiting a lease
    */
   record Get(long callId, Key key, long historyId, long floor, int maxValueBytes, boolean hitOnly)
-      implements Request, ReaderMessage {
+      implements SlotRequest, ReaderMessage {
     /** Creates a request that accepts a lease, or a value of any length. */
     public Get(long callId, Key key, long historyId, long floor) {
       this(callId, key, historyId, floor, Limits.MAX_VALUE_BYTES, /* hitOnly= */ false);
@@ -85,7 +89,7 @@ public sealed interface CacheMessage extends Message {
   record Replace(Delete delete, SignedAnswer answer) implements CacheMessage, WriterMessage {}
 
   /** Asks another cache node for a {@link SlotFences}. */
-  record SlotFencesRequest(long callId, long historyId, int slot) implements Request {
+  record SlotFencesRequest(long callId, long historyId, int slot) implements SlotRequest {
     public SlotFencesRequest {
       Limits.checkRange("slot", slot, 0, Key.SLOT_COUNT - 1);
     }
@@ -103,11 +107,44 @@ public sealed interface CacheMessage extends Message {
     public static final int MAX_FENCE_COUNT = 1 << 18;
   }
 
+  /**
+   * Asks for {@link RecentFences}, for a near cache whose own stream lags.
+   *
+   * @param minPosition a slot whose stream has not reached this position is declined
+   * @param slots in ascending order
+   * @param afterPositions for each slot, the position through which the reader knows its writes
+   */
+  record RecentFencesRequest(
+      long callId, long historyId, long minPosition, int[] slots, long[] afterPositions)
+      implements Request, ReaderMessage {
+    public RecentFencesRequest {
+      Limits.checkRange("position_count", afterPositions.length, slots.length, slots.length);
+      for (int index = 0; index < slots.length; index++) {
+        Limits.checkRange(
+            "slot", slots[index], index == 0 ? 0 : slots[index - 1] + 1L, Key.SLOT_COUNT - 1);
+      }
+    }
+  }
+
+  /**
+   * The fences above the requested positions, at one instant. Each key that was written between its
+   * slot's requested position and the one here has a fence at or after that write.
+   *
+   * @param positions the applied position of each requested slot, or {@link #DECLINED}
+   */
+  record RecentFences(long callId, long[] positions, List<Fence> fences) implements CacheMessage {
+    /** The slot lags, or has forgotten fences after the requested position. */
+    public static final long DECLINED = -1;
+
+    public static final int MAX_FENCE_COUNT = 1 << 14;
+  }
+
   /** The fence of the key whose {@link Key#getHash} is {@code keyHash}. */
   record Fence(long keyHash, long position) {}
 
   /** Asks another cache node for the {@link SlotEntries} at {@code cursor}, which starts at 0. */
-  record SlotEntriesRequest(long callId, long historyId, int slot, int cursor) implements Request {
+  record SlotEntriesRequest(long callId, long historyId, int slot, int cursor)
+      implements SlotRequest {
     public SlotEntriesRequest {
       Limits.checkRange("slot", slot, 0, Key.SLOT_COUNT - 1);
       Limits.checkRange("cursor", cursor, 0, Integer.MAX_VALUE);

@@ -108,7 +108,8 @@ final class CacheService {
 
   /** Serves a request whose {@code historyId} the caller has checked. */
   void handleRequest(Connection connection, CacheMessage.Request request) {
-    if (refill.isPending(request.slot())) {
+    if (request instanceof CacheMessage.SlotRequest slotRequest
+        && refill.isPending(slotRequest.slot())) {
       context.getMetrics().getCounter("refused_requests_total", "reason", "refilling").increment();
       connection.send(new ControlMessage.Failure(request.callId(), PeerRefill.PENDING_ERROR));
       return;
@@ -116,6 +117,8 @@ final class CacheService {
     switch (request) {
       case CacheMessage.Get get -> handleGet(connection, get);
       case CacheMessage.SlotFencesRequest fences -> connection.send(exporter.exportFences(fences));
+      case CacheMessage.RecentFencesRequest recent ->
+          connection.send(state.exportRecentFences(recent));
       case CacheMessage.SlotEntriesRequest page -> connection.send(exporter.exportEntries(page));
     }
   }

@@ -5,6 +5,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.Message;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.server.cache.entries.EntryPrefetcher;
@@ -175,6 +176,10 @@ final class CacheState {
         getAppliedPosition(slot),
         getSequence(slot).getCompleteSequence(),
         fences.listFences(slot));
+  }
+
+  Message exportRecentFences(CacheMessage.RecentFencesRequest request) {
+    return RecentFenceExporter.createReply(request, this, fences);
   }
 
   /** Applies a peer's fences of {@code slot} like a stream batch. */

@@ -24,6 +24,13 @@ final class FenceTable {
   private static final int EMPTY_CELL = -1;
   private static final int NO_INDEX = -1;
   private static final long NO_FENCE = 0;
+  private static final int FENCES_PER_BLOCK = 64;
+
+  /** Receives recorded fences. */
+  interface Visitor {
+    /** Returns whether to continue. */
+    boolean visitFence(long keyHash, long position);
+  }
 
   // A circular queue of (key hash, position, index of the slot's next element). A superseded
   // element has position NO_FENCE, and stays in its slot's list until it is overwritten.
@@ -35,12 +42,17 @@ final class FenceTable {
   private final long[] fenceFloors = new long[Key.SLOT_COUNT];
   private final int[] oldestIndexes = new int[Key.SLOT_COUNT];
   private final int[] newestIndexes = new int[Key.SLOT_COUNT];
+
+  // For each block of the queue, the value of highestPosition when it was last written.
+  private final long[] blockPositions;
   private final Counter forgottenCounter;
+  private long highestPosition;
   private int nextQueueIndex;
   private int fenceCount;
 
   FenceTable(MemorySegment memory, int capacity, Metrics metrics) {
     this.capacity = capacity;
+    blockPositions = new long[Math.ceilDiv(capacity, FENCES_PER_BLOCK)];
     cellCount = capacity * CELLS_PER_FENCE;
     queue =
         memory
@@ -87,12 +99,31 @@ final class FenceTable {
     return fences;
   }
 
+  /** Visits the recorded fences above {@code after}. Returns false if {@code visitor} does. */
+  boolean visitFencesAfter(long after, Visitor visitor) {
+    int index = nextQueueIndex;
+    for (int count = 0; count < capacity; count++) {
+      index = (index == 0 ? capacity : index) - 1;
+      if (blockPositions[index / FENCES_PER_BLOCK] <= after) {
+        break;
+      }
+      long position = getPosition(index);
+      if (position > Math.max(after, NO_FENCE)
+          && !visitor.visitFence(getKeyHash(index), position)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   void raiseFence(long keyHash, long position) {
     if (position <= getFence(keyHash)) {
       return;
     }
     int queueIndex = nextQueueIndex;
     nextQueueIndex = (queueIndex + 1) % capacity;
+    highestPosition = Math.max(highestPosition, position);
+    blockPositions[queueIndex / FENCES_PER_BLOCK] = highestPosition;
     if (getPosition(queueIndex) != NO_FENCE) {
       forgetFence(queueIndex);
     }

@@ -1,0 +1,148 @@
+package dev.fencecache.client.engine;
+
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.metrics.Counter;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+
+/**
+ * Feeds the near cache from the cache nodes while the relays lag. The nodes still get the writers'
+ * deletes, so their fences keep a busy client's entries proven. Without them, a backlog would more
+ * than double the reads that reach the nodes. Confined to the event loop.
+ */
+final class FencePoller extends DeadlineQueue.Entry {
+  static final long INTERVAL_NANOS = Duration.ofMillis(75).toNanos();
+
+  /** Polls start before the near cache stops preferring the entries of a lagging stream. */
+  private static final long MIN_LAG_NANOS = Duration.ofMillis(85).toNanos();
+
+  /** A node that lags by more than this would send ever more fences, which prove nothing. */
+  private static final long MAX_NODE_LAG_NANOS = Duration.ofMillis(750).toNanos();
+
+  /** The cost of a request in the unit of {@link BackgroundQueue}. */
+  private static final int REQUEST_COST = 32;
+
+  private final EngineComponents engine;
+  private final Counter pollCounter;
+  private boolean enabled;
+  private boolean polling;
+
+  FencePoller(EngineComponents engine) {
+    this.engine = engine;
+    this.pollCounter = engine.context.getMetrics().getCounter("near_cache_polls_total");
+  }
+
+  boolean isPolling() {
+    return polling;
+  }
+
+  /** Allows polls if they cost less than {@code recordCount} records per {@code periodNanos}. */
+  void setBudget(long recordCount, long periodNanos) {
+    long nodeCount = engine.router.getView().getMembers(Role.CACHE).size();
+    enabled = recordCount > REQUEST_COST * nodeCount * periodNanos / INTERVAL_NANOS;
+  }
+
+  /** Starts to poll if the stream lags. */
+  void checkLag() {
+    if (!polling) {
+      onDeadline();
+    }
+  }
+
+  @Override
+  void onDeadline() {
+    NearStream stream = engine.nearCache.getStream();
+    ProbeWindow window = engine.prober.getWindow();
+    long nowNanos = engine.clock.readNanos();
+    polling = false;
+    if (enabled
+        && stream != null
+        && engine.nearCache.getHistoryId() == window.historyId
+        && window.estimateLagNanos(stream.getCommonPosition(), nowNanos) > MIN_LAG_NANOS) {
+      polling = true;
+      engine.deadlines.schedule(this, nowNanos + INTERVAL_NANOS);
+      pollNodes(stream, window);
+    }
+  }
+
+  private void pollNodes(NearStream stream, ProbeWindow window) {
+    var calls = new LinkedHashMap<Peer, PollCall>();
+    for (int slot = 0; slot < Key.SLOT_COUNT; slot++) {
+      Peer[] nodes = engine.router.getPreferenceList(slot);
+      int rank = engine.router.findResponsiveCopy(nodes, 0);
+      if (rank != Router.NO_RANK) {
+        PollCall call = calls.get(nodes[rank]);
+        if (call == null) {
+          call = new PollCall(nodes[rank], stream, window);
+          calls.put(nodes[rank], call);
+          engine.backgroundQueue.addTask(REQUEST_COST, call);
+        }
+        call.addSlot(slot);
+      }
+    }
+  }
+
+  private final class PollCall extends Call implements Runnable {
+    private final NearStream stream;
+    private final ProbeWindow window;
+    private int[] slots = new int[Long.SIZE];
+    private int slotCount;
+
+    PollCall(Peer cacheNode, NearStream stream, ProbeWindow window) {
+      super(cacheNode);
+      this.stream = stream;
+      this.window = window;
+    }
+
+    void addSlot(int slot) {
+      if (slotCount == slots.length) {
+        slots = Arrays.copyOf(slots, 2 * slotCount);
+      }
+      slots[slotCount++] = slot;
+    }
+
+    @Override
+    public void run() {
+      slots = Arrays.copyOf(slots, slotCount);
+      if (peer.isConnected()) {
+        peer.sendCall(this);
+      }
+    }
+
+    @Override
+    Message createRequest() {
+      long[] positions = new long[slotCount];
+      for (int index = 0; index < slotCount; index++) {
+        positions[index] = stream.getPosition(slots[index]);
+      }
+      long minPosition =
+          window.findFloor(MAX_NODE_LAG_NANOS, sentAtNanos, engine.clock.readWallMillis());
+      return new CacheMessage.RecentFencesRequest(
+          callId, window.historyId, minPosition, slots, positions);
+    }
+
+    @Override
+    void onReply(Message reply) {
+      if (reply instanceof CacheMessage.RecentFences fences
+          && fences.positions().length == slotCount) {
+        pollCounter.increment();
+        engine.nearCache.addFences(stream, slots, fences, sentAtNanos);
+      }
+    }
+
+    @Override
+    void onError(RequestError error) {
+      // The next poll asks again.
+    }
+
+    @Override
+    boolean onSlow() {
+      return true;
+    }
+  }
+}
