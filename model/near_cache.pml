@@ -63,13 +63,12 @@ inline invalidate_key(fence) {
   fi
 }
 
-/* Applies the batch (position, valid_through]. */
+/*
+ * Applies the batch (position, valid_through]. Records that polls have overtaken are each like a
+ * poll that does not advance the position.
+ */
 inline apply_batch() {
-  atomic {
-    /* Polls can have advanced the slot beyond the relay's batches. */
-    choose_value(position, 0, applied_position);
-    choose_value(valid_through, position, LAST_POSITION)
-  }
+  atomic { position = applied_position; choose_value(valid_through, position, LAST_POSITION) }
 #ifdef MUTANT_POSITION_PUBLISHED_FIRST
   applied_position = valid_through;
 #endif
@@ -110,7 +109,7 @@ inline apply_polled_fence() {
 #endif
     requested_after = 0; node_fence_floor = 0; version = 0
   }
-  invalidate_key(position);
+  atomic { invalidate_key(position); position = 0 }
   atomic { applied_position = MAX(applied_position, valid_through); clear_arguments() }
 }
 

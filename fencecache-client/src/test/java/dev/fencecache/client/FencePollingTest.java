@@ -16,18 +16,19 @@ class FencePollingTest {
   private final FakeNode relay = cluster.getNode("relay-1");
 
   @Test
-  void keepsUnwrittenEntryThroughBacklogAndThenStopsPolling() {
+  void keepsUnwrittenEntryThroughBacklogAndThenPollsRarely() {
     startBacklog(4000);
 
     cluster.advanceMillis(8000);
     assertThat(client.getAsync("a").getNow(null).getAge()).isLessThan(Duration.ofMillis(250));
     relay.maxPosition = Long.MAX_VALUE;
     cluster.advanceMillis(1000);
-    int expectedPollCount = countPolls();
+    int backlogPollCount = countPolls();
     cluster.advanceMillis(6000);
 
     assertThat(client.getAsync("a")).isCompleted();
-    assertThat(countPolls()).isPositive().isEqualTo(expectedPollCount);
+    assertThat(backlogPollCount).isGreaterThan(400);
+    assertThat(countPolls() - backlogPollCount).isLessThanOrEqualTo(15);
   }
 
   @Test

@@ -9,6 +9,8 @@ import dev.fencecache.core.metrics.Counter;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
 
 /**
  * Feeds the near cache from the cache nodes while the relays lag. The nodes still get the writers'
@@ -16,7 +18,13 @@ import java.util.LinkedHashMap;
  * than double the reads that reach the nodes. Confined to the event loop.
  */
 final class FencePoller extends DeadlineQueue.Entry {
-  static final long INTERVAL_NANOS = Duration.ofMillis(75).toNanos();
+  private static final long INTERVAL_NANOS = Duration.ofMillis(75).toNanos();
+
+  /**
+   * Polls without a lag keep the code compiled. All nodes and clients would otherwise load and
+   * compile it when a backlog starts.
+   */
+  private static final long IDLE_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** Polls start before the near cache stops preferring the entries of a lagging stream. */
   private static final long MIN_LAG_NANOS = Duration.ofMillis(85).toNanos();
@@ -27,13 +35,17 @@ final class FencePoller extends DeadlineQueue.Entry {
   /** The cost of a request in the unit of {@link BackgroundQueue}. */
   private static final int REQUEST_COST = 32;
 
+  private static final int SLOTS_PER_TASK = 256;
+
   private final EngineComponents engine;
   private final Counter pollCounter;
   private boolean enabled;
   private boolean polling;
+  private long polledAtNanos;
 
   FencePoller(EngineComponents engine) {
     this.engine = engine;
+    this.polledAtNanos = engine.clock.readNanos();
     this.pollCounter = engine.context.getMetrics().getCounter("near_cache_polls_total");
   }
 
@@ -47,7 +59,7 @@ final class FencePoller extends DeadlineQueue.Entry {
     enabled = recordCount > REQUEST_COST * nodeCount * periodNanos / INTERVAL_NANOS;
   }
 
-  /** Starts to poll if the stream lags. */
+  /** Starts to poll if the stream lags, or polls once if that is due. */
   void checkLag() {
     if (!polling) {
       onDeadline();
@@ -58,36 +70,49 @@ final class FencePoller extends DeadlineQueue.Entry {
   void onDeadline() {
     NearStream stream = engine.nearCache.getStream();
     ProbeWindow window = engine.prober.getWindow();
-    long nowNanos = engine.clock.readNanos();
     polling = false;
-    if (enabled
-        && stream != null
-        && engine.nearCache.getHistoryId() == window.historyId
-        && window.estimateLagNanos(stream.getCommonPosition(), nowNanos) > MIN_LAG_NANOS) {
+    if (!enabled || stream == null || engine.nearCache.getHistoryId() != window.historyId) {
+      return;
+    }
+    long nowNanos = engine.clock.readNanos();
+    if (window.estimateLagNanos(stream.getCommonPosition(), nowNanos) > MIN_LAG_NANOS) {
       polling = true;
       engine.deadlines.schedule(this, nowNanos + INTERVAL_NANOS);
+    }
+    if (polling || nowNanos - polledAtNanos > IDLE_INTERVAL_NANOS) {
+      polledAtNanos = nowNanos;
       pollNodes(stream, window);
     }
   }
 
   private void pollNodes(NearStream stream, ProbeWindow window) {
     var calls = new LinkedHashMap<Peer, PollCall>();
-    for (int slot = 0; slot < Key.SLOT_COUNT; slot++) {
+    Function<Peer, PollCall> callFactory =
+        node -> {
+          var call = new PollCall(node, stream, window);
+          // This task follows all those that add slots.
+          engine.backgroundQueue.addTask(REQUEST_COST, call::sendRequest);
+          return call;
+        };
+    for (int slot = 0; slot < Key.SLOT_COUNT; slot += SLOTS_PER_TASK) {
+      int firstSlot = slot;
+      engine.backgroundQueue.addTask(
+          REQUEST_COST, () -> assignSlots(firstSlot, calls, callFactory));
+    }
+  }
+
+  private void assignSlots(
+      int firstSlot, Map<Peer, PollCall> calls, Function<Peer, PollCall> callFactory) {
+    for (int slot = firstSlot; slot < firstSlot + SLOTS_PER_TASK; slot++) {
       Peer[] nodes = engine.router.getPreferenceList(slot);
       int rank = engine.router.findResponsiveCopy(nodes, 0);
       if (rank != Router.NO_RANK) {
-        PollCall call = calls.get(nodes[rank]);
-        if (call == null) {
-          call = new PollCall(nodes[rank], stream, window);
-          calls.put(nodes[rank], call);
-          engine.backgroundQueue.addTask(REQUEST_COST, call);
-        }
-        call.addSlot(slot);
+        calls.computeIfAbsent(nodes[rank], callFactory).addSlot(slot);
       }
     }
   }
 
-  private final class PollCall extends Call implements Runnable {
+  private final class PollCall extends Call {
     private final NearStream stream;
     private final ProbeWindow window;
     private int[] slots = new int[Long.SIZE];
@@ -106,8 +131,7 @@ final class FencePoller extends DeadlineQueue.Entry {
       slots[slotCount++] = slot;
     }
 
-    @Override
-    public void run() {
+    void sendRequest() {
       slots = Arrays.copyOf(slots, slotCount);
       if (peer.isConnected()) {
         peer.sendCall(this);
