@@ -1,7 +1,6 @@
 package dev.fencecache.cli.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.sun.jdi.ThreadReference;
 import dev.fencecache.client.FenceCacheClient;
@@ -23,44 +22,58 @@ import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.process.Polling;
+import dev.fencecache.store.StoreCodec;
+import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.raft.RaftMessage.Procedure;
+import dev.fencecache.store.raft.RaftMessage.Request;
 import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.transport.TransportSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.proto.RaftProtos.TermIndexProto;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Forces the race in which Ratis loses an acknowledged write: a follower checks the leader's term,
  * votes for a successor, and only then appends and acknowledges the entry.
+ *
+ * <p>The members' election timeouts are minutes long, and the test starts the elections, so the
+ * order of events does not depend on the machine's speed.
  */
 class LostWriteRaceIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-  /** Long enough for an election, and too short for the leader to give up on its followers. */
-  private static final Duration STALL_DURATION = Duration.ofMillis(1100);
+  /** How long a vote request gets to overtake the stalled append. */
+  private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(4);
 
+  private static final int FAILURE_TIMEOUT_MILLIS = 30_000;
   private static final String KEY = "key";
   private static final byte[] VALUE = {1, 2, 3};
 
   @Test
   void keepsWriteThatFollowerAppendsDuringElection(@TempDir Path directory) throws Exception {
     try (var debugger = new AppendDebugger(TIMEOUT);
-        LocalCluster cluster = createCluster(directory, debugger);
-        var runtime =
-            new NettyRuntime(
-                "writer", cluster.getDeployment().createTransportSettings(Permission.COMMIT))) {
+        LocalCluster cluster = createCluster(directory, debugger)) {
       for (String id : cluster.getNodeIds()) {
         cluster.startNode(id);
         debugger.acceptNode(id);
       }
       cluster.waitUntilServing(cluster.getNodeIds(), TIMEOUT);
 
-      Message reply = commitDuringElection(cluster, debugger, runtime);
+      assertThat(commitDuringElection(cluster, debugger)).isInstanceOf(CommitReply.class);
 
       try (FenceCacheClient client =
           cluster
@@ -70,8 +83,6 @@ class LostWriteRaceIT {
               .connectTimeout(TIMEOUT)
               .build()) {
         client.commitValue("later", VALUE);
-        // On a slow machine, the leader can step down before the follower replies.
-        assumeThat(reply).isInstanceOf(CommitReply.class);
         assertThat(client.get(KEY, ReadOptions.primary()).getValue())
             .as("acknowledged write")
             .isEqualTo(VALUE);
@@ -79,49 +90,109 @@ class LostWriteRaceIT {
     }
   }
 
-  /** No client is connected yet, so no probe adds an entry and the stalled one is the write. */
-  private static Message commitDuringElection(
-      LocalCluster cluster, AppendDebugger debugger, NettyRuntime runtime) throws Exception {
+  /**
+   * Returns the reply to the write, after replacing the leader. No client is connected yet, so no
+   * probe adds an entry and the stalled one is the write.
+   */
+  private static Message commitDuringElection(LocalCluster cluster, AppendDebugger debugger)
+      throws Exception {
     String leaderId = cluster.findLeader().orElseThrow();
     List<String> followerIds =
-        cluster.getNodeIds().stream().filter(id -> !id.equals(leaderId)).sorted().toList();
-    // Of two followers with equal logs, the one with the lower id campaigns.
+        cluster.getNodeIds().stream().filter(id -> !id.equals(leaderId)).toList();
     String candidateId = followerIds.getFirst();
     String voterId = followerIds.getLast();
-    var reply = new CompletableFuture<Message>();
-    Member leader = cluster.getConfig().toView().findMember(leaderId).orElseThrow();
-    PeerLink link =
-        runtime.call(
-            () -> new PeerLink(runtime, leader, (connection, message) -> reply.complete(message)));
-    assertThat(Polling.waitUntil(TIMEOUT, () -> runtime.call(link::isOpen))).isTrue();
     var transaction =
         new Transaction(
             new RequestId(1, 1), List.of(new Write(Key.of(KEY), VALUE, Write.ANY_VERSION)));
-
     debugger.setBreakpoint(voterId);
-    blockPeers(cluster, leaderId, Set.of(candidateId));
-    runtime.execute(() -> link.send(new CommitRequest(1, transaction)));
+    blockPeer(cluster, leaderId, candidateId);
+    blockPeer(cluster, candidateId, leaderId);
+
+    var commit =
+        new FutureTask<>(
+            () ->
+                callMember(
+                    cluster,
+                    "writer",
+                    Permission.COMMIT,
+                    leaderId,
+                    new CommitRequest(1, transaction)));
+    Thread.ofPlatform().start(commit);
     ThreadReference stalledAppend = debugger.waitForAppend(voterId, TIMEOUT).orElseThrow();
-    blockPeers(cluster, leaderId, Set.copyOf(followerIds));
+    startElection(cluster, candidateId, leaderId, voterId);
     // A second append could only come from a successor that has received the voter's vote.
-    var _ = debugger.waitForAppend(voterId, STALL_DURATION);
+    boolean candidateElected = debugger.waitForAppend(voterId, OBSERVATION_PERIOD).isPresent();
     stalledAppend.resume();
-    Message result = reply.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    Message reply = commit.get();
+
     debugger.detachNode(voterId);
     cluster.killNode(leaderId);
-    return result;
+    if (!candidateElected) {
+      waitUntil(() -> fetchTerm(cluster, voterId) >= fetchTerm(cluster, candidateId));
+      startElection(cluster, voterId, candidateId, candidateId);
+    }
+    return reply;
+  }
+
+  /** Makes a member campaign, as if {@code leaderId} transferred leadership to it. */
+  private static void startElection(
+      LocalCluster cluster, String id, String leaderId, String senderId) throws Exception {
+    long term = fetchTerm(cluster, id);
+    byte[] payload =
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(
+                RaftRpcRequestProto.newBuilder()
+                    .setRequestorId(RaftPeerId.valueOf(leaderId).toByteString())
+                    .setRaftGroupId(
+                        RaftGroupIdProto.newBuilder()
+                            .setId(RaftGroupId.valueOf(DataDirectory.GROUP_ID).toByteString())))
+            .setLeaderLastEntry(TermIndexProto.newBuilder().setTerm(term))
+            .build()
+            .toByteArray();
+    callMember(
+        cluster, senderId, Permission.NODE, id, new Request(1, Procedure.START_ELECTION, payload));
+    waitUntil(() -> fetchTerm(cluster, id) > term);
+  }
+
+  private static Message callMember(
+      LocalCluster cluster, String senderId, Permission permission, String id, Message request)
+      throws Exception {
+    Member member = cluster.getConfig().getMember(id).toMember();
+    var reply = new CompletableFuture<Message>();
+    TransportSettings settings =
+        cluster
+            .getDeployment()
+            .createTransportSettings(permission)
+            .withCodec(StoreCodec.createCodec());
+    try (var runtime = new NettyRuntime(senderId, settings)) {
+      PeerLink link =
+          runtime.call(
+              () -> new PeerLink(runtime, member, (_, message) -> reply.complete(message)));
+      waitUntil(() -> runtime.call(link::isOpen));
+      runtime.execute(() -> link.send(request));
+      return reply.get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    }
+  }
+
+  private static long fetchTerm(LocalCluster cluster, String id) {
+    return (long) cluster.fetchStatuses(TIMEOUT).get(id).getMetric("raft_term");
+  }
+
+  private static void waitUntil(BooleanSupplier condition) {
+    assertThat(Polling.waitUntil(TIMEOUT, condition)).isTrue();
   }
 
   private static LocalCluster createCluster(Path directory, AppendDebugger debugger) {
     ClusterConfig.Builder config =
         ClusterConfig.builder()
             .faultInjection(true)
+            .storeFailureTimeoutMs(FAILURE_TIMEOUT_MILLIS)
             .jvmOptions(Map.of(Role.PRIMARY_GROUP, List.of(debugger.getJvmOption())));
     return LocalCluster.create(
         directory.resolve("cluster"), new Topology(3, 0, 0, 0, 0), config, Lifetime.OWNED);
   }
 
-  private static void blockPeers(LocalCluster cluster, String id, Set<String> peerIds) {
-    cluster.setFaults(id, new InjectedFaults(peerIds, 0, 0, 0, InjectedFaults.UNTHROTTLED));
+  private static void blockPeer(LocalCluster cluster, String id, String peerId) {
+    cluster.setFaults(id, new InjectedFaults(Set.of(peerId), 0, 0, 0, InjectedFaults.UNTHROTTLED));
   }
 }

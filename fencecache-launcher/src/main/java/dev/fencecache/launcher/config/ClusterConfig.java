@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param storeHeap the maximum heap of each process of the built-in store, which holds every row
  * @param storeMinLog a primary group member takes no snapshot until its log has grown by this much;
  *     null for 30 s of writes, and at least 32 MiB
+ * @param storeFailureTimeoutMs a primary group member that is silent for this long is presumed to
+ *     have failed
  * @param authentication whether connections must present a credential
  * @param jvmOptions further JVM options by role; they follow and so override the built-in ones
  * @param postgres null if the database is the built-in store
@@ -47,6 +49,7 @@ public record ClusterConfig(
     int cacheThreads,
     ByteSize storeHeap,
     @Nullable ByteSize storeMinLog,
+    int storeFailureTimeoutMs,
     GatewayConfig gateway,
     boolean authentication,
     boolean tls,
@@ -68,6 +71,7 @@ public record ClusterConfig(
     if (storeMinLog != null) {
       Limits.checkRange("store_min_log", storeMinLog.byteCount(), 1L << 20, 1L << 43);
     }
+    Limits.checkRange("store_failure_timeout_ms", storeFailureTimeoutMs, 50, 60_000);
     for (String prefix : uncachedPrefixes) {
       Limits.checkRange(
           "uncached_prefixes entry length", prefix.getBytes(UTF_8).length, 1, Limits.MAX_KEY_BYTES);
@@ -221,6 +225,8 @@ public record ClusterConfig(
     @JsonSetter(nulls = Nulls.FAIL)
     private @Nullable ByteSize storeMinLog;
 
+    private int storeFailureTimeoutMs = 300;
+
     @JsonSetter(nulls = Nulls.FAIL)
     private GatewayConfig gateway = GatewayConfig.DEFAULTS;
 
@@ -282,6 +288,11 @@ public record ClusterConfig(
       return this;
     }
 
+    public Builder storeFailureTimeoutMs(int value) {
+      storeFailureTimeoutMs = value;
+      return this;
+    }
+
     /** The default is true if TLS is enabled or any member listens beyond loopback. */
     public Builder authentication(boolean value) {
       authentication = value;
@@ -332,6 +343,7 @@ public record ClusterConfig(
           cacheThreads,
           storeHeap,
           storeMinLog,
+          storeFailureTimeoutMs,
           gateway,
           Objects.requireNonNullElse(authentication, beyondLoopback || tlsEnabled),
           tlsEnabled,

@@ -9,6 +9,7 @@ import dev.fencecache.postgres.PostgresSettings;
 import dev.fencecache.store.StoreNode;
 import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.store.raft.RaftSettings;
+import java.time.Duration;
 
 /** Starts the server for a member's role. */
 final class RoleFactory {
@@ -74,7 +75,9 @@ final class RoleFactory {
             view,
             settings,
             RaftSettings.inDirectory(
-                environment.dataDirectory(), minLog == null ? null : minLog.byteCount()),
+                environment.dataDirectory(),
+                Duration.ofMillis(environment.getConfig().storeFailureTimeoutMs()),
+                minLog == null ? null : minLog.byteCount()),
             NodeMain::haltProcess);
   }
 }

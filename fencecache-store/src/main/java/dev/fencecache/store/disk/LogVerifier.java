@@ -29,7 +29,7 @@ final class LogVerifier {
   private LogVerifier() {}
 
   /**
-   * Checks that the log continues from {@code snapshotIndex}, and truncates a torn last entry.
+   * Checks that the log continues from {@code snapshotIndex}, and truncates what a crash left.
    * Returns the segments with later entries.
    */
   static List<VerifiedSegment> verifyLog(Path logDirectory, long snapshotIndex) throws IOException {
@@ -74,19 +74,19 @@ final class LogVerifier {
   private static int verifySegment(LogSegment segment, SegmentReader reader) throws IOException {
     reader.openSegment(segment.path(), Math.toIntExact(Files.size(segment.path())));
     int entryCount = 0;
-    while (reader.advanceEntry()) {
+    while (segment.startIndex() + entryCount <= segment.endIndex() && reader.advanceEntry()) {
       entryCount++;
     }
-    boolean hasInvalidTail = reader.hasUnreadData();
     if (segment.endIndex() != LogSegment.OPEN
-        && (hasInvalidTail || segment.startIndex() + entryCount != segment.endIndex() + 1)) {
+        && segment.startIndex() + entryCount <= segment.endIndex()) {
       throw new DamagedDataException(
           segment.path(), "no valid entry at offset=" + reader.getOffset());
     }
-    if (hasInvalidTail) {
-      // If the cause was not a crash, the result is an old disk, which the start-up gate covers.
+    if (reader.hasUnreadData()) {
+      // A crash can tear the open segment's last entry, or undo a truncation, which Ratis does not
+      // sync. With any other cause the result is an old disk, which the start-up gate covers.
       LOG.warn(
-          "Truncating {} at the invalid entry at offset={}", segment.path(), reader.getOffset());
+          "Truncating {} after its last entry at offset={}", segment.path(), reader.getOffset());
       try (FileChannel channel = FileChannel.open(segment.path(), StandardOpenOption.WRITE)) {
         channel.truncate(reader.getOffset()).force(true);
       }

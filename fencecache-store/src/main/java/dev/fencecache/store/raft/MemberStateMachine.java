@@ -94,7 +94,10 @@ final class MemberStateMachine extends BaseStateMachine {
     return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
-  /** Called on the log's thread, before it syncs the entries through {@code lastIndex}. */
+  /**
+   * Called on the log's thread, before it syncs the entries through {@code lastIndex}. Ratis
+   * flushes before it closes a segment, so these entries are all in the open one.
+   */
   @Override
   public CompletableFuture<Void> flush(long lastIndex) {
     try {

@@ -140,6 +140,8 @@ public final class RaftNode implements AutoCloseable {
     running = new Running(ratis, protocol);
     directory.deleteTemporaryFiles();
     directory.syncParentDirectories();
+    // The previous process may have created the open segment and not synced its name.
+    directory.syncLogDirectory();
     context
         .getMetrics()
         .registerGauge("raft_term", () -> (double) ratis.getInfo().getCurrentTerm());

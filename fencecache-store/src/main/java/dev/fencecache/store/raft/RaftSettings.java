@@ -29,14 +29,15 @@ public record RaftSettings(
   }
 
   /**
-   * Returns settings with the default timing.
+   * Returns settings with the default pace of snapshots.
    *
    * @param minLogBytes null for 30 s of writes, and at least 32 MiB
    */
-  public static RaftSettings inDirectory(Path directory, @Nullable Long minLogBytes) {
+  public static RaftSettings inDirectory(
+      Path directory, Duration failureTimeout, @Nullable Long minLogBytes) {
     return new RaftSettings(
         directory,
-        Duration.ofMillis(300),
+        failureTimeout,
         minLogBytes == null ? 32 * MIB : minLogBytes,
         minLogBytes == null ? Duration.ofSeconds(30) : Duration.ZERO,
         24 * MIB);

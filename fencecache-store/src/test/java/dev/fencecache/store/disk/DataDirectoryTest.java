@@ -7,6 +7,7 @@ import dev.fencecache.store.state.StoreState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,20 @@ class DataDirectoryTest {
 
     assertThat(recoverState().getPosition()).isEqualTo(4);
     assertThat(obsoleteSegment).doesNotExist();
+  }
+
+  @Test
+  void repeatsTruncationThatPowerLossUndid() throws IOException {
+    Path segment = TestFiles.findFile(root, "log_5-5");
+    byte[] expectedBytes = Files.readAllBytes(segment);
+    byte[] nextSegment = Files.readAllBytes(TestFiles.findFile(root, "log_inprogress_6"));
+    Files.write(
+        segment,
+        Arrays.copyOfRange(nextSegment, "RaftLog1".length(), nextSegment.length),
+        StandardOpenOption.APPEND);
+
+    assertThat(recoverState().getPosition()).isEqualTo(4);
+    assertThat(segment).hasBinaryContent(expectedBytes);
   }
 
   private StoreState recoverState() throws IOException {

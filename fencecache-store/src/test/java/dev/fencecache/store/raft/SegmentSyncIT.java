@@ -1,0 +1,74 @@
+package dev.fencecache.store.raft;
+
+import static dev.fencecache.store.Transactions.createPut;
+import static dev.fencecache.store.Transactions.createTransaction;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.store.RecordingCallback;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Stream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordedEvent;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks the order of the members' syncs, as the JVM's flight recorder reports them. */
+class SegmentSyncIT {
+  private static final int ENTRY_COUNT = 24;
+
+  @TempDir Path directory;
+
+  @Test
+  void syncsNameOfEachSegmentBeforeItsEntries() throws IOException {
+    List<Path> syncedPaths = recordSyncs();
+
+    var createdSegments = new HashSet<Path>();
+    var segmentsWithUnsyncedName = new HashSet<Path>();
+    for (Path path : syncedPaths) {
+      if (!path.getFileName().toString().startsWith("log_inprogress_")) {
+        segmentsWithUnsyncedName.removeIf(segment -> segment.getParent().equals(path));
+      } else if (createdSegments.add(path)) {
+        // The first sync of a segment covers only its header.
+        segmentsWithUnsyncedName.add(path);
+      } else {
+        assertThat(segmentsWithUnsyncedName).doesNotContain(path);
+      }
+    }
+    assertThat(createdSegments).hasSizeGreaterThanOrEqualTo(2 * ENTRY_COUNT - 2);
+  }
+
+  /** Commits a burst of entries that each fill a segment, so that whole segments are queued. */
+  private List<Path> recordSyncs() throws IOException {
+    List<Transaction> transactions =
+        Stream.generate(
+                () -> createTransaction(createPut("key", "x".repeat(Limits.MAX_VALUE_BYTES))))
+            .limit(ENTRY_COUNT)
+            .toList();
+    Path recordingFile = directory.resolve("syncs.jfr");
+    try (var recording = new Recording();
+        var group = new TestGroup(directory)) {
+      recording.enable("jdk.FileForce").withoutThreshold().withoutStackTrace();
+      recording.start();
+      group.startAll();
+      group.<Receipt>startCall(
+          group.waitForLeader(),
+          (database, _) ->
+              transactions.forEach(
+                  transaction -> database.commit(transaction, new RecordingCallback<>())));
+      transactions.forEach(group::commitTransaction);
+      recording.dump(recordingFile);
+    }
+    return RecordingFile.readAllEvents(recordingFile).stream()
+        .sorted(Comparator.comparing(RecordedEvent::getEndTime))
+        .map(event -> Path.of(event.getString("path")))
+        .toList();
+  }
+}
