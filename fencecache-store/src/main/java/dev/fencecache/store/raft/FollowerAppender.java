@@ -56,6 +56,7 @@ final class FollowerAppender extends LogAppenderBase {
   private final PeerChannel channel;
   private final Duration callTimeout;
   private final CatchUpPacer pacer;
+  private final StallLog stallLog;
   private final Metrics metrics;
   private final Deque<Call> calls = new ArrayDeque<>();
   private final Semaphore signals = new Semaphore(0);
@@ -71,11 +72,13 @@ final class FollowerAppender extends LogAppenderBase {
       PeerChannel channel,
       Duration callTimeout,
       CatchUpPacer pacer,
+      StallLog stallLog,
       Metrics metrics) {
     super(server, leaderState, follower);
     this.channel = channel;
     this.callTimeout = callTimeout;
     this.pacer = pacer;
+    this.stallLog = stallLog;
     this.metrics = metrics;
   }
 
@@ -206,6 +209,7 @@ final class FollowerAppender extends LogAppenderBase {
     CompletableFuture<byte[]> reply =
         channel.startCall(Procedure.APPEND_ENTRIES, request.toByteArray(), callTimeout);
     calls.addLast(new Call(request, reply, startIndex + entries.size()));
+    stallLog.recordStage(StallLog.Stage.SENT, startIndex + entries.size() - 1);
     var _ = reply.whenComplete((payload, error) -> notifyLogAppender());
   }
 
@@ -256,6 +260,7 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private void recordMatch(long index) {
+    stallLog.recordStage(StallLog.Stage.ACKNOWLEDGED, index);
     getFollower().updateMatchIndex(index);
     getFollower().updateNextIndex(index + 1);
     getLeaderState().onFollowerSuccessAppendEntries(getFollower());

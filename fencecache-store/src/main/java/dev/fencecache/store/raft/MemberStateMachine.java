@@ -41,6 +41,7 @@ final class MemberStateMachine extends BaseStateMachine {
   private final SnapshotStorage storage;
   private final LogCompactor compactor;
   private final BackgroundTasks tasks;
+  private final StallLog stallLog;
   private final Listener listener;
   private final Semaphore taskPermits = new Semaphore(MAX_QUEUED_TASK_COUNT);
 
@@ -51,6 +52,7 @@ final class MemberStateMachine extends BaseStateMachine {
       DataDirectory directory,
       long replayedBytes,
       BackgroundTasks tasks,
+      StallLog stallLog,
       Listener listener)
       throws IOException {
     this.context = context;
@@ -59,6 +61,7 @@ final class MemberStateMachine extends BaseStateMachine {
     this.storage = new SnapshotStorage(directory);
     this.compactor = new LogCompactor(context, settings, directory, storage, tasks, replayedBytes);
     this.tasks = tasks;
+    this.stallLog = stallLog;
     this.listener = listener;
   }
 
@@ -84,10 +87,12 @@ final class MemberStateMachine extends BaseStateMachine {
     LogEntryProto proto = transaction.getLogEntry();
     byte[] bytes = proto.getStateMachineLogEntry().getLogData().toByteArray();
     RaftServer.Division division = getDivision();
+    stallLog.recordStage(StallLog.Stage.COMMITTED, proto.getIndex());
     runOnEventLoop(
         () -> {
           member.applyEntry(new LogEntry(bytes));
           compactor.recordEntry(proto, member, division);
+          stallLog.finishTrace(proto.getIndex());
         });
     listener.onCommit();
     updateLastAppliedTermIndex(proto.getTerm(), proto.getIndex());
@@ -100,6 +105,7 @@ final class MemberStateMachine extends BaseStateMachine {
    */
   @Override
   public CompletableFuture<Void> flush(long lastIndex) {
+    stallLog.recordStage(StallLog.Stage.SYNC_STARTED, lastIndex);
     try {
       for (long index = getDivision().getRaftLog().getFlushIndex() + 1;
           index <= lastIndex;

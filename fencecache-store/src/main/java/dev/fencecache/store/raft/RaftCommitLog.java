@@ -11,21 +11,23 @@ import java.util.concurrent.BlockingQueue;
 final class RaftCommitLog implements CommitLog {
   private static final int MAX_QUEUED_ENTRY_COUNT = 16;
 
-  private record Submission(LogEntry entry, Runnable failureHandler) {}
+  private record Submission(LogEntry entry, Runnable failureHandler, long proposedAtNanos) {}
 
   private final NodeContext context;
   private final CatchUpPacer pacer;
+  private final StallLog stallLog;
   private final BlockingQueue<Submission> submissions =
       new ArrayBlockingQueue<>(MAX_QUEUED_ENTRY_COUNT);
 
-  RaftCommitLog(NodeContext context, CatchUpPacer pacer) {
+  RaftCommitLog(NodeContext context, CatchUpPacer pacer, StallLog stallLog) {
     this.context = context;
     this.pacer = pacer;
+    this.stallLog = stallLog;
   }
 
   @Override
   public void appendEntry(LogEntry entry, Runnable failureHandler) {
-    if (!submissions.offer(new Submission(entry, failureHandler))) {
+    if (!submissions.offer(new Submission(entry, failureHandler, context.getClock().readNanos()))) {
       context.execute(failureHandler);
     }
   }
@@ -36,7 +38,8 @@ final class RaftCommitLog implements CommitLog {
       Submission submission = submissions.take();
       Runnable failureHandler = submission.failureHandler;
       int byteCount = submission.entry.bytes().length;
-      long submittedAtNanos = context.getClock().readNanos();
+      long proposedAtNanos = submission.proposedAtNanos;
+      stallLog.startTrace(ratis.getLog().getNextIndex(), proposedAtNanos);
       var _ =
           ratis
               .submitEntry(submission.entry)
@@ -46,7 +49,7 @@ final class RaftCommitLog implements CommitLog {
                       context.execute(failureHandler);
                     } else {
                       pacer.recordCommit(
-                          byteCount, context.getClock().readNanos() - submittedAtNanos);
+                          byteCount, context.getClock().readNanos() - proposedAtNanos);
                     }
                   });
     }

@@ -45,12 +45,14 @@ public final class RaftNode implements AutoCloseable {
   private final BackgroundTasks tasks;
   private final GroupPeers peers;
   private final StartupGate gate = new StartupGate();
+  private final StallLog stallLog;
   private final RaftCommitLog commitLog;
   private final GroupMember member;
   private final RaftRequestHandler requestHandler;
   private final FailoverAgent failoverAgent;
   private final TransportRpc rpc;
   private final Timer heartbeatTimer;
+  private long heartbeatDueAtNanos;
   private volatile @Nullable Running running;
 
   /**
@@ -75,16 +77,15 @@ public final class RaftNode implements AutoCloseable {
     tasks = new BackgroundTasks(fatalErrorHandler);
     peers = GroupPeers.connect(context, view, this::updateRole);
     var pacer = new CatchUpPacer(context.getClock());
-    commitLog = new RaftCommitLog(context, pacer);
+    stallLog = new StallLog(context.getClock(), context.getMetrics());
+    commitLog = new RaftCommitLog(context, pacer, stallLog);
     member = new GroupMember(context, storeSettings, commitLog);
-    requestHandler = new RaftRequestHandler(context, peers);
+    requestHandler = new RaftRequestHandler(context, peers, stallLog);
     failoverAgent = new FailoverAgent(context, peers, settings);
-    rpc = new TransportRpc(peers, gate, directory, settings, pacer, context.getMetrics());
+    rpc = new TransportRpc(peers, gate, directory, settings, pacer, stallLog, context.getMetrics());
     context.getMetrics().registerGauge("raft_startup_gate_open", () -> gate.isOpen() ? 1 : 0);
-    heartbeatTimer =
-        context.scheduleRepeating(
-            settings.failureTimeout().toNanos() / PeerChannel.HEARTBEATS_PER_FAILURE_TIMEOUT,
-            this::sendHeartbeats);
+    heartbeatDueAtNanos = context.getClock().readNanos() + getHeartbeatIntervalNanos();
+    heartbeatTimer = context.scheduleRepeating(getHeartbeatIntervalNanos(), this::sendHeartbeats);
     // The entries that Ratis applies refill the backlog, so that replicas need no new copy.
     tasks.startTask(() -> startServing(recoverMember(storeSettings.backlogBytes() / 2)));
   }
@@ -179,6 +180,7 @@ public final class RaftNode implements AutoCloseable {
             directory,
             plan.getReplayedBytes(),
             tasks,
+            stallLog,
             new RatisListener());
     stateMachine.getStateMachineStorage().setReplayedIndex(plan.findLastReplayedIndex());
     var ratis =
@@ -201,7 +203,13 @@ public final class RaftNode implements AutoCloseable {
     }
   }
 
+  private long getHeartbeatIntervalNanos() {
+    return settings.failureTimeout().toNanos() / PeerChannel.HEARTBEATS_PER_FAILURE_TIMEOUT;
+  }
+
   private void sendHeartbeats() {
+    stallLog.checkDuration("event_loop", heartbeatDueAtNanos);
+    heartbeatDueAtNanos = context.getClock().readNanos() + getHeartbeatIntervalNanos();
     if (!tasks.isStopping()) {
       peers.channels().forEach(PeerChannel::sendHeartbeat);
     }

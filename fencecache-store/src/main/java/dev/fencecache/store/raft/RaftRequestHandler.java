@@ -22,12 +22,14 @@ final class RaftRequestHandler implements ConnectionHandler {
 
   private final NodeContext context;
   private final GroupPeers peers;
+  private final StallLog stallLog;
   private final BlockingQueue<Call> calls = new ArrayBlockingQueue<>(MAX_QUEUED_CALL_COUNT);
   private volatile boolean serving;
 
-  RaftRequestHandler(NodeContext context, GroupPeers peers) {
+  RaftRequestHandler(NodeContext context, GroupPeers peers, StallLog stallLog) {
     this.context = context;
     this.peers = peers;
+    this.stallLog = stallLog;
   }
 
   @Override
@@ -62,10 +64,13 @@ final class RaftRequestHandler implements ConnectionHandler {
 
   private Message handleRequest(GuardedProtocol protocol, Request request)
       throws IOException, InterruptedException {
+    long startedAtNanos = context.getClock().readNanos();
     try {
       return new Reply(request.callId(), protocol.handleRequest(request));
     } catch (CallRefusedException e) {
       return createRefusal(request, e.toString());
+    } finally {
+      stallLog.checkDuration("follower_call", startedAtNanos);
     }
   }
 

@@ -40,6 +40,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   private final StartupGate gate;
   private final DataDirectory directory;
   private final CatchUpPacer pacer;
+  private final StallLog stallLog;
   private final Metrics metrics;
   private final Duration callTimeout;
   private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
@@ -50,6 +51,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
       DataDirectory directory,
       RaftSettings settings,
       CatchUpPacer pacer,
+      StallLog stallLog,
       Metrics metrics) {
     this.peers = peers;
     this.gate = gate;
@@ -57,6 +59,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     this.metrics = metrics;
     this.callTimeout = settings.getCallTimeout();
     this.pacer = pacer;
+    this.stallLog = stallLog;
   }
 
   /**
@@ -103,7 +106,8 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
       RaftServer.Division server, LeaderState state, FollowerInfo follower) {
     PeerChannel channel = peers.findChannel(follower.getId().toString()).orElseThrow();
     var appender =
-        new FollowerAppender(server, state, follower, channel, callTimeout, pacer, metrics);
+        new FollowerAppender(
+            server, state, follower, channel, callTimeout, pacer, stallLog, metrics);
     appenders.put(follower.getId(), appender);
     return appender;
   }
