@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
 public record SnapshotFile(Path path, long term, long index) {
   private static final Pattern NAME_PATTERN = Pattern.compile("snapshot-(\\d{1,18})-(\\d{1,18})");
 
+  private static final int SYNC_INTERVAL_BYTES = 512 * 1024;
+
   /** Supplies the blocks of a {@link Snapshot}, and can pace or abort the writing. */
   public interface BlockSource {
     /** Returns the block that follows {@code writtenBytes}, or null after the last one. */
@@ -51,8 +53,8 @@ public record SnapshotFile(Path path, long term, long index) {
   }
 
   /**
-   * Writes this file's content to {@code temporaryPath}. Each block is synced, because one large
-   * sync at the end would delay the log's syncs.
+   * Writes this file's content to {@code temporaryPath}. It syncs often, because one large sync at
+   * the end would delay the log's syncs.
    */
   public void writeTo(Path temporaryPath, BlockSource source)
       throws IOException, InterruptedException {
@@ -63,6 +65,7 @@ public record SnapshotFile(Path path, long term, long index) {
             StandardOpenOption.TRUNCATE_EXISTING,
             StandardOpenOption.WRITE)) {
       var checksum = new CRC32C();
+      long syncedBytes = 0;
       for (byte[] block = encodeName();
           block != null;
           block = source.readBlock(channel.position())) {
@@ -72,8 +75,12 @@ public record SnapshotFile(Path path, long term, long index) {
         while (trailer.hasRemaining()) {
           channel.write(frame);
         }
-        channel.force(false);
+        if (channel.position() - syncedBytes >= SYNC_INTERVAL_BYTES) {
+          channel.force(false);
+          syncedBytes = channel.position();
+        }
       }
+      channel.force(false);
     }
   }
 

@@ -5,14 +5,16 @@ import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.database.Callback;
+import dev.fencecache.store.state.LogEntry;
 import dev.fencecache.store.state.StoreState.Committed;
 import dev.fencecache.store.state.StoreState.Duplicate;
 import dev.fencecache.store.state.StoreState.Outcome;
 import dev.fencecache.store.state.StoreState.Rejected;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The commits and probes that share one log entry. */
+/** Commits and probes that are submitted together. Once submitted, they share one log entry. */
 final class Proposal {
   final long id;
   final long createdAtNanos;
@@ -21,9 +23,34 @@ final class Proposal {
   final List<Callback<LogPosition>> probeCallbacks = new ArrayList<>();
   int byteCount;
 
+  /** Whether this proposal was split off another, which follows it in the log. */
+  boolean partial;
+
   Proposal(long id, long createdAtNanos) {
     this.id = id;
     this.createdAtNanos = createdAtNanos;
+  }
+
+  /**
+   * Moves the probes, and the leading transactions that fit in one entry, to a new proposal.
+   * Returns null if all of them fit.
+   */
+  @Nullable Proposal splitOffPrefix(long prefixId) {
+    if (byteCount <= LogEntry.TARGET_BYTES || transactions.size() == 1) {
+      return null;
+    }
+    var prefix = new Proposal(prefixId, createdAtNanos);
+    prefix.partial = true;
+    int count = 0;
+    do {
+      prefix.byteCount += LogEntry.computeSize(transactions.get(count++));
+    } while (prefix.byteCount + LogEntry.computeSize(transactions.get(count))
+        <= LogEntry.TARGET_BYTES);
+    byteCount -= prefix.byteCount;
+    moveElements(transactions.subList(0, count), prefix.transactions);
+    moveElements(commitCallbacks.subList(0, count), prefix.commitCallbacks);
+    moveElements(probeCallbacks, prefix.probeCallbacks);
+    return prefix;
   }
 
   /** Answers every caller, given the position that the entry's last transaction reached. */
@@ -42,5 +69,10 @@ final class Proposal {
   void failCalls(RequestError commitError, RequestError probeError) {
     probeCallbacks.forEach(callback -> callback.onFailure(probeError));
     commitCallbacks.forEach(callback -> callback.onFailure(commitError));
+  }
+
+  private static <T> void moveElements(List<T> source, List<T> target) {
+    target.addAll(source);
+    source.clear();
   }
 }

@@ -39,6 +39,7 @@ final class ProposalQueue {
   private final Consumer<Proposal> submitter;
   private final ArrayDeque<Proposal> queued = new ArrayDeque<>();
   private final List<Proposal> submitted = new ArrayList<>();
+  private int submittedCount;
   private long queuedBytes;
   private int queuedCommitCount;
   private long nextId;
@@ -94,6 +95,7 @@ final class ProposalQueue {
     for (int i = 0; i < submitted.size(); i++) {
       if (submitted.get(i).id == id) {
         Proposal proposal = submitted.remove(i);
+        submittedCount -= proposal.partial ? 0 : 1;
         scheduleSubmit();
         return proposal;
       }
@@ -108,6 +110,7 @@ final class ProposalQueue {
     var submittedProposals = List.copyOf(submitted);
     var queuedProposals = List.copyOf(queued);
     submitted.clear();
+    submittedCount = 0;
     queued.clear();
     queuedBytes = 0;
     queuedCommitCount = 0;
@@ -134,13 +137,13 @@ final class ProposalQueue {
    * sync, so the wait grows with their number.
    */
   private boolean canSubmit() {
-    if (queued.isEmpty() || submitted.size() >= MAX_SUBMITTED_COUNT) {
+    if (queued.isEmpty() || submittedCount >= MAX_SUBMITTED_COUNT) {
       return false;
     }
     return submitted.isEmpty()
         || isFirstProposalFull()
         || computeWaitNanos()
-            >= settings.groupCommitWindow().toNanos() * Math.max(2, submitted.size()) / 2;
+            >= settings.groupCommitWindow().toNanos() * Math.max(2, submittedCount) / 2;
   }
 
   private long computeWaitNanos() {
@@ -181,10 +184,18 @@ final class ProposalQueue {
     Proposal proposal = queued.removeFirst();
     queuedBytes -= proposal.byteCount;
     queuedCommitCount -= proposal.transactions.size();
-    submitted.add(proposal);
+    submittedCount++;
     nextSubmitAtNanos = context.getClock().readNanos() + computeWindowNanos(proposal);
-    submitter.accept(proposal);
+    for (Proposal prefix; (prefix = proposal.splitOffPrefix(nextId++)) != null; ) {
+      submitEntry(prefix);
+    }
+    submitEntry(proposal);
     scheduleSubmit();
+  }
+
+  private void submitEntry(Proposal proposal) {
+    submitted.add(proposal);
+    submitter.accept(proposal);
   }
 
   /**

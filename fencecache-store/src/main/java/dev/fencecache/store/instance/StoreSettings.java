@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param outboxRetention how long outbox records, request ids and tombstones are kept
  * @param maxOutboxBytes shortens the retention once the outbox records reach this size
  * @param groupCommitWindow the longest interval between log entries while commits wait
- * @param batchBytes the target size of a log entry, a replication message and a snapshot block
+ * @param batchBytes the target size of a group commit and of a replication message
  * @param maxQueuedBytes commits are refused while this many bytes wait for the log
  * @param backlogBytes how many bytes of recent entries a group member keeps for replicas
  * @param replicaBufferBytes how many bytes of entries a replica fetches ahead of applying them

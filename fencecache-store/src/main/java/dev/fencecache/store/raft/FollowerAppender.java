@@ -2,6 +2,7 @@ package dev.fencecache.store.raft;
 
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
+import dev.fencecache.store.state.LogEntry;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -41,14 +42,14 @@ import org.slf4j.LoggerFactory;
  */
 final class FollowerAppender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
-  private static final int REQUEST_BYTES = 1536 * 1024;
-  private static final int MAX_CALL_COUNT = 8;
-  private static final int MAX_CATCH_UP_CALL_COUNT = 3;
+  private static final int MAX_CALL_COUNT = 48;
+  private static final int MAX_BYTES_IN_FLIGHT = 12_000_000;
+  private static final int MAX_CATCH_UP_BYTES_IN_FLIGHT = 3_000_000;
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
   private static final Duration PACING_INTERVAL = Duration.ofMillis(5);
 
   /** A follower that lacks more committed entries is catching up, and yields to commits. */
-  private static final int MAX_LAG_ENTRY_COUNT = 16;
+  private static final int MAX_LAG_ENTRY_COUNT = 48;
 
   private record Call(
       AppendEntriesRequestProto request, CompletableFuture<byte[]> reply, long nextIndex) {}
@@ -144,8 +145,18 @@ final class FollowerAppender extends LogAppenderBase {
           || announcedCommitIndex < getRaftLog().getLastCommittedIndex();
     }
     return synchronizedWithFollower
-        && calls.size() < (isCatchingUp() ? MAX_CATCH_UP_CALL_COUNT : MAX_CALL_COUNT)
+        && calls.size() < MAX_CALL_COUNT
+        && countBytesInFlight()
+            < (isCatchingUp() ? MAX_CATCH_UP_BYTES_IN_FLIGHT : MAX_BYTES_IN_FLIGHT)
         && getNextIndexToSend() < getRaftLog().getNextIndex();
+  }
+
+  private long countBytesInFlight() {
+    long byteCount = 0;
+    for (Call call : calls) {
+      byteCount += call.request.getSerializedSize();
+    }
+    return byteCount;
   }
 
   private boolean isCatchingUp() {
@@ -183,7 +194,7 @@ final class FollowerAppender extends LogAppenderBase {
         throw new IOException("log index=" + index + " was purged");
       }
       byteCount += entry.getSerializedSize();
-      if (byteCount > REQUEST_BYTES && !entries.isEmpty()) {
+      if (byteCount > LogEntry.TARGET_BYTES && !entries.isEmpty()) {
         break;
       }
       entries.add(entry);

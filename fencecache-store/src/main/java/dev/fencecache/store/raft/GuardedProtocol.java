@@ -5,6 +5,7 @@ import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.raft.RaftMessage.Request;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Objects;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -16,9 +17,8 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
-import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes the calls of other members to Ratis, with the checks that Ratis lacks.
@@ -56,13 +56,18 @@ final class GuardedProtocol {
     return leaderCommitIndex;
   }
 
-  /** Returns the payload of the reply, or throws if the call is refused. */
-  synchronized byte[] handleRequest(Request request) throws IOException, InterruptedException {
+  /**
+   * Returns the payload of the reply, or throws if the call is refused.
+   *
+   * @param append replaces the payload of {@code request} if that is an append
+   */
+  synchronized byte[] handleRequest(Request request, @Nullable AppendEntriesRequestProto append)
+      throws IOException, InterruptedException {
     byte[] payload = request.payload();
     return switch (request.procedure()) {
       case GET_STATUS -> getStatus().encode();
       case REQUEST_VOTE -> requestVote(RequestVoteRequestProto.parseFrom(payload)).toByteArray();
-      case APPEND_ENTRIES -> appendEntries(parseAppendRequest(payload)).toByteArray();
+      case APPEND_ENTRIES -> appendEntries(Objects.requireNonNull(append)).toByteArray();
       case INSTALL_SNAPSHOT ->
           installSnapshot(InstallSnapshotRequestProto.parseFrom(payload)).toByteArray();
       case START_ELECTION ->
@@ -73,13 +78,6 @@ final class GuardedProtocol {
   /** Makes this member a candidate, once no append is in progress. */
   synchronized boolean replaceLeader(String leaderId) throws IOException {
     return startElection(ratis.createElectionRequest(leaderId)).getServerReply().getSuccess();
-  }
-
-  /** Parses without copying the entries, which then share the array {@code payload}. */
-  private static AppendEntriesRequestProto parseAppendRequest(byte[] payload) throws IOException {
-    CodedInputStream input = UnsafeByteOperations.unsafeWrap(payload).newCodedInput();
-    input.enableAliasing(true);
-    return AppendEntriesRequestProto.parseFrom(input);
   }
 
   private MemberStatus getStatus() throws IOException, InterruptedException {

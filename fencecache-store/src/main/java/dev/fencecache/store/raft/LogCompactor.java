@@ -6,6 +6,7 @@ import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.LogSegment;
 import dev.fencecache.store.disk.SnapshotFile;
 import dev.fencecache.store.group.GroupMember;
+import dev.fencecache.store.state.LogEntry;
 import dev.fencecache.store.state.Snapshot;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -34,7 +35,7 @@ import org.slf4j.LoggerFactory;
  */
 final class LogCompactor {
   private static final Logger LOG = LoggerFactory.getLogger(LogCompactor.class);
-  private static final int BLOCK_BYTES = 512 * 1024;
+
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
   private static final long LOG_RESERVE_BYTES = 128 * 1024 * 1024;
   private static final Duration THROTTLE_INTERVAL = Duration.ofMillis(2);
@@ -145,7 +146,8 @@ final class LogCompactor {
 
   private byte @Nullable [] readBlock(Snapshot snapshot) throws InterruptedException {
     try {
-      return CompletableFuture.supplyAsync(() -> snapshot.readBlock(BLOCK_BYTES), context::execute)
+      return CompletableFuture.supplyAsync(
+              () -> snapshot.readBlock(LogEntry.TARGET_BYTES), context::execute)
           .get();
     } catch (ExecutionException e) {
       throw new IllegalStateException("cannot read the snapshot", e);

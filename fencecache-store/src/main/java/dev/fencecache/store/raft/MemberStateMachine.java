@@ -26,7 +26,7 @@ import org.apache.ratis.util.LifeCycle;
 /** Hands committed entries and installed snapshots from the threads of Ratis to the event loop. */
 final class MemberStateMachine extends BaseStateMachine {
   /** Bounds the memory and the duration of one event loop iteration during a replay. */
-  private static final int MAX_QUEUED_TASK_COUNT = 8;
+  private static final int MAX_QUEUED_TASK_COUNT = 16;
 
   /** Receives events on the threads of Ratis, and must not block. */
   interface Listener {

@@ -9,7 +9,7 @@ import java.util.concurrent.BlockingQueue;
 
 /** Takes entries from the event loop to a thread that may block in Ratis. */
 final class RaftCommitLog implements CommitLog {
-  private static final int MAX_QUEUED_ENTRY_COUNT = 16;
+  private static final int MAX_QUEUED_ENTRY_COUNT = 128;
 
   private record Submission(LogEntry entry, Runnable failureHandler, long proposedAtNanos) {}
 

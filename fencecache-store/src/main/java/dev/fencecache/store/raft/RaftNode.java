@@ -34,7 +34,7 @@ public final class RaftNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
 
   /** A follower that is further behind is catching up, and replicas use another member. */
-  private static final int MAX_FOLLOWER_LAG_ENTRY_COUNT = 50;
+  private static final int MAX_FOLLOWER_LAG_ENTRY_COUNT = 100;
 
   private record Running(RatisMember ratis, GuardedProtocol protocol) {}
 

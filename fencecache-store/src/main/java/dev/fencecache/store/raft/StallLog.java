@@ -17,7 +17,7 @@ final class StallLog {
   private static final Logger LOG = LoggerFactory.getLogger(StallLog.class);
   private static final long MIN_STALL_MILLIS = 60;
   private static final long MIN_LOG_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final int MAX_TRACE_COUNT = 16;
+  private static final int MAX_TRACE_COUNT = 64;
 
   /** The steps of an entry on the leader. The sync and the replication run in parallel. */
   enum Stage {

@@ -205,9 +205,10 @@ public final class Replica extends StoreInstance {
     if ((copy != null && !copy.loader.canReplayEntries()) || applyScheduled || updates.isEmpty()) {
       return;
     }
+    long startedAtNanos = context.getClock().readNanos();
+    long firstCommittedAtNanos = updates.element().committedAtNanos;
     long cutoffNanos =
-        context.getClock().readNanos()
-            - Duration.ofMillis(context.getFaults().replicaLagMillis()).toNanos();
+        startedAtNanos - Duration.ofMillis(context.getFaults().replicaLagMillis()).toNanos();
     long appliedBytes = 0;
     while (!updates.isEmpty()
         && updates.element().committedAtNanos - cutoffNanos <= 0
@@ -218,8 +219,15 @@ public final class Replica extends StoreInstance {
     }
     bufferedBytes -= appliedBytes;
     if (!updates.isEmpty()) {
+      long nextCommittedAtNanos = updates.element().committedAtNanos;
+      // A backlog gets a third of the processor, provided that it then still drains fast.
+      long pauseNanos =
+          Math.min(
+              2 * (context.getClock().readNanos() - startedAtNanos),
+              (nextCommittedAtNanos - firstCommittedAtNanos) / 8);
       scheduleUpdates(
-          Math.clamp(updates.element().committedAtNanos - cutoffNanos, 1, LAG_RECHECK_NANOS));
+          Math.clamp(
+              Math.max(pauseNanos, nextCommittedAtNanos - cutoffNanos), 1, LAG_RECHECK_NANOS));
     }
     if (copy == null) {
       publishState(Mode.REPLICA, null);

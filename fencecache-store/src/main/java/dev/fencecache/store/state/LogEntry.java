@@ -43,6 +43,12 @@ public record LogEntry(byte[] bytes) {
           + Limits.MAX_TRANSACTION_ROW_COUNT * WRITE_HEADER_BYTES
           + Limits.MAX_TRANSACTION_BYTES;
 
+  /**
+   * The size up to which transactions share an entry, and records a block of a snapshot file. ZGC
+   * puts arrays over 256 KiB on 32 MiB pages, and committing one can take over 100 ms.
+   */
+  public static final int TARGET_BYTES = 240_000;
+
   /** A transaction whose request id, followed by its digest, is at {@code requestOffset}. */
   public record EncodedTransaction(int requestOffset, EncodedWrite[] writes) {}
 

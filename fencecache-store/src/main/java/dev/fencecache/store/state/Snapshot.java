@@ -23,6 +23,8 @@ public final class Snapshot implements AutoCloseable {
   static final byte END = 4;
   static final int RECORD_HEADER_BYTES = 5;
 
+  private static final int SMALL_BUFFER_BYTES = LogEntry.TARGET_BYTES + 20_000;
+
   private final SnapshotHeader header;
   private final RowTable.View rows;
 
@@ -108,7 +110,7 @@ public final class Snapshot implements AutoCloseable {
   private void appendRecord(byte type, byte[] source, int offset, int length) {
     int end = blockLength + RECORD_HEADER_BYTES + length;
     if (end > buffer.length) {
-      buffer = Arrays.copyOf(buffer, end * 2);
+      buffer = Arrays.copyOf(buffer, end <= SMALL_BUFFER_BYTES ? SMALL_BUFFER_BYTES : end * 2);
     }
     buffer[blockLength] = type;
     Bytes.putInt(buffer, blockLength + 1, length);

@@ -250,6 +250,34 @@ class GroupMemberTest {
     assertThat(uncommittedEntries).hasSize(2);
   }
 
+  @Test
+  void splitsLargeGroupCommitIntoEntriesAndAnswersEachCallOnce() {
+    var largeMember =
+        new GroupMember(
+            process,
+            StoreSettings.withReadCapacity(100),
+            (entry, _) -> uncommittedEntries.add(entry));
+    largeMember.setRole(Mode.PRIMARY, "primary-1");
+    network.runFor(WINDOW);
+    largeMember.applyEntry(uncommittedEntries.remove());
+    var commits = new ArrayList<RecordingCallback<Receipt>>();
+    for (int valueBytes : List.of(100_000, 100_000, 100_000, 300_000, 10, 10)) {
+      Write write = createPut("key", "x".repeat(valueBytes));
+      commits.add(recordCall(callback -> largeMember.commit(createTransaction(write), callback)));
+    }
+    RecordingCallback<LogPosition> probe = recordCall(largeMember::probe);
+    network.runFor(WINDOW);
+
+    assertThat(uncommittedEntries)
+        .map(entry -> entry.decodeTransactions().size())
+        .containsExactly(2, 1, 1, 2);
+    uncommittedEntries.forEach(largeMember::applyEntry);
+    assertThat(commits)
+        .map(commit -> commit.getResult().position())
+        .containsExactly(1L, 2L, 3L, 4L, 5L, 6L);
+    assertThat(probe.getResult().position()).isEqualTo(2);
+  }
+
   private void commitEntries() {
     network.runFor(WINDOW);
     while (!uncommittedEntries.isEmpty()) {
