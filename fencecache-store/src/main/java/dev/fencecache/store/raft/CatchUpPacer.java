@@ -4,32 +4,44 @@ import dev.fencecache.core.runtime.Clock;
 import java.time.Duration;
 
 /**
- * Limits what a leader sends to a follower that is catching up, while that could be delaying
- * commits. The limit stays above the log's growth, so the follower does catch up. When nothing
- * commits, the group may be waiting for this follower, and there is no limit. Thread-safe.
+ * Limits what a leader sends to a follower that is catching up. The limit is the log's growth plus
+ * a rate that rises while commits are fast and halves when they are slow, so the follower does
+ * catch up. When nothing commits, the group may be waiting for this follower, and there is no
+ * limit. Thread-safe.
  */
 final class CatchUpPacer {
-  private static final long SLOW_COMMIT_NANOS = Duration.ofMillis(30).toNanos();
-  private static final long LIMIT_DURATION_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long SLOW_COMMIT_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long LIMIT_DURATION_NANOS = Duration.ofMillis(200).toNanos();
+  private static final long DECREASE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
   private static final double BYTES_PER_COMMITTED_BYTE = 1.1;
-  private static final int EXTRA_BYTES_PER_SECOND = 6_000_000;
-  private static final int BURST_BYTES = 500_000;
+  private static final int MIN_EXTRA_BYTES_PER_SECOND = 2_000_000;
+  private static final int MAX_EXTRA_BYTES_PER_SECOND = 1_000_000_000;
+  private static final double DOUBLING_SECONDS = 0.4;
+  private static final double BURST_SECONDS = 0.01;
+  private static final int MIN_BURST_BYTES = 500_000;
 
   private final Clock clock;
   private long limitedUntilNanos;
   private long refilledAtNanos;
+  private long adjustableAtNanos;
+  private double extraBytesPerSecond = MIN_EXTRA_BYTES_PER_SECOND;
   private double allowanceBytes;
 
   CatchUpPacer(Clock clock) {
     this.clock = clock;
     this.refilledAtNanos = clock.readNanos();
     this.limitedUntilNanos = refilledAtNanos;
+    this.adjustableAtNanos = refilledAtNanos;
   }
 
   synchronized void recordCommit(int byteCount, long latencyNanos) {
-    allowanceBytes += BYTES_PER_COMMITTED_BYTE * byteCount;
-    if (latencyNanos > SLOW_COMMIT_NANOS) {
-      limitedUntilNanos = clock.readNanos() + LIMIT_DURATION_NANOS;
+    long nowNanos = clock.readNanos();
+    allowanceBytes =
+        Math.min(allowanceBytes, computeBurstBytes()) + BYTES_PER_COMMITTED_BYTE * byteCount;
+    limitedUntilNanos = nowNanos + LIMIT_DURATION_NANOS;
+    if (latencyNanos > SLOW_COMMIT_NANOS && nowNanos - adjustableAtNanos >= 0) {
+      extraBytesPerSecond = Math.max(MIN_EXTRA_BYTES_PER_SECOND, extraBytesPerSecond / 2);
+      adjustableAtNanos = nowNanos + DECREASE_INTERVAL_NANOS;
     }
   }
 
@@ -39,10 +51,25 @@ final class CatchUpPacer {
 
   synchronized boolean canSend() {
     long nowNanos = clock.readNanos();
-    double extraBytes = (double) (nowNanos - refilledAtNanos) / 1e9 * EXTRA_BYTES_PER_SECOND;
+    double elapsedSeconds =
+        (double) Math.min(nowNanos - refilledAtNanos, LIMIT_DURATION_NANOS) / 1e9;
     refilledAtNanos = nowNanos;
-    allowanceBytes =
-        nowNanos - limitedUntilNanos >= 0 ? 0 : Math.min(BURST_BYTES, allowanceBytes + extraBytes);
+    if (nowNanos - limitedUntilNanos >= 0) {
+      allowanceBytes = 0;
+    } else if (allowanceBytes < computeBurstBytes()) {
+      allowanceBytes =
+          Math.min(computeBurstBytes(), allowanceBytes + elapsedSeconds * extraBytesPerSecond);
+    }
+    if (allowanceBytes < 0 && nowNanos - adjustableAtNanos >= 0) {
+      extraBytesPerSecond =
+          Math.min(
+              MAX_EXTRA_BYTES_PER_SECOND,
+              extraBytesPerSecond * Math.pow(2, elapsedSeconds / DOUBLING_SECONDS));
+    }
     return allowanceBytes >= 0;
+  }
+
+  private double computeBurstBytes() {
+    return Math.max(MIN_BURST_BYTES, BURST_SECONDS * extraBytesPerSecond);
   }
 }

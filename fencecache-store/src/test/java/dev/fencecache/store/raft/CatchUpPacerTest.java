@@ -15,15 +15,17 @@ class CatchUpPacerTest {
   private final CatchUpPacer pacer = new CatchUpPacer(network.startProcess("leader").getClock());
 
   @Test
-  void doesNotLimitWhileCommitsAreFast() {
+  void raisesLimitWhileCommitsAreFast() {
+    countSentRequests(Duration.ofMillis(5));
     assertThat(countSentRequests(Duration.ofMillis(5))).isEqualTo(STEP_COUNT);
   }
 
   @Test
   void limitsToSlightlyMoreThanLogGrowthWhileCommitsAreSlow() {
+    countSentRequests(Duration.ofMillis(5));
     double sentBytes = (double) countSentRequests(Duration.ofMillis(80)) * REQUEST_BYTES;
 
-    assertThat(sentBytes / (STEP_COUNT * ENTRY_BYTES)).isBetween(1.2, 1.4);
+    assertThat(sentBytes / (STEP_COUNT * ENTRY_BYTES)).isBetween(1.1, 1.3);
   }
 
   @Test
