@@ -49,6 +49,12 @@ public final class BenchStoreCommand implements Callable<Integer> {
   @Option(names = "--tls", description = "Use TLS on every link.")
   boolean tls;
 
+  @Option(
+      names = "--link-delay-ms",
+      description =
+          "Act as on separate machines: each node has its own address and delays what it sends.")
+  int linkDelayMillis;
+
   @Option(names = "--interval-s", description = "Length of each reported interval.")
   int intervalSeconds = 10;
 
@@ -67,12 +73,14 @@ public final class BenchStoreCommand implements Callable<Integer> {
     Limits.checkRange("--writes-per-s", writesPerSecond, 1, 1_000_000);
     Limits.checkRange("--interval-s", intervalSeconds, 1, 1800);
     Limits.checkRange("--intervals", intervalCount, 0, Integer.MAX_VALUE);
+    Limits.checkRange("--link-delay-ms", linkDelayMillis, 0, 100);
     var settings =
         new StoreBenchmark.Settings(
             replicaCount,
             storeHeap,
             jvmOptions,
             tls,
+            Duration.ofMillis(linkDelayMillis),
             new RowGenerator(rowCount, meanValueBytes, resizeOnWrite),
             writesPerSecond,
             Duration.ofSeconds(intervalSeconds),

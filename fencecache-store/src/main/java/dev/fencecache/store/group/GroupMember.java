@@ -109,6 +109,11 @@ public final class GroupMember extends StoreInstance {
     startHistory();
   }
 
+  /** Sets whether this member sends entries to the other follower, which replicas then prefer. */
+  public void setForwarding(boolean forwarding) {
+    replicationSource.setFallbackOnly(forwarding);
+  }
+
   /** Applies the next committed entry, and answers its callers if this process proposed it. */
   public void applyEntry(LogEntry entry) {
     StoreState state = getStoreState();

@@ -106,11 +106,7 @@ final class FailoverAgent {
   }
 
   private void tryToCampaign(RatisMember ratis, GuardedProtocol protocol, String leaderId) {
-    PeerChannel otherFollower =
-        peers.channels().stream()
-            .filter(channel -> !channel.getPeerId().equals(leaderId))
-            .findFirst()
-            .orElseThrow();
+    PeerChannel otherFollower = peers.getOtherChannel(leaderId);
     try {
       MemberStatus status = otherFollower.fetchStatus(failureTimeout);
       int logOrder = ratis.getLastEntry().compareTo(status.lastEntry());

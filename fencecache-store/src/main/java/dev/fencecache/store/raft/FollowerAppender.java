@@ -2,6 +2,7 @@ package dev.fencecache.store.raft;
 
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
+import dev.fencecache.store.raft.ReplicationChain.Route;
 import dev.fencecache.store.state.LogEntry;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -46,15 +47,28 @@ final class FollowerAppender extends LogAppenderBase {
   private static final int MAX_BYTES_IN_FLIGHT = 12_000_000;
   private static final int MAX_CATCH_UP_BYTES_IN_FLIGHT = 3_000_000;
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
-  private static final Duration PACING_INTERVAL = Duration.ofMillis(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
   /** A follower that lacks more committed entries is catching up, and yields to commits. */
-  private static final int MAX_LAG_ENTRY_COUNT = 48;
+  static final int MAX_LAG_ENTRY_COUNT = 48;
+
+  /** What the appenders of all terms share. */
+  record Services(
+      GroupPeers peers,
+      Duration callTimeout,
+      CatchUpPacer pacer,
+      StallLog stallLog,
+      Metrics metrics) {}
 
   private record Call(
-      AppendEntriesRequestProto request, CompletableFuture<byte[]> reply, long nextIndex) {}
+      AppendEntriesRequestProto request,
+      Route route,
+      CompletableFuture<byte[]> reply,
+      long nextIndex) {}
 
   private final PeerChannel channel;
+  private final PeerChannel otherFollowerChannel;
+  private final ReplicationChain chain;
   private final Duration callTimeout;
   private final CatchUpPacer pacer;
   private final StallLog stallLog;
@@ -62,6 +76,7 @@ final class FollowerAppender extends LogAppenderBase {
   private final Deque<Call> calls = new ArrayDeque<>();
   private final Semaphore signals = new Semaphore(0);
   private long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
+  private Route previousRoute = Route.DIRECT;
 
   /** Whether the last call succeeded. Until one does, calls are empty and do not overlap. */
   private boolean synchronizedWithFollower = true;
@@ -70,17 +85,16 @@ final class FollowerAppender extends LogAppenderBase {
       RaftServer.Division server,
       LeaderState leaderState,
       FollowerInfo follower,
-      PeerChannel channel,
-      Duration callTimeout,
-      CatchUpPacer pacer,
-      StallLog stallLog,
-      Metrics metrics) {
+      ReplicationChain chain,
+      Services services) {
     super(server, leaderState, follower);
-    this.channel = channel;
-    this.callTimeout = callTimeout;
-    this.pacer = pacer;
-    this.stallLog = stallLog;
-    this.metrics = metrics;
+    this.channel = services.peers.findChannel(follower.getId().toString()).orElseThrow();
+    this.otherFollowerChannel = services.peers.getOtherChannel(channel.getPeerId());
+    this.chain = chain;
+    this.callTimeout = services.callTimeout;
+    this.pacer = services.pacer;
+    this.stallLog = services.stallLog;
+    this.metrics = services.metrics;
   }
 
   @Override
@@ -101,12 +115,8 @@ final class FollowerAppender extends LogAppenderBase {
           handleReply(calls.removeFirst());
         } else if (!channel.isReachable()) {
           Thread.sleep(RETRY_DELAY);
-        } else if (!isRequestDue()) {
-          waitForSignal();
-        } else if (isCatchingUp() && !pacer.canSend()) {
-          Thread.sleep(PACING_INTERVAL);
         } else {
-          sendNextRequest();
+          sendOrWait();
         }
       } catch (InterruptedIOException e) {
         throw e;
@@ -130,6 +140,9 @@ final class FollowerAppender extends LogAppenderBase {
 
   private void waitForSignal() throws InterruptedException {
     long timeoutMillis = calls.isEmpty() ? getHeartbeatWaitTimeMs() : callTimeout.toMillis();
+    if (hasUnsentEntries()) {
+      timeoutMillis = POLL_INTERVAL.toMillis();
+    }
     if (signals.tryAcquire(timeoutMillis, TimeUnit.MILLISECONDS)) {
       signals.drainPermits();
     }
@@ -139,16 +152,50 @@ final class FollowerAppender extends LogAppenderBase {
     return calls.isEmpty() ? getFollower().getNextIndex() : calls.getLast().nextIndex;
   }
 
-  private boolean isRequestDue() {
-    if (calls.isEmpty()) {
-      return shouldSendAppendEntries()
-          || announcedCommitIndex < getRaftLog().getLastCommittedIndex();
+  private void sendOrWait() throws IOException, InterruptedException {
+    long commitIndex = getRaftLog().getLastCommittedIndex();
+    if (!isCatchingUp()
+        && chain.tryStartHedge(channel.getPeerId(), commitIndex, getRaftLog().getNextIndex() - 1)) {
+      metrics.getCounter("raft_hedges_total").increment();
+      if (calls.stream().anyMatch(call -> call.route == Route.FORWARDED)) {
+        calls.clear();
+      }
     }
-    return synchronizedWithFollower
-        && calls.size() < MAX_CALL_COUNT
-        && countBytesInFlight()
-            < (isCatchingUp() ? MAX_CATCH_UP_BYTES_IN_FLIGHT : MAX_BYTES_IN_FLIGHT)
-        && getNextIndexToSend() < getRaftLog().getNextIndex();
+    Route route = chooseRoute(commitIndex);
+    if (route != null && isCatchingUp() && !pacer.canSend()) {
+      Thread.sleep(POLL_INTERVAL);
+    } else if (route != null) {
+      sendNextRequest(
+          route,
+          route == Route.FORWARDED
+              ? chain.getForwardableIndex(commitIndex) + 1
+              : getRaftLog().getNextIndex());
+    } else if (calls.isEmpty()
+        && (getHeartbeatWaitTimeMs() <= 0
+            || announcedCommitIndex < Math.min(commitIndex, getNextIndexToSend() - 1))) {
+      sendNextRequest(Route.DIRECT, getNextIndexToSend());
+    } else {
+      waitForSignal();
+    }
+  }
+
+  /** Returns the route of the next entries, or null if none can be sent now. */
+  private @Nullable Route chooseRoute(long commitIndex) {
+    if (!hasUnsentEntries()
+        || calls.size() >= (synchronizedWithFollower ? MAX_CALL_COUNT : 1)
+        || countBytesInFlight()
+            >= (isCatchingUp() ? MAX_CATCH_UP_BYTES_IN_FLIGHT : MAX_BYTES_IN_FLIGHT)) {
+      return null;
+    } else if (!synchronizedWithFollower) {
+      return Route.DIRECT;
+    }
+    return isCatchingUp()
+        ? chain.chooseCatchUpRoute(channel.getPeerId(), previousRoute)
+        : chain.chooseRoute(channel.getPeerId(), getNextIndexToSend(), commitIndex);
+  }
+
+  private boolean hasUnsentEntries() {
+    return getNextIndexToSend() < getRaftLog().getNextIndex();
   }
 
   private long countBytesInFlight() {
@@ -168,7 +215,9 @@ final class FollowerAppender extends LogAppenderBase {
     synchronizedWithFollower = false;
   }
 
-  private void sendNextRequest() throws IOException, InterruptedException {
+  /** Sends the next entries before {@code endIndex}, or a snapshot if they have been purged. */
+  private void sendNextRequest(Route route, long endIndex)
+      throws IOException, InterruptedException {
     long nextIndex = getNextIndexToSend();
     TermIndex previous = getPrevious(nextIndex);
     boolean purged =
@@ -177,17 +226,22 @@ final class FollowerAppender extends LogAppenderBase {
     if (purged) {
       abandonCalls();
       sendSnapshot(getServer().getStateMachine().getLatestSnapshot());
-    } else {
+    } else if (previous == null) {
       // Without a previous entry, an empty request would commit entry 0 of the follower unchecked.
-      boolean includeEntries = synchronizedWithFollower || previous == null;
-      sendEntries(nextIndex, previous, includeEntries ? readEntries(nextIndex) : List.of());
+      sendEntries(Route.DIRECT, nextIndex, null, readEntries(nextIndex, nextIndex + 1));
+    } else {
+      sendEntries(
+          route,
+          nextIndex,
+          previous,
+          synchronizedWithFollower ? readEntries(nextIndex, endIndex) : List.of());
     }
   }
 
-  private List<LogEntryProto> readEntries(long startIndex) throws IOException {
+  private List<LogEntryProto> readEntries(long startIndex, long endIndex) throws IOException {
     var entries = new ArrayList<LogEntryProto>();
     long byteCount = 0;
-    long endIndex = getRaftLog().getNextIndex();
+
     for (long index = startIndex; index < endIndex; index++) {
       LogEntryProto entry = getRaftLog().get(index);
       if (entry == null) {
@@ -203,7 +257,7 @@ final class FollowerAppender extends LogAppenderBase {
   }
 
   private void sendEntries(
-      long startIndex, @Nullable TermIndex previous, List<LogEntryProto> entries)
+      Route route, long startIndex, @Nullable TermIndex previous, List<LogEntryProto> entries)
       throws IOException {
     FollowerInfo follower = getFollower();
     AppendEntriesRequestProto request =
@@ -218,14 +272,21 @@ final class FollowerAppender extends LogAppenderBase {
       pacer.recordSend(request.getSerializedSize());
     }
     CompletableFuture<byte[]> reply =
-        channel.startCall(Procedure.APPEND_ENTRIES, request.toByteArray(), callTimeout);
-    calls.addLast(new Call(request, reply, startIndex + entries.size()));
+        route == Route.DIRECT
+            ? channel.startCall(Procedure.APPEND_ENTRIES, request.toByteArray(), callTimeout)
+            : otherFollowerChannel.startCall(
+                Procedure.FORWARD_APPEND, AppendForwarder.encodeWithoutData(request), callTimeout);
+    previousRoute = route;
+    calls.addLast(new Call(request, route, reply, startIndex + entries.size()));
     stallLog.recordStage(StallLog.Stage.SENT, startIndex + entries.size() - 1);
     var _ = reply.whenComplete((payload, error) -> notifyLogAppender());
   }
 
   private void handleReply(Call call) throws IOException {
     FollowerInfo follower = getFollower();
+    if (call.route == Route.FORWARDED && call.reply.isCompletedExceptionally()) {
+      chain.recordForwardingFailure();
+    }
     var reply = AppendEntriesReplyProto.parseFrom(channel.waitForReply(call.reply));
     follower.updateLastRpcResponseTime();
     switch (reply.getResult()) {
@@ -252,7 +313,7 @@ final class FollowerAppender extends LogAppenderBase {
     for (InstallSnapshotRequestProto request :
         newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
       while (!pacer.canSend()) {
-        Thread.sleep(PACING_INTERVAL);
+        Thread.sleep(POLL_INTERVAL);
       }
       pacer.recordSend(request.getSerializedSize());
       if (!isRunning()) {
@@ -272,6 +333,7 @@ final class FollowerAppender extends LogAppenderBase {
 
   private void recordMatch(long index) {
     stallLog.recordStage(StallLog.Stage.ACKNOWLEDGED, index);
+    chain.recordMatch(channel.getPeerId(), index);
     getFollower().updateMatchIndex(index);
     getFollower().updateNextIndex(index + 1);
     getLeaderState().onFollowerSuccessAppendEntries(getFollower());

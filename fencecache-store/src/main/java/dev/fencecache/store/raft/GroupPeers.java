@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,12 +47,32 @@ record GroupPeers(List<PeerChannel> channels) {
     return Optional.empty();
   }
 
+  /** Returns the channel to the peer that is not {@code peerId}. */
+  PeerChannel getOtherChannel(String peerId) {
+    return channels.getFirst().getPeerId().equals(peerId)
+        ? channels.getLast()
+        : channels.getFirst();
+  }
+
+  PeerChannel getReceiverChannel(RaftRpcRequestProto header) throws IOException {
+    String peerId = header.getReplyId().toStringUtf8();
+    return findChannel(peerId)
+        .orElseThrow(() -> new IOException("node_id=" + peerId + " is not in the primary group"));
+  }
+
   boolean isReachable(@Nullable String peerId) {
     return findChannel(peerId).filter(PeerChannel::isReachable).isPresent();
   }
 
   boolean isAnyReachable() {
     return channels.stream().anyMatch(PeerChannel::isReachable);
+  }
+
+  /** Returns whether both peers are reachable, and a copy to each would cross a network. */
+  boolean areReachableOnSeparateHosts() {
+    PeerChannel first = channels.getFirst();
+    PeerChannel second = channels.getLast();
+    return first.isReachable() && second.isReachable() && !first.getHost().equals(second.getHost());
   }
 
   /** Blocks until each peer has reported a status that meets {@code condition}. */

@@ -70,6 +70,8 @@ final class GuardedProtocol {
       case APPEND_ENTRIES -> appendEntries(Objects.requireNonNull(append)).toByteArray();
       case INSTALL_SNAPSHOT ->
           installSnapshot(InstallSnapshotRequestProto.parseFrom(payload)).toByteArray();
+      case FORWARD_APPEND ->
+          throw new IllegalArgumentException("AppendForwarder serves procedure=FORWARD_APPEND");
       case START_ELECTION ->
           startElection(StartLeaderElectionRequestProto.parseFrom(payload)).toByteArray();
     };

@@ -38,7 +38,7 @@ final class PeerChannel {
   private final Runnable disconnectListener;
   private final Map<Long, CompletableFuture<byte[]>> pendingCalls = new ConcurrentHashMap<>();
   private final AtomicLong lastCallId = new AtomicLong();
-  private PeerLink link;
+  private volatile PeerLink link;
   private long silentHeartbeatCount;
   private volatile boolean reachable;
 
@@ -52,6 +52,11 @@ final class PeerChannel {
   /** Thread-safe. */
   String getPeerId() {
     return peerId;
+  }
+
+  /** Thread-safe. */
+  String getHost() {
+    return link.getMember().host();
   }
 
   /** Returns whether the peer is connected and has sent something recently. Thread-safe. */

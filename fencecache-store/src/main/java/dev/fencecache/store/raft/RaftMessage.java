@@ -10,7 +10,8 @@ public sealed interface RaftMessage extends Message {
     REQUEST_VOTE,
     APPEND_ENTRIES,
     INSTALL_SNAPSHOT,
-    START_ELECTION
+    START_ELECTION,
+    FORWARD_APPEND
   }
 
   /** Shows that the sender's event loop runs. */

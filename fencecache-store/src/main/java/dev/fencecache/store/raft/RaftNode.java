@@ -48,6 +48,7 @@ public final class RaftNode implements AutoCloseable {
   private final StallLog stallLog;
   private final RaftCommitLog commitLog;
   private final GroupMember member;
+  private final AppendForwarder forwarder;
   private final RaftRequestHandler requestHandler;
   private final FailoverAgent failoverAgent;
   private final TransportRpc rpc;
@@ -80,9 +81,16 @@ public final class RaftNode implements AutoCloseable {
     stallLog = new StallLog(context.getClock(), context.getMetrics());
     commitLog = new RaftCommitLog(context, pacer, stallLog);
     member = new GroupMember(context, storeSettings, commitLog);
-    requestHandler = new RaftRequestHandler(context, peers, stallLog);
+    forwarder = new AppendForwarder(context, peers, settings.getCallTimeout());
+    requestHandler = new RaftRequestHandler(context, peers, forwarder, stallLog);
     failoverAgent = new FailoverAgent(context, peers, settings);
-    rpc = new TransportRpc(peers, gate, directory, settings, pacer, stallLog, context.getMetrics());
+    rpc =
+        new TransportRpc(
+            gate,
+            directory,
+            context.getClock(),
+            new FollowerAppender.Services(
+                peers, settings.getCallTimeout(), pacer, stallLog, context.getMetrics()));
     context.getMetrics().registerGauge("raft_startup_gate_open", () -> gate.isOpen() ? 1 : 0);
     heartbeatDueAtNanos = context.getClock().readNanos() + getHeartbeatIntervalNanos();
     heartbeatTimer = context.scheduleRepeating(getHeartbeatIntervalNanos(), this::sendHeartbeats);
@@ -146,7 +154,8 @@ public final class RaftNode implements AutoCloseable {
     context
         .getMetrics()
         .registerGauge("raft_term", () -> (double) ratis.getInfo().getCurrentTerm());
-    tasks.startTask(() -> requestHandler.serveCalls(protocol));
+    tasks.startTask(() -> requestHandler.serveCalls(protocol, ratis.getLog()));
+    tasks.startTask(() -> forwarder.serveRequests(ratis.getLog()));
     tasks.startTask(() -> commitLog.submitEntries(ratis));
     tasks.startTask(() -> failoverAgent.resignOnDiskStalls(ratis));
     tasks.startTask(
@@ -213,6 +222,7 @@ public final class RaftNode implements AutoCloseable {
     if (!tasks.isStopping()) {
       peers.channels().forEach(PeerChannel::sendHeartbeat);
     }
+    member.setForwarding(forwarder.isHead());
     updateRole();
   }
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
@@ -26,14 +27,18 @@ final class RaftRequestHandler implements ConnectionHandler {
 
   private final NodeContext context;
   private final GroupPeers peers;
+  private final AppendForwarder forwarder;
   private final StallLog stallLog;
-  private final CallQueue calls = new CallQueue();
+  private final CallQueue calls;
   private volatile boolean serving;
 
-  RaftRequestHandler(NodeContext context, GroupPeers peers, StallLog stallLog) {
+  RaftRequestHandler(
+      NodeContext context, GroupPeers peers, AppendForwarder forwarder, StallLog stallLog) {
     this.context = context;
     this.peers = peers;
+    this.forwarder = forwarder;
     this.stallLog = stallLog;
+    this.calls = new CallQueue(context.getClock());
   }
 
   @Override
@@ -49,11 +54,7 @@ final class RaftRequestHandler implements ConnectionHandler {
       connection.send(message);
     } else if (message instanceof Request request) {
       try {
-        var call = new Call(connection, request, parseAppend(request));
-        if (!serving || !calls.offerCall(call)) {
-          connection.send(
-              createRefusal(request, "the member is starting or its call queue is full"));
-        }
+        acceptRequest(connection, request);
       } catch (IOException e) {
         connection.send(createRefusal(request, e.toString()));
       }
@@ -64,11 +65,40 @@ final class RaftRequestHandler implements ConnectionHandler {
    * Serves calls on the current thread until it is interrupted. An I/O error ends it, because Ratis
    * would carry on with a term or vote that it failed to save.
    */
-  void serveCalls(GuardedProtocol protocol) throws IOException, InterruptedException {
+  void serveCalls(GuardedProtocol protocol, RaftLog log) throws IOException, InterruptedException {
     serving = true;
     while (true) {
-      Batch batch = calls.takeBatch();
+      Batch batch = calls.takeBatch(log.getNextIndex());
       serveBatch(protocol, batch);
+    }
+  }
+
+  private void acceptRequest(Connection connection, Request request) throws IOException {
+    AppendEntriesRequestProto append = parseAppend(request);
+    var call = new Call(connection, request, append);
+    if (!serving) {
+      throw new CallRefusedException("the member is starting");
+    } else if (request.procedure() == Procedure.FORWARD_APPEND) {
+      var _ =
+          forwarder
+              .forwardRequest(request.payload())
+              .whenComplete(
+                  (payload, error) ->
+                      sendReplies(
+                          List.of(call),
+                          _ ->
+                              error == null
+                                  ? new Reply(request.callId(), payload)
+                                  : createRefusal(request, error.toString())));
+    } else if (!calls.offerCall(call)) {
+      throw new CallRefusedException("the call queue is full");
+    } else if (append != null
+        && !append
+            .getServerRequest()
+            .getRequestorId()
+            .toStringUtf8()
+            .equals(connection.getPeerId())) {
+      forwarder.recordForwardedArrival();
     }
   }
 

@@ -1,11 +1,10 @@
 package dev.fencecache.store.raft;
 
-import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,27 +38,19 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   private final GroupPeers peers;
   private final StartupGate gate;
   private final DataDirectory directory;
-  private final CatchUpPacer pacer;
-  private final StallLog stallLog;
-  private final Metrics metrics;
-  private final Duration callTimeout;
+  private final Clock clock;
+  private final FollowerAppender.Services services;
   private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
+  private @Nullable LeaderState leaderState;
+  private @Nullable ReplicationChain chain;
 
   TransportRpc(
-      GroupPeers peers,
-      StartupGate gate,
-      DataDirectory directory,
-      RaftSettings settings,
-      CatchUpPacer pacer,
-      StallLog stallLog,
-      Metrics metrics) {
-    this.peers = peers;
+      StartupGate gate, DataDirectory directory, Clock clock, FollowerAppender.Services services) {
+    this.peers = services.peers();
     this.gate = gate;
     this.directory = directory;
-    this.metrics = metrics;
-    this.callTimeout = settings.getCallTimeout();
-    this.pacer = pacer;
-    this.stallLog = stallLog;
+    this.clock = clock;
+    this.services = services;
   }
 
   /**
@@ -102,12 +93,13 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   }
 
   @Override
-  public LogAppender newLogAppender(
+  public synchronized LogAppender newLogAppender(
       RaftServer.Division server, LeaderState state, FollowerInfo follower) {
-    PeerChannel channel = peers.findChannel(follower.getId().toString()).orElseThrow();
-    var appender =
-        new FollowerAppender(
-            server, state, follower, channel, callTimeout, pacer, stallLog, metrics);
+    if (chain == null || !state.equals(leaderState)) {
+      leaderState = state;
+      chain = new ReplicationChain(clock, peers::areReachableOnSeparateHosts);
+    }
+    var appender = new FollowerAppender(server, state, follower, chain, services);
     appenders.put(follower.getId(), appender);
     return appender;
   }
@@ -143,10 +135,8 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
 
   private byte[] callPeer(Procedure procedure, RaftRpcRequestProto header, MessageLite request)
       throws IOException {
-    String peerId = header.getReplyId().toStringUtf8();
     return peers
-        .findChannel(peerId)
-        .orElseThrow(() -> new IOException("node_id=" + peerId + " is not in the primary group"))
-        .callProcedure(procedure, request.toByteArray(), callTimeout);
+        .getReceiverChannel(header)
+        .callProcedure(procedure, request.toByteArray(), services.callTimeout());
   }
 }

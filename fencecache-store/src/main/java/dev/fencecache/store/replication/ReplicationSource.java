@@ -48,6 +48,8 @@ public final class ReplicationSource implements ConnectionHandler {
   private final Map<String, Poll> pollsByReplica = new LinkedHashMap<>();
   private final Map<String, Transfer> transfersByReplica = new LinkedHashMap<>();
 
+  private boolean fallbackOnly;
+
   /** Creates a source whose mode and last added position come from {@code stateSupplier}. */
   public ReplicationSource(
       NodeContext context,
@@ -72,6 +74,11 @@ public final class ReplicationSource implements ConnectionHandler {
         completePoll(poll.connection.getPeerId());
       }
     }
+  }
+
+  /** Sets whether this source, like the leader, serves only replicas that no other would. */
+  public void setFallbackOnly(boolean value) {
+    fallbackOnly = value;
   }
 
   public long getBacklogBytes() {
@@ -179,7 +186,7 @@ public final class ReplicationSource implements ConnectionHandler {
 
   private boolean canServe(boolean allowPrimary) {
     Mode mode = stateSupplier.get().mode();
-    return mode == Mode.PRIMARY ? allowPrimary : mode != Mode.UNAVAILABLE;
+    return mode != Mode.UNAVAILABLE && (allowPrimary || (mode != Mode.PRIMARY && !fallbackOnly));
   }
 
   private Failure createFailure(Message request, ErrorCode code) {

@@ -24,7 +24,6 @@ import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.transport.AccessPolicy;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.transport.TransportSettings;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,7 +67,7 @@ final class TestGroup implements AutoCloseable {
 
   TestGroup(Path root) {
     this.root = root;
-    refusingAddress = refusingRuntime.listen(createLoopbackAddress(), (connection, message) -> {});
+    refusingAddress = refusingRuntime.listen(createLoopbackAddress(1), (connection, message) -> {});
     IDS.forEach(id -> publishAddress(id, refusingAddress));
   }
 
@@ -94,7 +93,10 @@ final class TestGroup implements AutoCloseable {
     runtimes.put(id, runtime);
     nodes.put(id, node);
     publishAddress(
-        id, runtime.listen(createLoopbackAddress(), node.wrapHandler((connection, message) -> {})));
+        id,
+        runtime.listen(
+            createLoopbackAddress(IDS.indexOf(id) + 1),
+            node.wrapHandler((connection, message) -> {})));
   }
 
   void stopMember(String id) {
@@ -117,15 +119,15 @@ final class TestGroup implements AutoCloseable {
 
   /** Drops all traffic between {@code id} and the other members. */
   void isolateMember(String id) {
-    runtimes.forEach(
-        (sender, runtime) ->
-            runtime.setFaults(
-                new InjectedFaults(
-                    sender.equals(id) ? Set.copyOf(IDS) : Set.of(id),
-                    0,
-                    0,
-                    0,
-                    InjectedFaults.UNTHROTTLED)));
+    runtimes
+        .keySet()
+        .forEach(sender -> blockPeers(sender, sender.equals(id) ? Set.copyOf(IDS) : Set.of(id)));
+  }
+
+  void blockPeers(String senderId, Set<String> peerIds) {
+    runtimes
+        .get(senderId)
+        .setFaults(new InjectedFaults(peerIds, 0, 0, 0, InjectedFaults.UNTHROTTLED));
   }
 
   /** Opens a further channel from the process of {@code senderId}, and waits until it is usable. */
@@ -251,7 +253,8 @@ final class TestGroup implements AutoCloseable {
     return new ClusterView(0, List.copyOf(members.values()), 1, List.of());
   }
 
-  private static InetSocketAddress createLoopbackAddress() {
-    return new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+  /** With different addresses, the members replicate as they do on separate hosts. */
+  private static InetSocketAddress createLoopbackAddress(int hostNumber) {
+    return new InetSocketAddress("127.0.0." + hostNumber, 0);
   }
 }
