@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -33,10 +33,12 @@ final class PeerChannel {
 
   private static final int HEARTBEATS_PER_RECONNECT = 8 * HEARTBEATS_PER_FAILURE_TIMEOUT;
 
+  private record PendingCall(CompletableFuture<byte[]> result, long deadlineNanos) {}
+
   private final NodeContext context;
   private final String peerId;
   private final Runnable disconnectListener;
-  private final Map<Long, CompletableFuture<byte[]>> pendingCalls = new ConcurrentHashMap<>();
+  private final Map<Long, PendingCall> pendingCalls = new ConcurrentHashMap<>();
   private final AtomicLong lastCallId = new AtomicLong();
   private volatile PeerLink link;
   private long silentHeartbeatCount;
@@ -68,15 +70,14 @@ final class PeerChannel {
   CompletableFuture<byte[]> startCall(Procedure procedure, byte[] payload, Duration timeout) {
     long callId = lastCallId.incrementAndGet();
     var result = new CompletableFuture<byte[]>();
-    pendingCalls.put(callId, result);
+    pendingCalls.put(
+        callId, new PendingCall(result, context.getClock().readNanos() + timeout.toNanos()));
     if (reachable) {
       context.execute(() -> link.send(new Request(callId, procedure, payload)));
     } else {
       result.completeExceptionally(createUnreachableException());
     }
-    return result
-        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
-        .whenComplete((reply, error) -> pendingCalls.remove(callId));
+    return result.whenComplete((reply, error) -> pendingCalls.remove(callId));
   }
 
   /** Calls the peer and waits for the result. Must not be called on the event loop. */
@@ -116,6 +117,7 @@ final class PeerChannel {
   }
 
   void sendHeartbeat() {
+    failExpiredCalls();
     if (link.isWritable()) {
       link.send(new Heartbeat());
     }
@@ -132,9 +134,20 @@ final class PeerChannel {
     markUnreachable();
   }
 
+  private void failExpiredCalls() {
+    long nowNanos = context.getClock().readNanos();
+    for (PendingCall call : pendingCalls.values()) {
+      if (nowNanos - call.deadlineNanos >= 0) {
+        call.result.completeExceptionally(new TimeoutException());
+      }
+    }
+  }
+
   private void markUnreachable() {
     reachable = false;
-    pendingCalls.values().forEach(call -> call.completeExceptionally(createUnreachableException()));
+    pendingCalls
+        .values()
+        .forEach(call -> call.result.completeExceptionally(createUnreachableException()));
   }
 
   private IOException createUnreachableException() {
@@ -150,11 +163,11 @@ final class PeerChannel {
     @Override
     public void onMessage(Connection connection, Message message) {
       recordActivity();
-      CompletableFuture<byte[]> call = pendingCalls.get(message.callId());
+      PendingCall call = pendingCalls.get(message.callId());
       if (call != null && message instanceof Reply reply) {
-        call.complete(reply.payload());
+        call.result.complete(reply.payload());
       } else if (call != null && message instanceof Failure failure) {
-        call.completeExceptionally(new IOException(failure.error().detail()));
+        call.result.completeExceptionally(new IOException(failure.error().detail()));
       }
     }
 

@@ -7,7 +7,9 @@ import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.fencecache.core.outbox.Bytes;
 import dev.fencecache.core.outbox.RecordQueue;
+import dev.fencecache.store.state.LogEntry.EncodedTransaction;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The request id and digest of each transaction that is still in the outbox, for deduplication.
@@ -34,6 +36,23 @@ final class RequestTable {
   private final long[][] shards = new long[SHARD_COUNT][2];
   private final int[] shardSizes = new int[SHARD_COUNT];
   private final byte[] buffer = new byte[RECORD_BYTES];
+
+  /** Keeps the compiler from removing the loads that prefetch. */
+  private final long[] prefetchResult = new long[1];
+
+  /** Loads the index elements of {@code transactions} into the processor's cache, all at once. */
+  void prefetchRequests(byte[] source, List<EncodedTransaction> transactions) {
+    long[] hashes = new long[transactions.size()];
+    for (int i = 0; i < hashes.length; i++) {
+      hashes[i] = hashRequestId(source, transactions.get(i).requestOffset());
+    }
+    long elementSum = 0;
+    for (long hash : hashes) {
+      long[] shard = shards[computeShardIndex(hash)];
+      elementSum += shard[getTag(hash) & (shard.length - 1)];
+    }
+    prefetchResult[0] = elementSum;
+  }
 
   /** Returns the commit position of the request whose id and digest start at {@code offset}. */
   long findPosition(byte[] source, int offset) {

@@ -122,6 +122,7 @@ public final class StoreState {
               .formatted(entry.getHistoryId(), historyId));
     }
     truncateThrough(entry.getTruncateThrough());
+    requests.prefetchRequests(entry.bytes(), transactions);
     long after = position;
     var skippedTransactions = new BitSet(0);
     for (int i = 0; i < transactions.size(); i++) {
