@@ -20,8 +20,10 @@ import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.process.Polling;
+import dev.fencecache.server.admin.NodeStatus;
 import dev.fencecache.store.StoreCodec;
 import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
@@ -71,6 +73,10 @@ class LostWriteRaceIT {
         cluster.startNode(id);
         debugger.acceptNode(id);
       }
+      for (String id : cluster.getNodeIds()) {
+        waitUntil(() -> fetchMetric(cluster, id, "raft_startup_gate_open") == 1);
+      }
+      startElection(cluster, "primary-1", "primary-2", "primary-2", 0);
       cluster.waitUntilServing(cluster.getNodeIds(), TIMEOUT);
 
       assertThat(commitDuringElection(cluster, debugger)).isInstanceOf(CommitReply.class);
@@ -119,7 +125,8 @@ class LostWriteRaceIT {
                     new CommitRequest(1, transaction)));
     Thread.ofPlatform().start(commit);
     ThreadReference stalledAppend = debugger.waitForAppend(voterId, TIMEOUT).orElseThrow();
-    startElection(cluster, candidateId, leaderId, voterId);
+    startElection(
+        cluster, candidateId, leaderId, voterId, fetchMetric(cluster, leaderId, "raft_term"));
     // A second append could only come from a successor that has received the voter's vote.
     boolean candidateElected = debugger.waitForAppend(voterId, OBSERVATION_PERIOD).isPresent();
     stalledAppend.resume();
@@ -128,16 +135,23 @@ class LostWriteRaceIT {
     debugger.detachNode(voterId);
     cluster.killNode(leaderId);
     if (!candidateElected) {
-      waitUntil(() -> fetchTerm(cluster, voterId) >= fetchTerm(cluster, candidateId));
-      startElection(cluster, voterId, candidateId, candidateId);
+      restartWithShortTimeout(cluster);
     }
     return reply;
   }
 
-  /** Makes a member campaign, as if {@code leaderId} transferred leadership to it. */
+  private static void restartWithShortTimeout(LocalCluster cluster) {
+    cluster.getNodeIds().forEach(cluster::killNode);
+    Deployment.save(
+        cluster.getDirectory().getConfigFile(),
+        cluster.getConfig().toBuilder().storeFailureTimeoutMs(300).build());
+    cluster.startAll(TIMEOUT);
+  }
+
+  /** Makes a member campaign, as if the leader of {@code term} transferred leadership to it. */
   private static void startElection(
-      LocalCluster cluster, String id, String leaderId, String senderId) throws Exception {
-    long term = fetchTerm(cluster, id);
+      LocalCluster cluster, String id, String leaderId, String senderId, long term)
+      throws Exception {
     byte[] payload =
         StartLeaderElectionRequestProto.newBuilder()
             .setServerRequest(
@@ -151,7 +165,7 @@ class LostWriteRaceIT {
             .toByteArray();
     callMember(
         cluster, senderId, Permission.NODE, id, new Request(1, Procedure.START_ELECTION, payload));
-    waitUntil(() -> fetchTerm(cluster, id) > term);
+    waitUntil(() -> fetchMetric(cluster, id, "raft_term") > term);
   }
 
   private static Message callMember(
@@ -174,8 +188,9 @@ class LostWriteRaceIT {
     }
   }
 
-  private static long fetchTerm(LocalCluster cluster, String id) {
-    return (long) cluster.fetchStatuses(TIMEOUT).get(id).getMetric("raft_term");
+  private static long fetchMetric(LocalCluster cluster, String id, String name) {
+    NodeStatus status = cluster.fetchStatuses(TIMEOUT).get(id);
+    return status == null ? 0 : (long) status.sumMetric(name);
   }
 
   private static void waitUntil(BooleanSupplier condition) {

@@ -36,8 +36,8 @@ final class RatisProperties {
     // a slow sync does not depose a healthy leader.
     Rpc.setTimeoutMin(properties, convert(failureTimeout.multipliedBy(3)));
     Rpc.setTimeoutMax(properties, convert(failureTimeout.multipliedBy(5)));
-    Rpc.setFirstElectionTimeoutMin(properties, convert(Duration.ofMillis(150)));
-    Rpc.setFirstElectionTimeoutMax(properties, convert(Duration.ofMillis(600)));
+    Rpc.setFirstElectionTimeoutMin(properties, convert(failureTimeout.dividedBy(2)));
+    Rpc.setFirstElectionTimeoutMax(properties, convert(failureTimeout.multipliedBy(2)));
     LeaderElection.setLeaderStepDownWaitTime(properties, convert(failureTimeout.multipliedBy(5)));
     // By default, Ratis shuts down after a pause of 60 s.
     RaftServerConfigKeys.setCloseThreshold(properties, convert(Duration.ofDays(365)));
