@@ -29,6 +29,7 @@ final class RequestTable {
   private static final int ID_OFFSET = Long.BYTES;
   private static final int RECORD_BYTES = ID_OFFSET + REQUEST_ID_BYTES + DIGEST_BYTES;
   private static final int SHARD_COUNT = 1024;
+  private static final int INDEX_BYTES_PER_RECORD = 28;
   private static final long EMPTY = 0;
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
@@ -96,6 +97,11 @@ final class RequestTable {
 
   long getByteCount() {
     return records.getByteCount();
+  }
+
+  /** Returns the approximate heap space of the records and the index. */
+  long estimateMemoryBytes() {
+    return records.getByteCount() / RECORD_BYTES * (RECORD_BYTES + INDEX_BYTES_PER_RECORD);
   }
 
   RecordQueue createView() {

@@ -17,6 +17,7 @@ final class RowTable {
   private static final long EMPTY = 0;
   private static final long ADDRESS_MASK = (1L << RowPages.ADDRESS_BITS) - 1;
   private static final int INDEX_BYTES_PER_ROW = 2 * Long.BYTES;
+  private static final int SAVED_ROW_OVERHEAD_BYTES = 32;
 
   private final RowPages pages = new RowPages();
   private final long[][] tables = new long[Key.SLOT_COUNT][2];
@@ -39,6 +40,11 @@ final class RowTable {
 
   long estimateMemoryBytes() {
     return pages.getByteCount() + rowCount * INDEX_BYTES_PER_ROW;
+  }
+
+  /** Returns the approximate heap space of the rows that open views have copied. */
+  long estimateViewBytes() {
+    return views.stream().mapToLong(view -> view.savedBytes).sum();
   }
 
   /** Returns the row or tombstone. It is valid until the table's next change. */
@@ -206,6 +212,7 @@ final class RowTable {
     private final long position;
     private final Map<Integer, List<byte[]>> savedRowsBySlot = new HashMap<>();
     private int nextSlot;
+    private long savedBytes;
 
     private View(long position) {
       this.position = position;
@@ -228,7 +235,10 @@ final class RowTable {
       }
       List<byte[]> savedRows = savedRowsBySlot.remove(nextSlot++);
       if (savedRows != null) {
-        savedRows.forEach(bytes -> rowHandler.accept(new Row(bytes, 0, bytes.length)));
+        for (byte[] bytes : savedRows) {
+          rowHandler.accept(new Row(bytes, 0, bytes.length));
+          savedBytes -= SAVED_ROW_OVERHEAD_BYTES + bytes.length;
+        }
       }
     }
 
@@ -240,6 +250,7 @@ final class RowTable {
     private void saveRow(int slot, Row row) {
       if (slot >= nextSlot && row.getPosition() <= position) {
         savedRowsBySlot.computeIfAbsent(slot, _ -> new ArrayList<>()).add(row.copyBytes());
+        savedBytes += SAVED_ROW_OVERHEAD_BYTES + row.length();
       }
     }
   }

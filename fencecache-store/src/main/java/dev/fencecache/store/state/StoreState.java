@@ -90,9 +90,12 @@ public final class StoreState {
     return rows.estimateMemoryBytes();
   }
 
-  /** Returns the approximate heap space of the rows, the outbox and the request ids. */
+  /** Returns the approximate heap space of the state and of its open snapshots. */
   public long estimateMemoryBytes() {
-    return estimateRowMemoryBytes() + outbox.getByteCount() + requests.getByteCount();
+    return estimateRowMemoryBytes()
+        + rows.estimateViewBytes()
+        + outbox.getByteCount()
+        + requests.estimateMemoryBytes();
   }
 
   /** Returns whether {@code write} would create a value or lengthen one. */
