@@ -3,6 +3,7 @@ package dev.fencecache.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.simulatedruntime.LinkBehavior;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,7 +34,10 @@ class BatchDelayTest {
   void sharesPacketsOnlyWhileTheirCostSaturatesTheNodes() {
     cluster.network.setLinkBehavior(new PacketQueues());
     measureMaxLatency(8000);
+    int originReadCount = cluster.listReceived(OriginMessage.ReadRequest.class).size();
     assertThat(measureMaxLatency(2000)).isLessThan(Duration.ofMillis(60));
+    assertThat(cluster.listReceived(OriginMessage.ReadRequest.class).size() - originReadCount)
+        .isLessThan(20);
 
     cluster.network.setLinkBehavior(new LinkBehavior() {});
     measureMaxLatency(5000);

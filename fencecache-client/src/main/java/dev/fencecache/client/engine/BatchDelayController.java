@@ -15,7 +15,7 @@ final class BatchDelayController {
   private static final int MIN_REPLY_COUNT = 32;
 
   // Both must be exceeded: a minority of slow replies, such as waits for fills, is not congestion.
-  private static final long MAX_MEDIAN_QUEUE_NANOS = Duration.ofMillis(4).toNanos();
+  private static final long MAX_MEDIAN_QUEUE_NANOS = 2_500_000;
   private static final long MAX_P90_QUEUE_NANOS = Duration.ofMillis(10).toNanos();
 
   /** The delay grows only while one more call joins a batch per this much waiting. */
