@@ -38,7 +38,7 @@ A run of 256 cache nodes and 48 clients on one machine showed two loads on the p
 
 On real machines the primary then received 140 probe requests a second with 80 nodes and 16 clients, and 1,200 with 256 and 990. They became 42 and 54 database probes. Each load machine's audit sends five a second, which accounts for 80 and 990 of the requests.
 
-At 256 nodes a node has 16 ± 4 slots, and hot keys add to the imbalance. A bounded-load assignment would fix only the first, and move more slots at each change. Instead a client diverts reads from a node whose replies are often in the cluster's slowest tenth. Its first version recovered ten times too slowly, because a node with a tenth of its reads gives a tenth of the samples. With it, 80 nodes' tunnels used 36% to 46% of a core each; it was not compared with a run without it.
+At 256 nodes a node has 16 ± 4 slots, and hot keys add to the imbalance. A bounded-load assignment would fix only the first, and move more slots at each change. Instead a client diverts reads from a node whose replies are often in the cluster's slowest tenth. Its first version recovered ten times too slowly, because a node with a tenth of its reads gives a tenth of the samples. With it, 80 nodes' tunnels used 36% to 46% of a core each. Its [gain by itself](batch-delay.md) is small under uniform keys.
 
 A hundred load machines would each have pulled the whole outbox through the leader, so their audits read from the followers.
 
@@ -46,7 +46,7 @@ A hundred load machines would each have pulled the whole outbox through the lead
 
 `growth.json` at scale 0.25, on 80 cache nodes and 25 8-core load machines, had no violation in 142 million answers, but only 86% within 50 ms in `sale`. No machine was out of CPU. The tunnel process of each load machine used 72% to 93% of its one thread at 26,000 requests a second. The large run therefore used 200 machines of 4 cores. Its scale was set to 0.33 because the preload sends each of six replicas a sixth of its rate in single requests.
 
-In that run the clients read too few keys to follow the stream, so only 17% of keys were local. Clients suspected peers 21,000 times a second and hedged 4% of reads, which adds packets when they are the bottleneck. Neither was tuned. The ramp was not run at 256 nodes.
+In that run the clients read too few keys to follow the stream, so only 17% of keys were local. Clients suspected peers 21,000 times a second and hedged 4% of reads, which adds packets when they are the bottleneck. [Removing either](batch-delay.md) gained little; sharing packets did.
 
 ## Replication over uneven links
 
@@ -70,4 +70,4 @@ A UDP time exchange then measured the load machines' offsets at -18 to +174 ms. 
 
 A ramp at 80 nodes, just before, had reported 338,782 P1 violations on nine of the same machines. Its logs were already deleted, so it could not be checked again. It had at least 99.9% within 50 ms up to 6,000 reads/s per node. Its repetition on new machines passed with 100 ms, and was slower.
 
-The runner still takes the clock error on trust. It should measure it.
+The runner now sets each machine's clock from one node's uptime, never ahead of it. A machine's own round trip then bounds its lag behind all others, so the check needs nothing from them. It also starts at a barrier, because two of the 200 load machines had missed a start time that was set more than a minute ahead.

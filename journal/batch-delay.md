@@ -1,0 +1,28 @@
+# Delaying reads to share packets
+
+## Problem
+
+At 99% within 50 ms, each of 20 cache nodes served 34,000 reads/s, and each of 80 only 6,000. The load machines' own summaries separate two causes. Up to 10,000 reads/s per node, the median load machine had at most 0.6% late, and three or four of the 60 had 8% to 38%: slow hosts, of which a larger cluster has more. From 13,000 on, every load machine was late, and the cache machines were 84% to 93% busy. With 120 clients instead of 30, a connection has a quarter of the requests, and nearly each has its own packets.
+
+## Options
+
+Six 2-core cache nodes with 120 clients on 15 machines have the same rate per connection as 80 nodes. All clients switched between the variants together every 4 s, three times each, so that the variants had the same machines. Reads within 50 ms, in percent:
+
+| Reads/s per node | 10,000 | 20,000 | 34,000 |
+|---|---|---|---|
+| Unchanged | 99.6-99.9 | 91.3-97.0 | 75.7-79.6 |
+| No pings or suspicions | 99.7-100 | 93.8-97.0 | 64.7-77.9 |
+| No hedges | 99.5-99.9 | 96.3-97.9 | 76.9-84.7 |
+| No diversion from congested nodes | 99.7-100 | 91.9-97.1 | 45.9-78.0 |
+| Delay of (p90 - 10 ms) / 2 | 99.3-99.9 | 99.8-99.9 | 99.1-99.6 |
+| Delay of 0.6 (p90 - 3 ms) | 99.7-99.9 | 99.7-100 | 99.6-99.9 |
+
+The suspects had been the pings and hedges, which was a wrong guess. A delay cut the median at 34,000 from 28 to 12 ms. At 10,000 it raised the median from 5.0 to 6.3 and 7.3 ms.
+
+Not built: a proxy tier, whose own connections to 256 nodes are as sparse as the clients'; and UDP, which saves one packet of three.
+
+## Decision
+
+A delay that follows the p90 is unsafe as a default. One pause raises that estimate for over a second, and slow fills for a tenth of the reads would make all the others late. On sparse connections it buys nothing. `BatchDelayController` therefore integrates: the delay rises by 1 ms per 100 ms while the median and the p90 are both queued and batches are filling, and otherwise falls.
+
+Its first version required a median queue of 4 ms. On four nodes with 120 clients it had 99.1% at 20,000 and 98.2% at 34,000, so the limit became 2.5 ms.
