@@ -26,3 +26,5 @@ Not built: a proxy tier, whose own connections to 256 nodes are as sparse as the
 A delay that follows the p90 is unsafe as a default. One pause raises that estimate for over a second, and slow fills for a tenth of the reads would make all the others late. On sparse connections it buys nothing. `BatchDelayController` therefore integrates: the delay rises by 1 ms per 100 ms while the median and the p90 are both queued and batches are filling, and otherwise falls.
 
 Its first version required a median queue of 4 ms. On four nodes with 120 clients it had 99.1% at 20,000 and 98.2% at 34,000, so the limit became 2.5 ms.
+
+That version also took waits for a slow fill as queueing, and delayed a hot key's readers on an idle node. `HotKeyTest` failed on it. Pings, which never wait for a fill, must now be queued as well.

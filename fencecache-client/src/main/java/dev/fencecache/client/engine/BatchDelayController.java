@@ -13,8 +13,9 @@ import java.time.Duration;
 final class BatchDelayController {
   private static final long INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MIN_REPLY_COUNT = 32;
+  private static final int MAX_PING_SCORE = 4;
 
-  // Both must be exceeded: a minority of slow replies, such as waits for fills, is not congestion.
+  // Both must be exceeded: a minority of slow replies is not congestion.
   private static final long MAX_MEDIAN_QUEUE_NANOS = 2_500_000;
   private static final long MAX_P90_QUEUE_NANOS = Duration.ofMillis(10).toNanos();
 
@@ -36,6 +37,9 @@ final class BatchDelayController {
   private int overP90LimitCount;
   private int batchCount;
   private int joinCount;
+
+  // Positive while most recent pings were queued.
+  private int pingScore;
 
   BatchDelayController(Metrics metrics, long nowNanos) {
     batchCounter = metrics.getCounter("delayed_batches_total");
@@ -66,9 +70,20 @@ final class BatchDelayController {
     }
   }
 
+  /**
+   * Records the same for a ping, which slow calls trigger. Reads can also be slow because they wait
+   * for fills, but a ping only because of a queue.
+   */
+  void recordPing(long queueNanos) {
+    int change = queueNanos > MAX_MEDIAN_QUEUE_NANOS ? 1 : -1;
+    pingScore = Math.max(-MAX_PING_SCORE, Math.min(MAX_PING_SCORE, pingScore + change));
+  }
+
   private void updateDelay(long nowNanos) {
     boolean congested =
-        overMedianLimitCount > replyCount / 2 && overP90LimitCount > replyCount / 10;
+        pingScore > 0
+            && overMedianLimitCount > replyCount / 2
+            && overP90LimitCount > replyCount / 10;
     boolean effective = joinCount * MAX_WAIT_PER_JOIN_NANOS >= batchCount * getDelayNanos();
     long intervalCount = (nowNanos - intervalStartNanos) / INTERVAL_NANOS;
     levelNanos =

@@ -58,13 +58,17 @@ final class CallBatch extends DeadlineQueue.Entry {
     }
   }
 
-  void recordLatency(long latencyNanos, long nowNanos) {
+  void recordLatency(long latencyNanos, boolean ping, long nowNanos) {
     baseLatencyNanos =
         Math.min(
             latencyNanos,
             baseLatencyNanos + (nowNanos - repliedAtNanos) / BASE_LATENCY_AGING_DIVISOR);
     repliedAtNanos = nowNanos;
-    controller.recordReply(latencyNanos - baseLatencyNanos, nowNanos);
+    if (ping) {
+      controller.recordPing(latencyNanos - baseLatencyNanos);
+    } else {
+      controller.recordReply(latencyNanos - baseLatencyNanos, nowNanos);
+    }
   }
 
   @Override

@@ -237,9 +237,10 @@ final class Peer implements ConnectionHandler {
       LatencyEstimator estimator = call.large ? largeLatency : latency;
       congestion.recordReply(estimator.isInTail(nowNanos - call.sentAtNanos));
       estimator.recordLatency(nowNanos - call.sentAtNanos, nowNanos);
-      if (!call.large && member.role() == Role.CACHE) {
-        batch.recordLatency(nowNanos - call.sentAtNanos, nowNanos);
-      }
+    }
+    if (!call.large && member.role() == Role.CACHE) {
+      batch.recordLatency(
+          nowNanos - call.sentAtNanos, message instanceof ControlMessage.Pong, nowNanos);
     }
     if (message instanceof ControlMessage.Failure failure) {
       call.onError(failure.error());
