@@ -33,11 +33,34 @@ public final class JvmOptions {
           "-XX:Tier4CompileThreshold=40000",
           "-XX:Tier4BackEdgeThreshold=300000");
 
+  /** Less inlining and loop optimization: half the compilation time, for nearly the same speed. */
+  private static final List<String> FAST_COMPILATION_OPTIONS =
+      List.of(
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=700",
+          "-XX:LoopOptsCount=5",
+          "-XX:LoopUnrollLimit=0",
+          "-XX:-UseSuperWord");
+
+  /** Thresholds that put the store's code for each write ahead of Ratis's code for each entry. */
+  private static final List<String> STORE_OPTIMIZATION_OPTIONS =
+      List.of(
+          "-XX:Tier4InvocationThreshold=100000",
+          "-XX:Tier4MinInvocationThreshold=1000",
+          "-XX:Tier4CompileThreshold=150000",
+          "-XX:Tier4BackEdgeThreshold=500000");
+
   private JvmOptions() {}
 
   public static List<String> create(ClusterConfig config, Role role) {
     var options = new ArrayList<>(COMMON);
-    options.addAll(SharedHost.getCompilerOptions(config));
+    boolean origin = role == Role.PRIMARY_GROUP || role == Role.REPLICA;
+    if (origin || SharedHost.isCrowded(config)) {
+      options.addAll(FAST_COMPILATION_OPTIONS);
+    }
+    if (origin) {
+      options.addAll(STORE_OPTIMIZATION_OPTIONS);
+    }
 
     options.addAll(
         switch (role) {

@@ -6,7 +6,6 @@ import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.process.CpuScheduling;
 import dev.fencecache.transport.NettyRuntime;
 import java.time.Duration;
-import java.util.List;
 
 /**
  * Settings for a cluster whose cache nodes all run on this machine and outnumber its processors.
@@ -21,25 +20,11 @@ public final class SharedHost {
   private static final int PROCESSOR_COUNT =
       Integer.getInteger(PROCESSOR_COUNT_PROPERTY, Runtime.getRuntime().availableProcessors());
 
-  /** Less inlining and loop optimization: half the compilation time, for nearly the same speed. */
-  private static final List<String> FAST_COMPILATION_OPTIONS =
-      List.of(
-          "-XX:FreqInlineSize=100",
-          "-XX:InlineSmallCode=700",
-          "-XX:LoopOptsCount=5",
-          "-XX:LoopUnrollLimit=0",
-          "-XX:-UseSuperWord");
-
   private SharedHost() {}
 
   /** Returns whether the cache nodes on this machine outnumber its processors. */
   static boolean isCrowded(ClusterConfig config) {
     return countCacheNodesPerProcessor(config) > 1;
-  }
-
-  /** Returns the JIT options of every node on this machine. */
-  static List<String> getCompilerOptions(ClusterConfig config) {
-    return isCrowded(config) ? FAST_COMPILATION_OPTIONS : List.of();
   }
 
   static String formatProcessorCountOption() {
