@@ -262,11 +262,19 @@ class FailureScenarioTest {
     scenario.cluster.checkReadCapacity();
   }
 
-  @Test
-  void databaseErrorsOnHotKeyCauseNoStampedeAndEvictNothing() {
-    Scenario scenario = startWithCachedValue(DatabaseKind.EXACT);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void databaseErrorsOnHotKeyCauseNoStampedeAndEvictNothing(boolean hasSessionFloor) {
+    ClusterPlan plan = ClusterPlan.createDefault(DatabaseKind.EXACT, 1, 30_000);
+    // A near cache would answer for as long as the session floor matters.
+    Scenario scenario =
+        cacheFirstValue(new Scenario(hasSessionFloor ? plan.withoutNearCache() : plan));
     Key otherKey = Key.of("product:2");
     scenario.generateReads(10, 1, () -> otherKey);
+    if (hasSessionFloor) {
+      scenario.commitValue("edited");
+      scenario.generateReads(10, 1, () -> KEY);
+    }
     scenario.commitWithoutClient(KEY, "v2");
     setFailingReads(scenario, true);
     long readCount = scenario.getDatabaseReadCount();
@@ -303,7 +311,10 @@ class FailureScenarioTest {
   }
 
   private static Scenario startWithCachedValue(DatabaseKind database) {
-    var scenario = new Scenario(database);
+    return cacheFirstValue(new Scenario(database));
+  }
+
+  private static Scenario cacheFirstValue(Scenario scenario) {
     scenario.commitValue("v1");
     scenario.runMillis(500);
     assertThat(scenario.readRepeatedly(scenario.reader, 1)).containsOnly("v1");

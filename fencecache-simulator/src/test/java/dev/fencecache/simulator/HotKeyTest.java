@@ -3,7 +3,6 @@ package dev.fencecache.simulator;
 import static dev.fencecache.simulator.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.client.engine.NearCacheSettings;
 import dev.fencecache.client.engine.ReadRequirement;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.message.CacheMessage;
@@ -74,17 +73,7 @@ class HotKeyTest {
             writerMessage == WriterMessage.DELETE ? DatabaseKind.UPPER_BOUND : DatabaseKind.EXACT,
             8,
             30_000);
-    var scenario =
-        new Scenario(
-            new ClusterPlan(
-                plan.database(),
-                plan.shape(),
-                plan.maxDatabaseLatency(),
-                plan.store(),
-                plan.origin(),
-                plan.relay(),
-                plan.cache(),
-                plan.client().withNearCache(NearCacheSettings.DEFAULTS.withMaxBytes(0))));
+    var scenario = new Scenario(plan.withoutNearCache());
     if (writerMessage == WriterMessage.NONE) {
       scenario
           .cluster

@@ -31,8 +31,7 @@ final class BypassReads {
       ReadPriority priority,
       Callback<Answer> callback) {
     SharedRead read = readsByKey.get(key);
-    // A session floor, which raises the priority, is probably later than a read in flight.
-    if (read != null && priority != ReadPriority.HIGH) {
+    if (read != null && read.canServe(floor, priority)) {
       engine.counters.coalescedBypassReads.increment();
       read.callbacks.add(callback);
       return;
@@ -44,11 +43,23 @@ final class BypassReads {
     read.start();
   }
 
+  /** A read has high priority if its floor is that of its session. */
+  private static long findSessionFloor(LogPosition floor, ReadPriority priority) {
+    return priority == ReadPriority.HIGH ? floor.position() : 0;
+  }
+
   private final class SharedRead extends OriginRead {
     final List<Callback<Answer>> callbacks = new ArrayList<>();
+    private final long sessionFloor;
 
     SharedRead(EngineComponents engine, Key key, LogPosition floor, ReadPriority priority) {
       super(engine, key, floor, priority);
+      sessionFloor = findSessionFloor(floor, priority);
+    }
+
+    /** Unlike a staleness floor, a session floor is often later than the answer in flight. */
+    boolean canServe(LogPosition otherFloor, ReadPriority otherPriority) {
+      return findSessionFloor(otherFloor, otherPriority) <= sessionFloor;
     }
 
     @Override

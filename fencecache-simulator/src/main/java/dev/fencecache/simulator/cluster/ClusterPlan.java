@@ -38,6 +38,12 @@ public record ClusterPlan(
         ClientSettings.DEFAULTS);
   }
 
+  public ClusterPlan withoutNearCache() {
+    ClientSettings newClient = client.withNearCache(client.nearCache().withMaxBytes(0));
+    return new ClusterPlan(
+        database, shape, maxDatabaseLatency, store, origin, relay, cache, newClient);
+  }
+
   public ClusterPlan withCache(CacheSettings newCache) {
     return new ClusterPlan(
         database, shape, maxDatabaseLatency, store, origin, relay, newCache, client);
