@@ -10,11 +10,12 @@ from pathlib import Path
 
 from .browser import check_browser_protection
 from .cluster import Cluster
+from .interfaces import check_interfaces
 from .record import load_record
 from .recorder import record_run
 from .report import report_record
 
-PARTS = ["store", "postgres", "promotion", "browser"]
+PARTS = ["store", "postgres", "promotion", "interfaces", "browser"]
 
 
 def main() -> int:
@@ -41,6 +42,8 @@ def main() -> int:
         random.seed(arguments.seed)
         if part == "browser":
             passed &= check_browser_protection(directory)
+        elif part == "interfaces":
+            passed &= check_interfaces(directory)
         else:
             cluster = Cluster(directory, arguments.settings)
             passed &= report_record(record_run(cluster, part, arguments.phases))

@@ -1,6 +1,7 @@
 """Checks in headless Chromium that a web page cannot use a loopback gateway."""
 
 import json
+import os
 import queue
 import socket
 import subprocess
@@ -53,7 +54,9 @@ def start_page_server(gateway_port: int, reports: Reports) -> ThreadingHTTPServe
 def load_page(url: str, directory: Path, reports: Reports) -> dict[str, str]:
     """Returns the result of each of the page's attempts. No other host name resolves."""
     rules = f"MAP shop.test {HOST}, MAP localhost {HOST}, MAP * ~NOTFOUND, EXCLUDE {HOST}"
-    command = ["chromium", "--headless", "--no-sandbox", "--no-proxy-server"]
+    command = ["chromium", "--headless", "--no-proxy-server"]
+    # Chromium refuses to run as root with its sandbox.
+    command += ["--no-sandbox"] if os.geteuid() == 0 else []
     command += ["--disable-background-networking", f"--host-resolver-rules={rules}"]
     command += [f"--user-data-dir={directory / 'profile'}", url]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as browser:

@@ -52,11 +52,15 @@ class Cluster:
         self.drivers: dict[str, subprocess.Popen[bytes]] = {}
         self.driver_ports: dict[str, int] = {}
 
-    def run_command(self, *arguments: str) -> None:
+    def try_command(self, *arguments: str) -> subprocess.CompletedProcess[bytes]:
         command = [str(FENCECACHE), *arguments, "--data-dir", str(self.data_directory)]
-        result = subprocess.run(command, capture_output=True, text=True, timeout=600, check=False)
+        return subprocess.run(command, capture_output=True, timeout=600, check=False)
+
+    def run_command(self, *arguments: str) -> None:
+        result = self.try_command(*arguments)
         if result.returncode != 0:
-            raise RuntimeError(f"command={arguments} failed: {result.stdout}{result.stderr}")
+            output = (result.stdout + result.stderr).decode()
+            raise RuntimeError(f"command={arguments} failed: {output}")
         nodes = json.loads((self.data_directory / "cluster.json").read_text())["nodes"]
         self.nodes = {node["id"]: node for node in nodes}
 

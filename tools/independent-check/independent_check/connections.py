@@ -4,6 +4,7 @@ import base64
 import http.client
 import json
 import socket
+import ssl
 import time
 from abc import ABC, abstractmethod
 from typing import Any
@@ -57,6 +58,11 @@ class Connection(ABC):
         self.token: str | None = None
         self.socket = socket.create_connection((HOST, port), SOCKET_TIMEOUT_S)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        self.reader = self.socket.makefile("rb")
+
+    def start_tls(self, context: ssl.SSLContext) -> None:
+        self.reader.close()
+        self.socket = context.wrap_socket(self.socket, server_hostname=HOST)
         self.reader = self.socket.makefile("rb")
 
     def execute_calls(self, calls: list[Call]) -> None:
