@@ -67,6 +67,10 @@ final class SharedMemoryLink {
   }
 
   private void sendWakeup() {
+    // An earlier wake-up would overtake or split queued frames. The first one serves for it.
+    if (!writing) {
+      return;
+    }
     ByteBuf frame = buffers.borrowRecordBuffer();
     codec.encodeMessage(new HandshakeMessage.Wakeup(), frame.writeInt(0));
     socket.writeOrQueueBytes(frame.setInt(0, frame.writerIndex() - Integer.BYTES));

@@ -33,6 +33,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -94,6 +95,24 @@ class SharedMemoryTest {
     for (long callId = 1; callId <= 20_000; callId++) {
       assertThat(peer.callIds.take()).isEqualTo(callId);
     }
+  }
+
+  @Test
+  void keepsQueuedRepliesWhenRequestsFillTheRingDuringTheSwitch() throws Exception {
+    int burstCount = 10;
+    int burstSize = 12_000;
+    server.setFaults(new InjectedFaults(Set.of(), 200, 0, 0, InjectedFaults.UNTHROTTLED));
+    var peer = new Peer();
+    for (long burstIndex = 0; burstIndex < burstCount; burstIndex++) {
+      LongStream callIds = LongStream.range(burstIndex * burstSize, (burstIndex + 1) * burstSize);
+      client.execute(() -> callIds.mapToObj(Ping::new).forEach(peer.connection::send));
+      Thread.sleep(100);
+    }
+
+    for (long callId = 0; callId < (long) burstCount * burstSize; callId++) {
+      assertThat(peer.callIds.take()).isEqualTo(callId);
+    }
+    waitUntil(() -> countUpgrades(client) == 1);
   }
 
   @Test
