@@ -69,10 +69,7 @@ class LostWriteRaceIT {
   void keepsWriteThatFollowerAppendsDuringElection(@TempDir Path directory) throws Exception {
     try (var debugger = new AppendDebugger(TIMEOUT);
         LocalCluster cluster = createCluster(directory, debugger)) {
-      for (String id : cluster.getNodeIds()) {
-        cluster.startNode(id);
-        debugger.acceptNode(id);
-      }
+      startMembers(cluster, debugger);
       for (String id : cluster.getNodeIds()) {
         waitUntil(() -> fetchMetric(cluster, id, "raft_startup_gate_open") == 1);
       }
@@ -135,17 +132,25 @@ class LostWriteRaceIT {
     debugger.detachNode(voterId);
     cluster.killNode(leaderId);
     if (!candidateElected) {
-      restartWithShortTimeout(cluster);
+      restartWithShortTimeout(cluster, debugger);
     }
     return reply;
   }
 
-  private static void restartWithShortTimeout(LocalCluster cluster) {
+  private static void startMembers(LocalCluster cluster, AppendDebugger debugger) throws Exception {
+    for (String id : cluster.getNodeIds()) {
+      cluster.startNode(id);
+      debugger.acceptNode(id);
+    }
+  }
+
+  private static void restartWithShortTimeout(LocalCluster cluster, AppendDebugger debugger)
+      throws Exception {
     cluster.getNodeIds().forEach(cluster::killNode);
     Deployment.save(
         cluster.getDirectory().getConfigFile(),
         cluster.getConfig().toBuilder().storeFailureTimeoutMs(300).build());
-    cluster.startAll(TIMEOUT);
+    startMembers(cluster, debugger);
   }
 
   /** Makes a member campaign, as if the leader of {@code term} transferred leadership to it. */
