@@ -4,22 +4,15 @@ import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.Permission;
-import dev.fencecache.launcher.ClusterDirectory;
-import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.ClusterConfig;
-import dev.fencecache.launcher.config.Deployment;
-import dev.fencecache.launcher.config.MemberConfig;
-import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.process.Polling;
-import dev.fencecache.launcher.process.PortReservation;
 import dev.fencecache.server.admin.NodeStatus;
 import java.io.File;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,7 +21,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
 /** Measures commits through the client on a local primary group with replicas and no caches. */
@@ -93,11 +85,10 @@ public final class StoreBenchmark {
                     settings.jvmOptions(),
                     Role.REPLICA,
                     settings.jvmOptions()));
-    var topology = new Topology(Topology.PRIMARY_GROUP_SIZE, settings.replicaCount(), 0, 0, 0);
-    try (PortReservation ports = PortReservation.reserve(topology.countPorts());
-        LocalCluster cluster =
-            createCluster(
-                dataDirectory, config.members(createMembers(settings, topology, ports)).build())) {
+    try (var store =
+        new StoreCluster(
+            dataDirectory, settings.replicaCount(), config, !settings.linkDelay().isZero())) {
+      LocalCluster cluster = store.getCluster();
       var delay =
           new InjectedFaults(
               Set.of(), settings.linkDelay().toMillis(), 0, 0, InjectedFaults.UNTHROTTLED);
@@ -113,25 +104,6 @@ public final class StoreBenchmark {
             .measureIntervals();
       }
     }
-  }
-
-  private static List<MemberConfig> createMembers(
-      Settings settings, Topology topology, PortReservation reservation) {
-    Iterator<Integer> ports = reservation.getPorts().iterator();
-    if (settings.linkDelay().isZero()) {
-      return topology.createLoopbackMembers(ports);
-    }
-    return topology.createMembers(
-        role ->
-            IntStream.rangeClosed(1, 254)
-                .mapToObj(number -> (role == Role.PRIMARY_GROUP ? "127.0.1." : "127.0.2.") + number)
-                .toList(),
-        _ -> ports);
-  }
-
-  private static LocalCluster createCluster(Path dataDirectory, ClusterConfig config) {
-    Deployment.save(new ClusterDirectory(dataDirectory).getConfigFile(), config);
-    return LocalCluster.open(dataDirectory, Lifetime.OWNED);
   }
 
   private void measureIntervals() {

@@ -146,7 +146,10 @@ class LostWriteRaceIT {
 
   private static void restartWithShortTimeout(LocalCluster cluster, AppendDebugger debugger)
       throws Exception {
-    cluster.getNodeIds().forEach(cluster::killNode);
+    for (String id : cluster.getNodeIds()) {
+      cluster.killNode(id);
+      cluster.setFaults(id, InjectedFaults.NONE);
+    }
     Deployment.save(
         cluster.getDirectory().getConfigFile(),
         cluster.getConfig().toBuilder().storeFailureTimeoutMs(300).build());

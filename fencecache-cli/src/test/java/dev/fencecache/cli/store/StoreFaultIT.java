@@ -2,17 +2,16 @@ package dev.fencecache.cli.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.benchmarks.store.StoreCluster;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.Permission;
-import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.FileOperations;
-import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.store.disk.DataDirectory;
 import java.io.File;
@@ -21,7 +20,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -41,6 +43,7 @@ class StoreFaultIT {
   private static final int TABLE_MEBIBYTES = 16;
 
   @TempDir static Path directory;
+  private static StoreCluster store;
   private static LocalCluster cluster;
   private static FenceCacheClient client;
   private static ChainedWriters writers;
@@ -57,9 +60,9 @@ class StoreFaultIT {
             .faultInjection(true)
             .storeHeap(ByteSize.ofMebibytes(1024))
             .storeMinLog(ByteSize.ofMebibytes(8));
-    cluster =
-        LocalCluster.create(
-            directory.resolve("cluster"), new Topology(3, 1, 0, 0, 0), config, Lifetime.OWNED);
+    store =
+        new StoreCluster(directory.resolve("cluster"), 1, config, /* separateAddresses= */ true);
+    cluster = store.getCluster();
     cluster.startAll(TIMEOUT);
     client =
         cluster
@@ -77,7 +80,7 @@ class StoreFaultIT {
 
   @AfterAll
   static void stopLoad() {
-    try (var _ = cluster;
+    try (var _ = store;
         var _ = client;
         var _ = writers;
         var checker = probes) {
@@ -112,6 +115,17 @@ class StoreFaultIT {
     cluster.killNode(leaderId);
 
     writers.assertAllChainsAdvance();
+  }
+
+  @Test
+  void survivesPausedAndKilledFollowersWhileTheyForwardEntries() {
+    cluster.pauseNode(waitForForwardingFollower());
+    assertLoadContinues();
+    cluster.getNodeIds(Role.PRIMARY_GROUP).forEach(cluster::resumeNode);
+    restartNodesAndCheckPromises();
+
+    cluster.killNode(waitForForwardingFollower());
+    assertLoadContinues();
   }
 
   @Test
@@ -269,6 +283,22 @@ class StoreFaultIT {
           return false;
         });
     cluster.killNode(id);
+  }
+
+  private static String waitForForwardingFollower() {
+    Map<String, Double> initialBytes = new HashMap<>();
+    var forwardingIds = new ArrayList<String>();
+    waitUntil(
+        () -> {
+          for (String id : cluster.getNodeIds(Role.PRIMARY_GROUP)) {
+            double byteCount = getMetric(id, "raft_forwarded_bytes_total");
+            if (byteCount > initialBytes.computeIfAbsent(id, _ -> byteCount)) {
+              forwardingIds.add(id);
+            }
+          }
+          return !forwardingIds.isEmpty();
+        });
+    return forwardingIds.getFirst();
   }
 
   private static void blockPeers(String id, Set<String> peerIds) {
