@@ -21,7 +21,7 @@ import java.util.function.UnaryOperator;
  * members and replicas needs the messages of {@link StoreCodec}.
  */
 public final class StoreNode implements AutoCloseable {
-  private final Database database;
+  private final StoreInstance database;
   private final UnaryOperator<ConnectionHandler> handlerWrapper;
   private final Consumer<ClusterView> viewListener;
   private final Runnable closeAction;
@@ -83,6 +83,11 @@ public final class StoreNode implements AutoCloseable {
 
   public Database getDatabase() {
     return database;
+  }
+
+  /** Returns the approximate size of the rows and the outbox. */
+  public long getByteCount() {
+    return database.getByteCount();
   }
 
   /** Returns a handler that serves the store's own messages and passes the rest to the origin. */

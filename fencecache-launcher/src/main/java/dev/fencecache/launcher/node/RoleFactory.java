@@ -68,9 +68,11 @@ final class RoleFactory {
     StoreSettings settings =
         StoreSettings.withReadCapacity(environment.getConfig().getReadCapacity(role));
     ByteSize minLog = environment.getConfig().storeMinLog();
-    return role == Role.REPLICA
-        ? StoreNode.startReplica(environment.runtime(), view, settings)
-        : StoreNode.startGroupMember(
+    if (role == Role.REPLICA) {
+      return StoreNode.startReplica(environment.runtime(), view, settings);
+    }
+    StoreNode member =
+        StoreNode.startGroupMember(
             environment.runtime(),
             view,
             settings,
@@ -79,5 +81,7 @@ final class RoleFactory {
                 Duration.ofMillis(environment.getConfig().storeFailureTimeoutMs()),
                 minLog == null ? null : minLog.byteCount()),
             NodeMain::haltProcess);
+    CommitWarmUp.scheduleRun(environment.runtime(), member);
+    return member;
   }
 }
