@@ -18,6 +18,7 @@ final class OperationScheduler {
   private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
 
   final SubmissionQueue queue;
+final ReadCoalescer coalescer = new ReadCoalescer();
 
   private final NodeContext context;
   private final BatchClock clock;
@@ -94,8 +95,9 @@ final class OperationScheduler {
   }
 
   private void startOperations() {
+coalescer.startBatch(Math.min(CHUNK_SIZE, backlog.size()));
     for (int count = 0; count < CHUNK_SIZE && !backlog.isEmpty(); count++) {
-      backlog.remove().start();
-    }
+      backlog.remove().start(); }
+coalescer.endBatch();
   }
 }

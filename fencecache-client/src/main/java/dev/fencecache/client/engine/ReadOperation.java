@@ -1,5 +1,6 @@
 package dev.fencecache.client.engine;
 
+import java.util.Objects;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.core.data.Answer;
@@ -52,6 +53,9 @@ final class ReadOperation extends Operation {
   private int pendingAttemptCount;
   private int sentAttemptCount;
 
+// The reads that wait for this one's first answer, linked by Operation.next.
+private @Nullable Operation followers;
+
   ReadOperation(
       EngineComponents engine,
       SessionState session,
@@ -99,6 +103,7 @@ final class ReadOperation extends Operation {
     var floor = new LogPosition(window.historyId, Math.max(stalenessFloor, sessionFloor));
     if (firstFloor == null) {
       firstFloor = floor;
+if (engine.readScheduler.coalescer.tryFollow(key, this)) { return; }
     }
     ReadPriority priority = sessionFloor > stalenessFloor ? ReadPriority.HIGH : ReadPriority.NORMAL;
     Peer cacheNode = takeNextCacheNode();
@@ -131,9 +136,18 @@ final class ReadOperation extends Operation {
 
   @Override
   void deliverFailure(FenceCacheException error) {
-    engine.counters.failedReads.increment();
-    callback.onFailure(error);
-  }
+    engine.counters.failedReads.increment(); callback.onFailure(error); releaseFollowers(null, null); }
+
+boolean tryAddFollower(ReadOperation read) {
+if (isFinished() || !key.equals(read.key) || !Objects.equals(firstFloor, read.firstFloor)) { return false; }
+read.next = followers; followers = read; return true; }
+
+/** Each follower checks {@code answer} for itself, or without one makes its own attempts. */
+private void releaseFollowers(@Nullable Answer answer, @Nullable Peer cacheNode) {
+while (followers instanceof ReadOperation follower) {
+  followers = follower.next; follower.next = null;
+  if (answer == null) { follower.resume(); } else { follower.offerAnswer(answer, cacheNode); }
+} }
 
   /** Returns a floor with a margin, so that an answer that meets it is still fresh on arrival. */
   private long findStalenessFloor(ProbeWindow window) {
@@ -175,10 +189,7 @@ final class ReadOperation extends Operation {
    *
    * @param cacheNode the node that had the answer, or null if it came from an origin
    */
-  private void offerAnswer(Answer answer, @Nullable Peer cacheNode) {
-    if (isFinished()) {
-      return;
-    }
+  private void offerAnswer(Answer answer, @Nullable Peer cacheNode) { releaseFollowers(answer, cacheNode); if (isFinished()) { return; }
     long ageNanos = engine.rule.accept(session, key, answer, requirement, ownProbe, firstFloor);
     if (ageNanos != FreshnessRule.REJECTED && tryFinish()) {
       if (cacheNode == null) {
@@ -215,8 +226,7 @@ final class ReadOperation extends Operation {
       return false;
     }
     engine.counters.nearCacheHits.increment();
-    engine.counters.nearCacheFallbacks.increment();
-    callback.onAnswer(answer, ageNanos);
+    engine.counters.nearCacheFallbacks.increment(); callback.onAnswer(answer, ageNanos); releaseFollowers(null, null);
     return true;
   }
 
