@@ -1,5 +1,6 @@
 package dev.fencecache.client.engine;
 
+import org.jspecify.annotations.Nullable;
 import dev.fencecache.client.engine.SessionToken.KeyFloor;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,12 +20,17 @@ final class KeyFloors {
   private static final long[] EMPTY_TABLE = new long[2];
   private static final int MIN_CAPACITY = 8;
   private static final int MAX_SUMMARIZED_ENTRY_COUNT = 128;
+private static final int MIN_FILTERED_TABLE_LENGTH = 4096;
+private static final int TABLE_TO_FILTER_RATIO = 128;
 
   private final int maxEntryCount;
 
   // Pairs of key hash and position under linear probing, at most half full. Position 0 is free.
   private long[] table = EMPTY_TABLE;
-  private int entryCount;
+  
+// For a large table, a bit per key hash that has an entry. It fits in the processor's cache.
+private long @Nullable [] filter;
+private int entryCount;
   private long baseFloor;
   private long highestEntryPosition;
 
@@ -34,6 +40,7 @@ final class KeyFloors {
   }
 
   long getFloor(long keyHash) {
+if (isFilteredOut(keyHash)) { return baseFloor; }
     long[] pairs = table;
     return Math.max(pairs[findIndex(pairs, keyHash) + 1], baseFloor);
   }
@@ -52,7 +59,7 @@ final class KeyFloors {
   /** Loads the key's entry into the processor's cache; the result is arbitrary. */
   long prefetchEntry(long keyHash) {
     long[] pairs = table;
-    return pairs[(int) keyHash & (pairs.length - 2)];
+    return isFilteredOut(keyHash) ? 0 : pairs[(int) keyHash & (pairs.length - 2)];
   }
 
   void raiseBaseFloor(long position) {
@@ -99,7 +106,8 @@ final class KeyFloors {
       }
     }
     table = new long[2 * Math.max(MIN_CAPACITY, Integer.highestOneBit(retainedCount * 6))];
-    entryCount = 0;
+    filter = table.length < MIN_FILTERED_TABLE_LENGTH ? null : new long[table.length / TABLE_TO_FILTER_RATIO];
+entryCount = 0;
     for (int index = 0; index < oldTable.length; index += 2) {
       if (oldTable[index + 1] > position) {
         putEntry(oldTable[index], oldTable[index + 1]);
@@ -121,7 +129,13 @@ final class KeyFloors {
     highestEntryPosition = Math.max(highestEntryPosition, position);
     table[index] = keyHash;
     table[index + 1] = position;
-  }
+if (filter != null) { filter[getWordIndex(filter, keyHash)] |= 1L << keyHash; } }
+
+private boolean isFilteredOut(long keyHash) {
+long[] words = filter;
+return words != null && (words[getWordIndex(words, keyHash)] & (1L << keyHash)) == 0; }
+
+private static int getWordIndex(long[] words, long keyHash) { return (int) (keyHash >>> 6) & (words.length - 1); }
 
   private static int findIndex(long[] pairs, long keyHash) {
     int mask = pairs.length - 2;

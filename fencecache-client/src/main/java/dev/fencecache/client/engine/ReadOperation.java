@@ -171,6 +171,8 @@ while (followers instanceof ReadOperation follower) {
   }
 
   private @Nullable Peer takeNextCacheNode() {
+Peer owner = triedRanks == 0 ? engine.router.findHealthyOwner(key.getSlot()) : null;
+if (owner != null) { triedRanks = 1; return owner; }
     if (Integer.bitCount(triedRanks) > 1
         && engine.clock.readNanos() - startedAtNanos > MAX_CACHE_TIER_NANOS) {
       return null;

@@ -41,7 +41,12 @@ final class Router {
   private ClusterView view = EMPTY_VIEW;
   private SlotAssignment assignment = new SlotAssignment(EMPTY_VIEW);
   private Peer[][] preferenceLists = new Peer[Key.SLOT_COUNT][];
-  private List<ReplicaState> replicas = List.of();
+  
+// One more than the index in cacheNodes of each slot's owner, or 0 until its list is computed.
+// Unlike the lists, this table stays in the processor's cache.
+private char[] ownerNumbers = new char[Key.SLOT_COUNT];
+private Peer[] cacheNodes = {};
+private List<ReplicaState> replicas = List.of();
   private byte[][] uncachedPrefixes = {};
   private @Nullable Peer primary;
 
@@ -62,7 +67,8 @@ final class Router {
     view = newView;
     assignment = new SlotAssignment(newView);
     preferenceLists = new Peer[Key.SLOT_COUNT][];
-    assignment.getCacheNodes().forEach(this::connectPeer);
+    ownerNumbers = new char[Key.SLOT_COUNT];
+cacheNodes = assignment.getCacheNodes().stream().map(this::connectPeer).toArray(Peer[]::new);
     replicas =
         newView.getMembers(Role.REPLICA).stream()
             .map(member -> new ReplicaState(connectPeer(member)))
@@ -108,12 +114,17 @@ final class Router {
       int[] indexes = assignment.getPreferenceList(slot);
       Peer[] nodes = new Peer[indexes.length];
       for (int rank = 0; rank < nodes.length; rank++) {
-        nodes[rank] = connectPeer(assignment.getCacheNodes().get(indexes[rank]));
+        nodes[rank] = cacheNodes[indexes[rank]];
       }
       preferenceLists[slot] = nodes;
+ownerNumbers[slot] = (char) (nodes.length == 0 ? 0 : indexes[0] + 1);
     }
-    return preferenceLists[slot];
-  }
+    return preferenceLists[slot]; }
+
+/** Returns the slot's owner if it is certain to be the choice of {@link #selectRank}. */
+@Nullable Peer findHealthyOwner(int slot) {
+Peer owner = ownerNumbers[slot] == 0 ? null : cacheNodes[ownerNumbers[slot] - 1];
+return owner != null && owner.isWarm() && owner.congestion.getDivertedShare() == 0 ? owner : null; }
 
   /**
    * Returns the rank of the node to ask, or {@link #NO_RANK} if none is likely to answer.
