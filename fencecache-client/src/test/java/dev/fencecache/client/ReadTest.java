@@ -258,6 +258,31 @@ class ReadTest {
   }
 
   @Test
+  void sendsOneRequestForReadsOfOneKeyInOneBatch() {
+    cluster.database.putRow("a", "value");
+    cluster.advanceMillis(200);
+
+    var results = cluster.awaitResult(client.getAllAsync(List.of("a", "b", "a", "a")));
+
+    assertThat(results)
+        .extracting(result -> result.getResult().decode(Codec.UTF_8))
+        .containsExactly("value", null, "value", "value");
+    assertThat(cluster.listReceived(CacheMessage.Get.class)).hasSize(2);
+  }
+
+  @Test
+  void answersReadAfterTheReadThatItFollowedTimedOut() {
+    cluster.database.putRow("a", "value");
+    cluster.listNodes(Role.CACHE).forEach(node -> node.replyDelay = Duration.ofMillis(2));
+
+    var leader = client.getAsync("a", ReadOptions.defaults().withTimeout(Duration.ofMillis(1)));
+    var follower = client.getAsync("a");
+
+    assertThat(cluster.awaitFailure(leader)).isInstanceOf(FreshnessUnprovenException.class);
+    assertThat(cluster.awaitResult(follower).decode(Codec.UTF_8)).isEqualTo("value");
+  }
+
+  @Test
   void failsPendingAndLaterCallsOnClose() {
     cluster.listNodes(Role.values()).forEach(node -> node.process.pause());
     var read = client.getAsync("a");

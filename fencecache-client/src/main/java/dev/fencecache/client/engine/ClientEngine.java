@@ -29,7 +29,7 @@ public final class ClientEngine {
   private final NearCacheFeed nearCacheFeed;
   private final NearCachePrefetcher prefetcher;
   private final int maxSessionKeyCount;
-private final boolean hasNearCache;
+  private final boolean hasNearCache;
 
   /** Creates an engine that learns the view from any of {@code seeds}. */
   public ClientEngine(NodeContext context, List<Member> seeds, ClientSettings settings) {
@@ -38,7 +38,7 @@ private final boolean hasNearCache;
     this.nearCacheFeed = new NearCacheFeed(components, settings.nearCache());
     this.prefetcher = components.nearCache.createPrefetcher();
     this.hasNearCache = settings.nearCache().maxBytes() > 0;
-this.maxSessionKeyCount = settings.maxSessionKeyCount();
+    this.maxSessionKeyCount = settings.maxSessionKeyCount();
   }
 
   /** Starts to connect. Calls that are made before the first probe succeeds wait for it. */
@@ -103,14 +103,21 @@ this.maxSessionKeyCount = settings.maxSessionKeyCount();
       SessionState session, Key key, ReadRequirement requirement, ReadCallback callback) {
     // A clock read waits for all earlier loads, so one between the lookups would serialize their
     // cache misses.
-    long nowNanos = components.clock.readNanos(); if (hasNearCache) { long nowWallMillis = components.clock.readWallMillis(); prefetcher.prefetchKey(session, key);
-    Answer answer = components.findNearAnswer(key, requirement, nowNanos);
-    if (answer != null) {
-      long ageNanos =
-          components.acceptNearAnswer(session, key, answer, requirement, nowNanos, nowWallMillis);
-      if (ageNanos != FreshnessRule.REJECTED) {
-        callback.onAnswer(answer, ageNanos);
-        return; } } } components.readQueue.submit(
+    long nowNanos = components.clock.readNanos();
+    if (hasNearCache) {
+      long nowWallMillis = components.clock.readWallMillis();
+      prefetcher.prefetchKey(session, key);
+      Answer answer = components.findNearAnswer(key, requirement, nowNanos);
+      if (answer != null) {
+        long ageNanos =
+            components.acceptNearAnswer(session, key, answer, requirement, nowNanos, nowWallMillis);
+        if (ageNanos != FreshnessRule.REJECTED) {
+          callback.onAnswer(answer, ageNanos);
+          return;
+        }
+      }
+    }
+    components.readQueue.submit(
         components.createRead(session, key, requirement, nowNanos, callback));
   }
 

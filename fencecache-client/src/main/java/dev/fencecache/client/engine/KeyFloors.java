@@ -1,10 +1,10 @@
 package dev.fencecache.client.engine;
 
-import org.jspecify.annotations.Nullable;
 import dev.fencecache.client.engine.SessionToken.KeyFloor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A session's floor for every key: an entry for each recently written key, and {@code baseFloor}
@@ -20,17 +20,17 @@ final class KeyFloors {
   private static final long[] EMPTY_TABLE = new long[2];
   private static final int MIN_CAPACITY = 8;
   private static final int MAX_SUMMARIZED_ENTRY_COUNT = 128;
-private static final int MIN_FILTERED_TABLE_LENGTH = 4096;
-private static final int TABLE_TO_FILTER_RATIO = 128;
+  private static final int MIN_FILTERED_TABLE_LENGTH = 4096;
+  private static final int TABLE_TO_FILTER_RATIO = 128;
 
   private final int maxEntryCount;
 
   // Pairs of key hash and position under linear probing, at most half full. Position 0 is free.
   private long[] table = EMPTY_TABLE;
-  
-// For a large table, a bit per key hash that has an entry. It fits in the processor's cache.
-private long @Nullable [] filter;
-private int entryCount;
+
+  // For a large table, a bit per key hash that has an entry. It fits in the processor's cache.
+  private long @Nullable [] filter;
+  private int entryCount;
   private long baseFloor;
   private long highestEntryPosition;
 
@@ -40,7 +40,9 @@ private int entryCount;
   }
 
   long getFloor(long keyHash) {
-if (isFilteredOut(keyHash)) { return baseFloor; }
+    if (isFilteredOut(keyHash)) {
+      return baseFloor;
+    }
     long[] pairs = table;
     return Math.max(pairs[findIndex(pairs, keyHash) + 1], baseFloor);
   }
@@ -106,8 +108,11 @@ if (isFilteredOut(keyHash)) { return baseFloor; }
       }
     }
     table = new long[2 * Math.max(MIN_CAPACITY, Integer.highestOneBit(retainedCount * 6))];
-    filter = table.length < MIN_FILTERED_TABLE_LENGTH ? null : new long[table.length / TABLE_TO_FILTER_RATIO];
-entryCount = 0;
+    filter =
+        table.length < MIN_FILTERED_TABLE_LENGTH
+            ? null
+            : new long[table.length / TABLE_TO_FILTER_RATIO];
+    entryCount = 0;
     for (int index = 0; index < oldTable.length; index += 2) {
       if (oldTable[index + 1] > position) {
         putEntry(oldTable[index], oldTable[index + 1]);
@@ -129,13 +134,19 @@ entryCount = 0;
     highestEntryPosition = Math.max(highestEntryPosition, position);
     table[index] = keyHash;
     table[index + 1] = position;
-if (filter != null) { filter[getWordIndex(filter, keyHash)] |= 1L << keyHash; } }
+    if (filter != null) {
+      filter[getWordIndex(filter, keyHash)] |= 1L << keyHash;
+    }
+  }
 
-private boolean isFilteredOut(long keyHash) {
-long[] words = filter;
-return words != null && (words[getWordIndex(words, keyHash)] & (1L << keyHash)) == 0; }
+  private boolean isFilteredOut(long keyHash) {
+    long[] words = filter;
+    return words != null && (words[getWordIndex(words, keyHash)] & (1L << keyHash)) == 0;
+  }
 
-private static int getWordIndex(long[] words, long keyHash) { return (int) (keyHash >>> 6) & (words.length - 1); }
+  private static int getWordIndex(long[] words, long keyHash) {
+    return (int) (keyHash >>> 6) & (words.length - 1);
+  }
 
   private static int findIndex(long[] pairs, long keyHash) {
     int mask = pairs.length - 2;

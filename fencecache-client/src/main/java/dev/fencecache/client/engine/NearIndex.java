@@ -42,21 +42,34 @@ final class NearIndex {
     return entry;
   }
 
-/** Appends {@code entry} to its bucket, so that the long-lived, popular entries come first. */
-void linkEntry(NearEntry entry) { replaceLink(entry.keyHashCode, null, entry); }
+  /** Appends {@code entry} to its bucket, so that the long-lived, popular entries come first. */
+  void linkEntry(NearEntry entry) {
+    replaceLink(entry.keyHashCode, null, entry);
+  }
 
-void replaceEntry(NearEntry previous, NearEntry entry) {
-  entry.nextInBucket = previous.nextInBucket;
-  replaceLink(entry.keyHashCode, previous, entry);
-}
+  void replaceEntry(NearEntry previous, NearEntry entry) {
+    entry.nextInBucket = previous.nextInBucket;
+    replaceLink(entry.keyHashCode, previous, entry);
+  }
 
-void unlinkEntry(NearEntry entry) { replaceLink(entry.keyHashCode, entry, entry.nextInBucket); }
+  void unlinkEntry(NearEntry entry) {
+    replaceLink(entry.keyHashCode, entry, entry.nextInBucket);
+  }
 
-private void replaceLink(int keyHashCode, @Nullable NearEntry oldTarget, @Nullable NearEntry newTarget) {
-  NearEntry predecessor = null;
-  for (NearEntry entry = getFirstInBucket(keyHashCode); entry != null && !entry.equals(oldTarget); entry = entry.nextInBucket) { predecessor = entry; }
-  if (predecessor == null) { BUCKET.setVolatile(buckets, getBucketIndex(keyHashCode), newTarget); } else { predecessor.nextInBucket = newTarget; }
-}
+  private void replaceLink(
+      int keyHashCode, @Nullable NearEntry oldTarget, @Nullable NearEntry newTarget) {
+    NearEntry predecessor = null;
+    for (NearEntry entry = getFirstInBucket(keyHashCode);
+        entry != null && !entry.equals(oldTarget);
+        entry = entry.nextInBucket) {
+      predecessor = entry;
+    }
+    if (predecessor == null) {
+      BUCKET.setVolatile(buckets, getBucketIndex(keyHashCode), newTarget);
+    } else {
+      predecessor.nextInBucket = newTarget;
+    }
+  }
 
   private int getBucketIndex(int keyHashCode) {
     return keyHashCode & (buckets.length - 1);

@@ -88,7 +88,9 @@ final class NearTable {
     if (entry.evictionIndex == priorities.length) {
       priorities = Arrays.copyOf(priorities, priorities.length * 3 / 2);
     }
-    priorities[entry.evictionIndex] = frequency / entry.byteCount; usedBytes += entry.byteCount; index.linkEntry(entry);
+    priorities[entry.evictionIndex] = frequency / entry.byteCount;
+    usedBytes += entry.byteCount;
+    index.linkEntry(entry);
   }
 
   void replaceEntry(NearEntry previous, NearEntry entry) {
@@ -97,7 +99,9 @@ final class NearTable {
     if (entry.byteCount != previous.byteCount) {
       priorities[entry.evictionIndex] *= (float) previous.byteCount / entry.byteCount;
     }
-    usedBytes += entry.byteCount; retireEntry(previous); index.replaceEntry(previous, entry);
+    usedBytes += entry.byteCount;
+    retireEntry(previous);
+    index.replaceEntry(previous, entry);
     while (usedBytes > maxBytes && !evictionList.isEmpty()) {
       evictUnlessRead(selectVictim(/* decay= */ false));
     }
@@ -147,9 +151,12 @@ final class NearTable {
     }
   }
 
-  private void unlinkEntry(NearEntry entry) { retireEntry(entry); index.unlinkEntry(entry); }
+  private void unlinkEntry(NearEntry entry) {
+    retireEntry(entry);
+    index.unlinkEntry(entry);
+  }
 
-private void retireEntry(NearEntry entry) {
+  private void retireEntry(NearEntry entry) {
     // A reader can still hold the entry, which no invalidation will find from now on.
     entry.detach();
     entry.evictionIndex = NearEntry.REMOVED;

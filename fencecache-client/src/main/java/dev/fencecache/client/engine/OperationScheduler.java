@@ -18,7 +18,7 @@ final class OperationScheduler {
   private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
 
   final SubmissionQueue queue;
-final ReadCoalescer coalescer = new ReadCoalescer();
+  final ReadCoalescer coalescer = new ReadCoalescer();
 
   private final NodeContext context;
   private final BatchClock clock;
@@ -95,9 +95,10 @@ final ReadCoalescer coalescer = new ReadCoalescer();
   }
 
   private void startOperations() {
-coalescer.startBatch(Math.min(CHUNK_SIZE, backlog.size()));
+    coalescer.startBatch(Math.min(CHUNK_SIZE, backlog.size()));
     for (int count = 0; count < CHUNK_SIZE && !backlog.isEmpty(); count++) {
-      backlog.remove().start(); }
-coalescer.endBatch();
+      backlog.remove().start();
+    }
+    coalescer.endBatch();
   }
 }

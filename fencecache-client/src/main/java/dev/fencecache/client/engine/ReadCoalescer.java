@@ -4,9 +4,9 @@ import dev.fencecache.core.data.Key;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds reads of one key that start in the same batch, so that they can share a request. The request
- * is sent after all of them began, so its answer is as recent as their own would be. Confined to
- * the event loop.
+ * Finds reads of one key that start in the same batch, so that they can share a request. The
+ * request is sent after all of them began, so its answer is as recent as their own would be.
+ * Confined to the event loop.
  */
 final class ReadCoalescer {
   private static final int CELLS_PER_READ = 4;
@@ -15,7 +15,8 @@ final class ReadCoalescer {
   private @Nullable ReadOperation @Nullable [] leaders;
 
   void startBatch(int readCount) {
-    leaders = readCount > 1 ? new ReadOperation[Integer.highestOneBit(readCount * CELLS_PER_READ)] : null;
+    leaders =
+        readCount > 1 ? new ReadOperation[Integer.highestOneBit(readCount * CELLS_PER_READ)] : null;
   }
 
   void endBatch() {

@@ -1,6 +1,5 @@
 package dev.fencecache.client.engine;
 
-import java.util.Objects;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.core.data.Answer;
@@ -15,6 +14,7 @@ import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage.ReadPriority;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,8 +53,8 @@ final class ReadOperation extends Operation {
   private int pendingAttemptCount;
   private int sentAttemptCount;
 
-// The reads that wait for this one's first answer, linked by Operation.next.
-private @Nullable Operation followers;
+  // The reads that wait for this one's first answer, linked by Operation.next.
+  private @Nullable Operation followers;
 
   ReadOperation(
       EngineComponents engine,
@@ -103,7 +103,9 @@ private @Nullable Operation followers;
     var floor = new LogPosition(window.historyId, Math.max(stalenessFloor, sessionFloor));
     if (firstFloor == null) {
       firstFloor = floor;
-if (engine.readScheduler.coalescer.tryFollow(key, this)) { return; }
+      if (engine.readScheduler.coalescer.tryFollow(key, this)) {
+        return;
+      }
     }
     ReadPriority priority = sessionFloor > stalenessFloor ? ReadPriority.HIGH : ReadPriority.NORMAL;
     Peer cacheNode = takeNextCacheNode();
@@ -136,18 +138,32 @@ if (engine.readScheduler.coalescer.tryFollow(key, this)) { return; }
 
   @Override
   void deliverFailure(FenceCacheException error) {
-    engine.counters.failedReads.increment(); callback.onFailure(error); releaseFollowers(null, null); }
+    engine.counters.failedReads.increment();
+    callback.onFailure(error);
+    releaseFollowers(null, null);
+  }
 
-boolean tryAddFollower(ReadOperation read) {
-if (isFinished() || !key.equals(read.key) || !Objects.equals(firstFloor, read.firstFloor)) { return false; }
-read.next = followers; followers = read; return true; }
+  boolean tryAddFollower(ReadOperation read) {
+    if (isFinished() || !key.equals(read.key) || !Objects.equals(firstFloor, read.firstFloor)) {
+      return false;
+    }
+    read.next = followers;
+    followers = read;
+    return true;
+  }
 
-/** Each follower checks {@code answer} for itself, or without one makes its own attempts. */
-private void releaseFollowers(@Nullable Answer answer, @Nullable Peer cacheNode) {
-while (followers instanceof ReadOperation follower) {
-  followers = follower.next; follower.next = null;
-  if (answer == null) { follower.resume(); } else { follower.offerAnswer(answer, cacheNode); }
-} }
+  /** Each follower checks {@code answer} for itself, or without one makes its own attempts. */
+  private void releaseFollowers(@Nullable Answer answer, @Nullable Peer cacheNode) {
+    while (followers instanceof ReadOperation follower) {
+      followers = follower.next;
+      follower.next = null;
+      if (answer == null) {
+        follower.resume();
+      } else {
+        follower.offerAnswer(answer, cacheNode);
+      }
+    }
+  }
 
   /** Returns a floor with a margin, so that an answer that meets it is still fresh on arrival. */
   private long findStalenessFloor(ProbeWindow window) {
@@ -171,8 +187,11 @@ while (followers instanceof ReadOperation follower) {
   }
 
   private @Nullable Peer takeNextCacheNode() {
-Peer owner = triedRanks == 0 ? engine.router.findHealthyOwner(key.getSlot()) : null;
-if (owner != null) { triedRanks = 1; return owner; }
+    Peer owner = triedRanks == 0 ? engine.router.findHealthyOwner(key.getSlot()) : null;
+    if (owner != null) {
+      triedRanks = 1;
+      return owner;
+    }
     if (Integer.bitCount(triedRanks) > 1
         && engine.clock.readNanos() - startedAtNanos > MAX_CACHE_TIER_NANOS) {
       return null;
@@ -191,7 +210,11 @@ if (owner != null) { triedRanks = 1; return owner; }
    *
    * @param cacheNode the node that had the answer, or null if it came from an origin
    */
-  private void offerAnswer(Answer answer, @Nullable Peer cacheNode) { releaseFollowers(answer, cacheNode); if (isFinished()) { return; }
+  private void offerAnswer(Answer answer, @Nullable Peer cacheNode) {
+    releaseFollowers(answer, cacheNode);
+    if (isFinished()) {
+      return;
+    }
     long ageNanos = engine.rule.accept(session, key, answer, requirement, ownProbe, firstFloor);
     if (ageNanos != FreshnessRule.REJECTED && tryFinish()) {
       if (cacheNode == null) {
@@ -228,7 +251,9 @@ if (owner != null) { triedRanks = 1; return owner; }
       return false;
     }
     engine.counters.nearCacheHits.increment();
-    engine.counters.nearCacheFallbacks.increment(); callback.onAnswer(answer, ageNanos); releaseFollowers(null, null);
+    engine.counters.nearCacheFallbacks.increment();
+    callback.onAnswer(answer, ageNanos);
+    releaseFollowers(null, null);
     return true;
   }
 

@@ -41,12 +41,12 @@ final class Router {
   private ClusterView view = EMPTY_VIEW;
   private SlotAssignment assignment = new SlotAssignment(EMPTY_VIEW);
   private Peer[][] preferenceLists = new Peer[Key.SLOT_COUNT][];
-  
-// One more than the index in cacheNodes of each slot's owner, or 0 until its list is computed.
-// Unlike the lists, this table stays in the processor's cache.
-private char[] ownerNumbers = new char[Key.SLOT_COUNT];
-private Peer[] cacheNodes = {};
-private List<ReplicaState> replicas = List.of();
+
+  // One more than the index in cacheNodes of each slot's owner, or 0 until its list is computed.
+  // Unlike the lists, this table stays in the processor's cache.
+  private char[] ownerNumbers = new char[Key.SLOT_COUNT];
+  private Peer[] cacheNodes = {};
+  private List<ReplicaState> replicas = List.of();
   private byte[][] uncachedPrefixes = {};
   private @Nullable Peer primary;
 
@@ -68,7 +68,7 @@ private List<ReplicaState> replicas = List.of();
     assignment = new SlotAssignment(newView);
     preferenceLists = new Peer[Key.SLOT_COUNT][];
     ownerNumbers = new char[Key.SLOT_COUNT];
-cacheNodes = assignment.getCacheNodes().stream().map(this::connectPeer).toArray(Peer[]::new);
+    cacheNodes = assignment.getCacheNodes().stream().map(this::connectPeer).toArray(Peer[]::new);
     replicas =
         newView.getMembers(Role.REPLICA).stream()
             .map(member -> new ReplicaState(connectPeer(member)))
@@ -117,14 +117,18 @@ cacheNodes = assignment.getCacheNodes().stream().map(this::connectPeer).toArray(
         nodes[rank] = cacheNodes[indexes[rank]];
       }
       preferenceLists[slot] = nodes;
-ownerNumbers[slot] = (char) (nodes.length == 0 ? 0 : indexes[0] + 1);
+      ownerNumbers[slot] = (char) (nodes.length == 0 ? 0 : indexes[0] + 1);
     }
-    return preferenceLists[slot]; }
+    return preferenceLists[slot];
+  }
 
-/** Returns the slot's owner if it is certain to be the choice of {@link #selectRank}. */
-@Nullable Peer findHealthyOwner(int slot) {
-Peer owner = ownerNumbers[slot] == 0 ? null : cacheNodes[ownerNumbers[slot] - 1];
-return owner != null && owner.isWarm() && owner.congestion.getDivertedShare() == 0 ? owner : null; }
+  /** Returns the slot's owner if it is certain to be the choice of {@link #selectRank}. */
+  @Nullable Peer findHealthyOwner(int slot) {
+    Peer owner = ownerNumbers[slot] == 0 ? null : cacheNodes[ownerNumbers[slot] - 1];
+    return owner != null && owner.isWarm() && owner.congestion.getDivertedShare() == 0
+        ? owner
+        : null;
+  }
 
   /**
    * Returns the rank of the node to ask, or {@link #NO_RANK} if none is likely to answer.

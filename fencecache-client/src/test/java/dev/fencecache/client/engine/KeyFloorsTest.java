@@ -33,6 +33,19 @@ class KeyFloorsTest {
   }
 
   @Test
+  void returnsExactFloorsOfLargeTable() {
+    long[] keyHashes = new SplittableRandom(1).longs(20_000).toArray();
+    var floors = new KeyFloors(1, 100_000);
+    for (int index = 0; index < keyHashes.length; index += 2) {
+      floors.raiseFloor(keyHashes[index], 10L + index, 0);
+    }
+
+    for (int index = 0; index < keyHashes.length; index++) {
+      assertThat(floors.getFloor(keyHashes[index])).isEqualTo(index % 2 == 0 ? 10L + index : 1);
+    }
+  }
+
+  @Test
   void leavesOtherKeysAtOrBelowStalenessFloor() {
     var floors = new KeyFloors(0, 1000);
 
