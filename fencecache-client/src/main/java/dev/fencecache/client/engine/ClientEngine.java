@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * throw.
  */
 public final class ClientEngine {
+  static {
+    FailurePaths.initializeClasses();
+  }
+
   private final EngineComponents components;
   private final ViewWatcher viewWatcher;
   private final NearCacheFeed nearCacheFeed;

@@ -120,7 +120,7 @@ abstract class OriginRead extends DeadlineQueue.Entry {
     ReplicaState replica =
         triedReplicas.size() < MAX_REPLICA_ATTEMPT_COUNT ? drawReplica(Peer::isResponsive) : null;
     if (replica == null) {
-      replica = drawReplica(Peer::isReachable);
+      replica = drawReplica(Router.IS_REACHABLE);
       if (replica == null || !triedReplicas.isEmpty()) {
         return false;
       }

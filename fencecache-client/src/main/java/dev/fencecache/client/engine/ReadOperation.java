@@ -121,14 +121,18 @@ final class ReadOperation extends Operation {
         cacheNode.batchCall(call);
       }
     } else if (!directReadPending && !tryFallBackOnNearCache()) {
-      directReadPending = true;
-      engine.bypassReads.readKey(
-          engine,
-          key,
-          floor,
-          priority,
-          Callback.of(this::handleDirectAnswer, this::handleDirectFailure));
+      bypassCacheNodes(floor, priority);
     }
+  }
+
+  private void bypassCacheNodes(LogPosition floor, ReadPriority priority) {
+    directReadPending = true;
+    engine.bypassReads.readKey(
+        engine,
+        key,
+        floor,
+        priority,
+        Callback.of(this::handleDirectAnswer, this::handleDirectFailure));
   }
 
   @Override

@@ -29,7 +29,7 @@ final class Router {
   // Linked in advance: doing so at the first node failure deoptimizes the read path.
   private static final Predicate<Peer> IS_RESPONSIVE = Peer::isResponsive;
   private static final Predicate<Peer> IS_WORTH_AWAITING = Peer::isWorthAwaiting;
-  private static final Predicate<Peer> IS_REACHABLE = Peer::isReachable;
+  static final Predicate<Peer> IS_REACHABLE = Peer::isReachable;
 
   private final NodeContext context;
   private final DeadlineQueue deadlines;

@@ -1,0 +1,47 @@
+package dev.fencecache.client.engine;
+
+import dev.fencecache.client.exception.CommitOutcomeUnknownException;
+import dev.fencecache.client.exception.FreshnessUnprovenException;
+import dev.fencecache.client.exception.OverloadedException;
+import dev.fencecache.client.exception.UnavailableException;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.ControlMessage;
+import java.lang.invoke.MethodHandles;
+import java.util.List;
+
+/**
+ * Loads the classes that only failures need. Loading one later stalls the event loop, and can make
+ * the JVM discard the compiled read path, in every client at once and just when reads are retried.
+ */
+final class FailurePaths {
+  private static final List<Class<?>> NEST_HOSTS =
+      List.of(
+          BypassReads.class,
+          CacheMessage.class,
+          CommitOutcomeUnknownException.class,
+          ControlMessage.class,
+          Errors.class,
+          FencePoller.class,
+          FreshnessUnprovenException.class,
+          NearCacheFeed.class,
+          OriginRead.class,
+          OverloadedException.class,
+          PeerHealth.class,
+          ReadOperation.class,
+          Revalidator.class,
+          UnavailableException.class);
+
+  private FailurePaths() {}
+
+  static void initializeClasses() {
+    for (Class<?> host : NEST_HOSTS) {
+      for (Class<?> member : host.getNestMembers()) {
+        try {
+          MethodHandles.lookup().ensureInitialized(member);
+        } catch (IllegalAccessException e) {
+          throw new IllegalStateException("class=" + member.getName() + " is not accessible", e);
+        }
+      }
+    }
+  }
+}
