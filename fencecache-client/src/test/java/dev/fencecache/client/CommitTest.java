@@ -14,6 +14,7 @@ import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.OriginMessage;
 import java.time.Duration;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -176,6 +177,21 @@ class CommitTest {
               assertThat(error.isRetrySafe()).isFalse();
             });
     assertThat(cluster.listReceived(OriginMessage.CommitRequest.class)).hasSize(1);
+  }
+
+  @Test
+  void spreadsResendsOfManyCommitsAfterFailover() {
+    cluster.getPrimary().process.kill();
+    cluster.advanceMillis(10);
+    var futures = Stream.generate(() -> client.commitValueAsync("a", VALUE)).limit(2000).toList();
+    cluster.advanceMillis(1000);
+    cluster.primaryId = "primary-2";
+    cluster.network.runUntil(() -> !cluster.database.outbox.isEmpty(), Duration.ofSeconds(1));
+
+    cluster.advanceMillis(20);
+    assertThat(cluster.database.outbox).hasSizeBetween(50, 400);
+    cluster.advanceMillis(400);
+    assertThat(futures).allSatisfy(future -> assertThat(future).isCompleted());
   }
 
   @Test

@@ -24,6 +24,10 @@ final class CommitOperation extends Operation {
   private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
   private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
+  private static final long MIN_FAILOVER_DELAY_NANOS = Duration.ofMillis(5).toNanos();
+  private static final long MAX_FAILOVER_SPREAD_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long FAILOVER_SPREAD_PER_COMMIT_NANOS = 250_000;
+
   /** Well within the time for which a database remembers a request id. */
   private static final long MAX_RESEND_AGE_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -103,7 +107,7 @@ final class CommitOperation extends Operation {
     }
     Peer primary = engine.router.findPrimary();
     if (primary == null) {
-      resumeAfter(computeRetryDelayNanos(), "the primary is unreachable");
+      resumeAfter(drawFailoverDelayNanos(), "the primary is unreachable");
     } else {
       unresolvedAttemptCount++;
       primary.sendCall(new CommitCall(primary));
@@ -137,6 +141,15 @@ final class CommitOperation extends Operation {
     return Math.max(MIN_RETRY_DELAY_NANOS, Math.min(MAX_RETRY_DELAY_NANOS, elapsedNanos / 2));
   }
 
+  /** A few commits find a new primary at once, and many reach it at a limited rate. */
+  private long drawFailoverDelayNanos() {
+    long spreadNanos =
+        Math.min(
+            MAX_FAILOVER_SPREAD_NANOS,
+            FAILOVER_SPREAD_PER_COMMIT_NANOS * engine.commitScheduler.getUnfinishedCount());
+    return MIN_FAILOVER_DELAY_NANOS + engine.context.getRandom().nextLong(spreadNanos + 1);
+  }
+
   private void handleReply(OriginMessage.CommitReply reply) {
     // Also after the timeout: the write is committed, and its invalidation is still useful.
     engine.cacheUpdater.sendInvalidations(transaction, reply);
@@ -165,7 +178,7 @@ final class CommitOperation extends Operation {
     }
   }
 
-  private void handleError(RequestError error) {
+  private void handleError(RequestError error, long retryDelayNanos) {
     if (error.code() != ErrorCode.INDETERMINATE) {
       unresolvedAttemptCount--;
     }
@@ -184,7 +197,7 @@ final class CommitOperation extends Operation {
     engine.router.reportPrimaryError(error);
     engine.counters.commitRetries.increment();
     resumeAfter(
-        Math.max(computeRetryDelayNanos(), TimeUnit.MILLISECONDS.toNanos(error.retryAfterMillis())),
+        Math.max(retryDelayNanos, TimeUnit.MILLISECONDS.toNanos(error.retryAfterMillis())),
         error.detail());
   }
 
@@ -209,12 +222,12 @@ final class CommitOperation extends Operation {
 
     @Override
     void onError(RequestError error) {
-      handleError(error);
+      handleError(error, computeRetryDelayNanos());
     }
 
     @Override
     void onLoss(String cause) {
-      handleError(RequestError.of(ErrorCode.INDETERMINATE, cause));
+      handleError(RequestError.of(ErrorCode.INDETERMINATE, cause), drawFailoverDelayNanos());
     }
 
     @Override

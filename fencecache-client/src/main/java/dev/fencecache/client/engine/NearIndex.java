@@ -16,13 +16,13 @@ final class NearIndex {
 
   private final @Nullable NearEntry[] buckets;
 
-// The key and value of each bucket's first entry, so that all three can be loaded in parallel.
-private final byte[] @Nullable [] arrayHints;
+  // The key and value of each bucket's first entry, so that all three can be loaded in parallel.
+  private final byte[] @Nullable [] arrayHints;
 
   /** {@code bucketCount} must be a power of two. */
   NearIndex(int bucketCount) {
     buckets = new NearEntry[bucketCount];
-arrayHints = new byte[2 * bucketCount][];
+    arrayHints = new byte[2 * bucketCount][];
   }
 
   @Nullable NearEntry getFirstInBucket(int keyHashCode) {
@@ -30,13 +30,23 @@ arrayHints = new byte[2 * bucketCount][];
   }
 
   /** Loads the key's entry with its arrays into the processor's cache; the result is arbitrary. */
-int prefetchEntry(Key key) {
-int index = getBucketIndex(key.hashCode());
-NearEntry entry = buckets[index]; byte[] keyBytes = arrayHints[2 * index]; byte[] value = arrayHints[2 * index + 1];
-if (entry == null || keyBytes == null || value == null) { return 0; }
-int sum = entry.loadFields() + keyBytes.length;
-for (int offset = 0; offset < 1024; offset += 64) { if (offset >= value.length) { break; } sum += value[offset]; }
-return sum; }
+  int prefetchEntry(Key key) {
+    int index = getBucketIndex(key.hashCode());
+    NearEntry entry = buckets[index];
+    byte[] keyBytes = arrayHints[2 * index];
+    byte[] value = arrayHints[2 * index + 1];
+    if (entry == null || keyBytes == null || value == null) {
+      return 0;
+    }
+    int sum = entry.loadFields() + keyBytes.length;
+    for (int offset = 0; offset < 1024; offset += 64) {
+      if (offset >= value.length) {
+        break;
+      }
+      sum += value[offset];
+    }
+    return sum;
+  }
 
   @Nullable NearEntry findEntry(Key key) {
     NearEntry entry = getFirstInBucket(key.hashCode());
@@ -70,8 +80,8 @@ return sum; }
     }
     if (predecessor == null) {
       BUCKET.setVolatile(buckets, getBucketIndex(keyHashCode), newTarget);
-arrayHints[2 * getBucketIndex(keyHashCode)] = newTarget == null ? null : newTarget.keyBytes;
-arrayHints[2 * getBucketIndex(keyHashCode) + 1] = newTarget == null ? null : newTarget.value;
+      arrayHints[2 * getBucketIndex(keyHashCode)] = newTarget == null ? null : newTarget.keyBytes;
+      arrayHints[2 * getBucketIndex(keyHashCode) + 1] = newTarget == null ? null : newTarget.value;
     } else {
       predecessor.nextInBucket = newTarget;
     }

@@ -46,6 +46,10 @@ final class OperationScheduler {
             limitName, maxWeight, finishedWeight::get, () -> context.execute(takeTask));
   }
 
+  int getUnfinishedCount() {
+    return unfinishedCount;
+  }
+
   void recordFinish(Operation operation) {
     unfinishedCount--;
     finishedWeight.lazySet(finishedWeight.get() + operation.getWeight());
