@@ -35,10 +35,10 @@ final class NearEntry {
   private byte refreshCredit;
 
   // The answer's fields are inlined to save a cache miss per hit.
-  final byte[] keyBytes;
+  private final byte[] keyBytes;
   private final short slot;
   private final long historyId;
-  final byte @Nullable [] value;
+  private final byte @Nullable [] value;
   private final long version;
   private final long validFrom;
   private volatile long validThrough;

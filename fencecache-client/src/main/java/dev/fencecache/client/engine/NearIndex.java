@@ -16,13 +16,9 @@ final class NearIndex {
 
   private final @Nullable NearEntry[] buckets;
 
-  // The key and value of each bucket's first entry, so that all three can be loaded in parallel.
-  private final byte[] @Nullable [] arrayHints;
-
   /** {@code bucketCount} must be a power of two. */
   NearIndex(int bucketCount) {
     buckets = new NearEntry[bucketCount];
-    arrayHints = new byte[2 * bucketCount][];
   }
 
   @Nullable NearEntry getFirstInBucket(int keyHashCode) {
@@ -31,21 +27,11 @@ final class NearIndex {
 
   /** Loads the key's entry with its arrays into the processor's cache; the result is arbitrary. */
   int prefetchEntry(Key key) {
-    int index = getBucketIndex(key.hashCode());
-    NearEntry entry = buckets[index];
-    byte[] keyBytes = arrayHints[2 * index];
-    byte[] value = arrayHints[2 * index + 1];
-    if (entry == null || keyBytes == null || value == null) {
-      return 0;
+    NearEntry entry = getFirstInBucket(key.hashCode());
+    while (entry != null && entry.keyHashCode != key.hashCode()) {
+      entry = entry.nextInBucket;
     }
-    int sum = entry.loadFields() + keyBytes.length;
-    for (int offset = 0; offset < 1024; offset += 64) {
-      if (offset >= value.length) {
-        break;
-      }
-      sum += value[offset];
-    }
-    return sum;
+    return entry == null ? 0 : entry.loadArrayHeaders() + entry.loadValueStart();
   }
 
   @Nullable NearEntry findEntry(Key key) {
@@ -80,8 +66,6 @@ final class NearIndex {
     }
     if (predecessor == null) {
       BUCKET.setVolatile(buckets, getBucketIndex(keyHashCode), newTarget);
-      arrayHints[2 * getBucketIndex(keyHashCode)] = newTarget == null ? null : newTarget.keyBytes;
-      arrayHints[2 * getBucketIndex(keyHashCode) + 1] = newTarget == null ? null : newTarget.value;
     } else {
       predecessor.nextInBucket = newTarget;
     }
