@@ -214,6 +214,7 @@ final class CommitOperation extends Operation {
     @Override
     void onReply(Message reply) {
       if (reply instanceof OriginMessage.CommitReply commitReply) {
+        engine.commitScheduler.recordRoundTrip(engine.clock.readNanos() - sentAtNanos);
         runInBackground(() -> handleReply(commitReply));
       } else {
         rejectReply(reply);

@@ -15,6 +15,8 @@ import java.util.concurrent.atomic.AtomicLong;
 final class OperationScheduler {
   private static final int MIN_POLLING_OPERATION_COUNT = 16;
   private static final int CHUNK_SIZE = 256;
+  private static final int POLLS_PER_ROUND_TRIP = 4;
+  private static final int MAX_POLL_INTERVAL_FACTOR = 3;
   private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
 
   final SubmissionQueue queue;
@@ -22,7 +24,8 @@ final class OperationScheduler {
 
   private final NodeContext context;
   private final BatchClock clock;
-  private final long pollIntervalNanos;
+  private final long minPollIntervalNanos;
+  private long pollIntervalNanos;
   private final Runnable takeTask = this::takeOperations;
   private final Runnable startTask = this::startOperations;
   private final ArrayDeque<Operation> backlog = new ArrayDeque<>();
@@ -40,7 +43,8 @@ final class OperationScheduler {
       Duration pollInterval) {
     this.context = context;
     this.clock = clock;
-    this.pollIntervalNanos = pollInterval.toNanos();
+    this.minPollIntervalNanos = pollInterval.toNanos();
+    this.pollIntervalNanos = minPollIntervalNanos;
     this.queue =
         new SubmissionQueue(
             limitName, maxWeight, finishedWeight::get, () -> context.execute(takeTask));
@@ -48,6 +52,16 @@ final class OperationScheduler {
 
   int getUnfinishedCount() {
     return unfinishedCount;
+  }
+
+  /** Lets the poll interval grow while it adds little to an operation's latency. */
+  void recordRoundTrip(long durationNanos) {
+    pollIntervalNanos =
+        Math.max(
+            minPollIntervalNanos,
+            Math.min(
+                MAX_POLL_INTERVAL_FACTOR * minPollIntervalNanos,
+                durationNanos / POLLS_PER_ROUND_TRIP));
   }
 
   void recordFinish(Operation operation) {
