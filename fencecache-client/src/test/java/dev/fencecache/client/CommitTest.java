@@ -189,8 +189,8 @@ class CommitTest {
     cluster.network.runUntil(() -> !cluster.database.outbox.isEmpty(), Duration.ofSeconds(1));
 
     cluster.advanceMillis(20);
-    assertThat(cluster.database.outbox).hasSizeBetween(50, 400);
-    cluster.advanceMillis(400);
+    assertThat(cluster.database.outbox).hasSizeBetween(30, 200);
+    cluster.advanceMillis(1000);
     assertThat(futures).allSatisfy(future -> assertThat(future).isCompleted());
   }
 

@@ -25,8 +25,8 @@ final class CommitOperation extends Operation {
   private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
   private static final long MIN_FAILOVER_DELAY_NANOS = Duration.ofMillis(5).toNanos();
-  private static final long MAX_FAILOVER_SPREAD_NANOS = Duration.ofMillis(400).toNanos();
-  private static final long FAILOVER_SPREAD_PER_COMMIT_NANOS = 250_000;
+  private static final long MAX_FAILOVER_SPREAD_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long FAILOVER_SPREAD_PER_COMMIT_NANOS = Duration.ofMillis(1).toNanos();
 
   /** Well within the time for which a database remembers a request id. */
   private static final long MAX_RESEND_AGE_NANOS = Duration.ofSeconds(30).toNanos();
@@ -141,13 +141,18 @@ final class CommitOperation extends Operation {
     return Math.max(MIN_RETRY_DELAY_NANOS, Math.min(MAX_RETRY_DELAY_NANOS, elapsedNanos / 2));
   }
 
-  /** A few commits find a new primary at once, and many reach it at a limited rate. */
+  /**
+   * A few commits find a new primary at once. Many reach it at about 2,000 a second, since their
+   * invalidations would otherwise delay reads in the whole cluster.
+   */
   private long drawFailoverDelayNanos() {
     long spreadNanos =
         Math.min(
             MAX_FAILOVER_SPREAD_NANOS,
             FAILOVER_SPREAD_PER_COMMIT_NANOS * engine.commitScheduler.getUnfinishedCount());
-    return MIN_FAILOVER_DELAY_NANOS + engine.context.getRandom().nextLong(spreadNanos + 1);
+    long maxDelayNanos = Math.min(spreadNanos, (getDeadlineNanos() - engine.clock.readNanos()) / 2);
+    return MIN_FAILOVER_DELAY_NANOS
+        + engine.context.getRandom().nextLong(Math.max(1, maxDelayNanos));
   }
 
   private void handleReply(OriginMessage.CommitReply reply) {

@@ -166,7 +166,7 @@ abstract class Operation extends DeadlineQueue.Entry implements Prober.Waiter {
     }
   }
 
-  private long getDeadlineNanos() {
+  final long getDeadlineNanos() {
     return startedAtNanos + timeoutNanos;
   }
 
