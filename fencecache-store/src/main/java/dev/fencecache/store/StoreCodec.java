@@ -41,12 +41,14 @@ public final class StoreCodec {
         (out, message) ->
             out.writeVarLong(message.callId())
                 .writeEnum(message.procedure())
-                .writeBytes(message.payload()),
+                .writeBytes(message.payload())
+                .writeList(message.entries(), WireWriter::writeBytes),
         in ->
             new RaftMessage.Request(
                 in.readVarLong(),
                 in.readEnum(Procedure.values()),
-                in.readBytes(MAX_MESSAGE_BYTES)));
+                in.readBytes(MAX_MESSAGE_BYTES),
+                in.readList(MAX_MESSAGE_BYTES, reader -> reader.readBytes(MAX_MESSAGE_BYTES))));
     codec.registerType(
         FIRST_DATABASE_TYPE_ID + 2,
         RaftMessage.Reply.class,

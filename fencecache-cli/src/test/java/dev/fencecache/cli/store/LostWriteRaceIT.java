@@ -172,7 +172,11 @@ class LostWriteRaceIT {
             .build()
             .toByteArray();
     callMember(
-        cluster, senderId, Permission.NODE, id, new Request(1, Procedure.START_ELECTION, payload));
+        cluster,
+        senderId,
+        Permission.NODE,
+        id,
+        new Request(1, Procedure.START_ELECTION, payload, List.of()));
     waitUntil(() -> fetchMetric(cluster, id, "raft_term") > term);
   }
 

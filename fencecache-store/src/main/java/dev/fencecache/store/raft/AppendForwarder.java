@@ -3,7 +3,6 @@ package dev.fencecache.store.raft;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
-import dev.fencecache.store.raft.RaftMessage.Procedure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -105,8 +104,6 @@ final class AppendForwarder {
       headUntilNanos = clock.readNanos() + HEAD_TIMEOUT_NANOS;
     }
     forwardedBytes.add(request.getSerializedSize());
-    return peers
-        .getReceiverChannel(request.getServerRequest())
-        .startCall(Procedure.APPEND_ENTRIES, request.toByteArray(), callTimeout);
+    return peers.getReceiverChannel(request.getServerRequest()).startAppend(request, callTimeout);
   }
 }

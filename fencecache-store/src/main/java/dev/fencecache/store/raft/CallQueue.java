@@ -45,7 +45,7 @@ final class CallQueue {
       return false;
     }
     calls.add(new QueuedCall(call, clock.readNanos()));
-    byteCount += call.request.payload().length;
+    byteCount += call.request.getByteCount();
     notifyAll();
     return true;
   }
@@ -87,7 +87,7 @@ final class CallQueue {
     for (int index = 0; index < calls.size(); index++) {
       if (condition.test(calls.get(index))) {
         Call call = calls.remove(index).call;
-        byteCount -= call.request.payload().length;
+        byteCount -= call.request.getByteCount();
         return call;
       }
     }

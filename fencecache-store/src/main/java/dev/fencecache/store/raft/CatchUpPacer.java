@@ -5,16 +5,19 @@ import java.time.Duration;
 
 /**
  * Limits what a leader sends to a follower that is catching up. The limit is the log's growth plus
- * a rate that rises while commits are fast and halves when they are slow, so the follower does
+ * a rate that rises while commits are fast and halves while they stay slow, so the follower does
  * catch up. When nothing commits, the group may be waiting for this follower, and there is no
  * limit. Thread-safe.
  */
 final class CatchUpPacer {
   private static final long SLOW_COMMIT_NANOS = Duration.ofMillis(25).toNanos();
   private static final long LIMIT_DURATION_NANOS = Duration.ofMillis(200).toNanos();
-  private static final long DECREASE_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** Commits that are all slow for this long indicate a standing queue, and not jitter. */
+  private static final long SLOW_PERIOD_NANOS = Duration.ofMillis(60).toNanos();
+
   private static final double BYTES_PER_COMMITTED_BYTE = 1.1;
-  private static final int MIN_EXTRA_BYTES_PER_SECOND = 2_000_000;
+  private static final int MIN_EXTRA_BYTES_PER_SECOND = 6_000_000;
   private static final int MAX_EXTRA_BYTES_PER_SECOND = 1_000_000_000;
   private static final double DOUBLING_SECONDS = 0.4;
   private static final double BURST_SECONDS = 0.01;
@@ -23,7 +26,8 @@ final class CatchUpPacer {
   private final Clock clock;
   private long limitedUntilNanos;
   private long refilledAtNanos;
-  private long adjustableAtNanos;
+  private long slowSinceNanos;
+  private boolean slow;
   private double extraBytesPerSecond = MIN_EXTRA_BYTES_PER_SECOND;
   private double allowanceBytes;
 
@@ -31,7 +35,6 @@ final class CatchUpPacer {
     this.clock = clock;
     this.refilledAtNanos = clock.readNanos();
     this.limitedUntilNanos = refilledAtNanos;
-    this.adjustableAtNanos = refilledAtNanos;
   }
 
   synchronized void recordCommit(int byteCount, long latencyNanos) {
@@ -39,9 +42,13 @@ final class CatchUpPacer {
     allowanceBytes =
         Math.min(allowanceBytes, computeBurstBytes()) + BYTES_PER_COMMITTED_BYTE * byteCount;
     limitedUntilNanos = nowNanos + LIMIT_DURATION_NANOS;
-    if (latencyNanos > SLOW_COMMIT_NANOS && nowNanos - adjustableAtNanos >= 0) {
+    if (!slow) {
+      slowSinceNanos = nowNanos;
+    }
+    slow = latencyNanos > SLOW_COMMIT_NANOS;
+    if (slow && nowNanos - slowSinceNanos >= SLOW_PERIOD_NANOS) {
       extraBytesPerSecond = Math.max(MIN_EXTRA_BYTES_PER_SECOND, extraBytesPerSecond / 2);
-      adjustableAtNanos = nowNanos + DECREASE_INTERVAL_NANOS;
+      slowSinceNanos = nowNanos;
     }
   }
 
@@ -60,7 +67,7 @@ final class CatchUpPacer {
       allowanceBytes =
           Math.min(computeBurstBytes(), allowanceBytes + elapsedSeconds * extraBytesPerSecond);
     }
-    if (allowanceBytes < 0 && nowNanos - adjustableAtNanos >= 0) {
+    if (allowanceBytes < 0 && !slow) {
       extraBytesPerSecond =
           Math.min(
               MAX_EXTRA_BYTES_PER_SECOND,

@@ -1,9 +1,9 @@
 package dev.fencecache.store.raft;
 
 import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.raft.ReplicationChain.Route;
-import dev.fencecache.store.state.LogEntry;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
@@ -39,21 +40,36 @@ import org.slf4j.LoggerFactory;
  * one while the follower syncs another.
  *
  * <p>Unlike the appenders of Ratis, it resumes below the match index when the follower returns with
- * a shorter log, and it announces each new commit index at once.
+ * a shorter log, and it announces each new commit index promptly.
  */
 final class FollowerAppender extends LogAppenderBase {
   private static final Logger LOGGER = LoggerFactory.getLogger(FollowerAppender.class);
+  private static final int REQUEST_BYTES = 800_000;
+  private static final int CATCH_UP_REQUEST_BYTES = 400_000;
   private static final int MAX_CALL_COUNT = 48;
   private static final int MAX_BYTES_IN_FLIGHT = 12_000_000;
   private static final int MAX_CATCH_UP_BYTES_IN_FLIGHT = 3_000_000;
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
+  /**
+   * After an append of this size, the next one is expected soon enough to carry the commit index.
+   */
+  private static final int LARGE_REQUEST_BYTES = 32_000;
+
+  private static final Duration ANNOUNCEMENT_DELAY = Duration.ofMillis(15);
+
   /** A follower that lacks more committed entries is catching up, and yields to commits. */
   static final int MAX_LAG_ENTRY_COUNT = 48;
 
-  /** What the appenders of all terms share. */
+  /**
+   * What the appenders of all terms share.
+   *
+   * @param isAppending whether more entries of a group commit follow; a signal comes after the last
+   */
   record Services(
+      Clock clock,
+      BooleanSupplier isAppending,
       GroupPeers peers,
       Duration callTimeout,
       CatchUpPacer pacer,
@@ -69,6 +85,8 @@ final class FollowerAppender extends LogAppenderBase {
   private final PeerChannel channel;
   private final PeerChannel otherFollowerChannel;
   private final ReplicationChain chain;
+  private final Clock clock;
+  private final BooleanSupplier isAppending;
   private final Duration callTimeout;
   private final CatchUpPacer pacer;
   private final StallLog stallLog;
@@ -76,6 +94,7 @@ final class FollowerAppender extends LogAppenderBase {
   private final Deque<Call> calls = new ArrayDeque<>();
   private final Semaphore signals = new Semaphore(0);
   private long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
+  private long announceAtNanos;
   private Route previousRoute = Route.DIRECT;
 
   /** Whether the last call succeeded. Until one does, calls are empty and do not overlap. */
@@ -91,6 +110,9 @@ final class FollowerAppender extends LogAppenderBase {
     this.channel = services.peers.findChannel(follower.getId().toString()).orElseThrow();
     this.otherFollowerChannel = services.peers.getOtherChannel(channel.getPeerId());
     this.chain = chain;
+    this.clock = services.clock;
+    this.isAppending = services.isAppending;
+    this.announceAtNanos = clock.readNanos();
     this.callTimeout = services.callTimeout;
     this.pacer = services.pacer;
     this.stallLog = services.stallLog;
@@ -133,6 +155,12 @@ final class FollowerAppender extends LogAppenderBase {
   /** Uses a semaphore because the signal of Ratis is lost if it precedes the wait. */
   @Override
   public void notifyLogAppender() {
+    if (!isAppending.getAsBoolean()) {
+      sendSignal();
+    }
+  }
+
+  private void sendSignal() {
     if (signals.availablePermits() == 0) {
       signals.release();
     }
@@ -142,6 +170,8 @@ final class FollowerAppender extends LogAppenderBase {
     long timeoutMillis = calls.isEmpty() ? getHeartbeatWaitTimeMs() : callTimeout.toMillis();
     if (hasUnsentEntries()) {
       timeoutMillis = POLL_INTERVAL.toMillis();
+    } else if (calls.isEmpty() && announcedCommitIndex < getNextIndexToSend() - 1) {
+      timeoutMillis = ANNOUNCEMENT_DELAY.toMillis();
     }
     if (signals.tryAcquire(timeoutMillis, TimeUnit.MILLISECONDS)) {
       signals.drainPermits();
@@ -172,7 +202,8 @@ final class FollowerAppender extends LogAppenderBase {
               : getRaftLog().getNextIndex());
     } else if (calls.isEmpty()
         && (getHeartbeatWaitTimeMs() <= 0
-            || announcedCommitIndex < Math.min(commitIndex, getNextIndexToSend() - 1))) {
+            || (announcedCommitIndex < Math.min(commitIndex, getNextIndexToSend() - 1)
+                && clock.readNanos() - announceAtNanos >= 0))) {
       sendNextRequest(Route.DIRECT, getNextIndexToSend());
     } else {
       waitForSignal();
@@ -240,6 +271,7 @@ final class FollowerAppender extends LogAppenderBase {
 
   private List<LogEntryProto> readEntries(long startIndex, long endIndex) throws IOException {
     var entries = new ArrayList<LogEntryProto>();
+    int maxBytes = isCatchingUp() ? CATCH_UP_REQUEST_BYTES : REQUEST_BYTES;
     long byteCount = 0;
 
     for (long index = startIndex; index < endIndex; index++) {
@@ -248,7 +280,7 @@ final class FollowerAppender extends LogAppenderBase {
         throw new IOException("log index=" + index + " was purged");
       }
       byteCount += entry.getSerializedSize();
-      if (byteCount > LogEntry.TARGET_BYTES && !entries.isEmpty()) {
+      if (byteCount > maxBytes && !entries.isEmpty()) {
         break;
       }
       entries.add(entry);
@@ -273,13 +305,16 @@ final class FollowerAppender extends LogAppenderBase {
     }
     CompletableFuture<byte[]> reply =
         route == Route.DIRECT
-            ? channel.startCall(Procedure.APPEND_ENTRIES, request.toByteArray(), callTimeout)
+            ? channel.startAppend(request, callTimeout)
             : otherFollowerChannel.startCall(
                 Procedure.FORWARD_APPEND, AppendForwarder.encodeWithoutData(request), callTimeout);
     previousRoute = route;
+    if (request.getSerializedSize() >= LARGE_REQUEST_BYTES) {
+      announceAtNanos = clock.readNanos() + ANNOUNCEMENT_DELAY.toNanos();
+    }
     calls.addLast(new Call(request, route, reply, startIndex + entries.size()));
     stallLog.recordStage(StallLog.Stage.SENT, startIndex + entries.size() - 1);
-    var _ = reply.whenComplete((payload, error) -> notifyLogAppender());
+    var _ = reply.whenComplete((payload, error) -> sendSignal());
   }
 
   private void handleReply(Call call) throws IOException {

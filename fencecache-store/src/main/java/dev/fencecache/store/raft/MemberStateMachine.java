@@ -94,7 +94,9 @@ final class MemberStateMachine extends BaseStateMachine {
           compactor.recordEntry(proto, member, division);
           stallLog.finishTrace(proto.getIndex());
         });
-    listener.onCommit();
+    if (proto.getIndex() >= division.getRaftLog().getLastCommittedIndex()) {
+      listener.onCommit();
+    }
     updateLastAppliedTermIndex(proto.getTerm(), proto.getIndex());
     return CompletableFuture.completedFuture(Message.EMPTY);
   }

@@ -14,12 +14,15 @@ import dev.fencecache.store.raft.RaftMessage.Request;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
 /**
  * Carries blocking calls to another group member over the cluster transport, and detects that
@@ -66,14 +69,28 @@ final class PeerChannel {
     return reachable;
   }
 
-  /** Calls the peer, which serves the calls of one thread in order. Thread-safe. */
+  /** Calls the peer without blocking. Thread-safe. */
   CompletableFuture<byte[]> startCall(Procedure procedure, byte[] payload, Duration timeout) {
+    return sendRequest(procedure, payload, List.of(), timeout);
+  }
+
+  /** Like {@link #startCall}, for an append. Thread-safe. */
+  CompletableFuture<byte[]> startAppend(AppendEntriesRequestProto request, Duration timeout) {
+    return sendRequest(
+        Procedure.APPEND_ENTRIES,
+        request.toBuilder().clearEntries().build().toByteArray(),
+        request.getEntriesList().stream().map(LogEntryProto::toByteArray).toList(),
+        timeout);
+  }
+
+  private CompletableFuture<byte[]> sendRequest(
+      Procedure procedure, byte[] payload, List<byte[]> entries, Duration timeout) {
     long callId = lastCallId.incrementAndGet();
     var result = new CompletableFuture<byte[]>();
     pendingCalls.put(
         callId, new PendingCall(result, context.getClock().readNanos() + timeout.toNanos()));
     if (reachable) {
-      context.execute(() -> link.send(new Request(callId, procedure, payload)));
+      context.execute(() -> link.send(new Request(callId, procedure, payload, entries)));
     } else {
       result.completeExceptionally(createUnreachableException());
     }

@@ -1,6 +1,7 @@
 package dev.fencecache.store.raft;
 
 import dev.fencecache.core.message.Message;
+import java.util.List;
 
 /** What primary group members send to each other. */
 public sealed interface RaftMessage extends Message {
@@ -17,8 +18,21 @@ public sealed interface RaftMessage extends Message {
   /** Shows that the sender's event loop runs. */
   record Heartbeat() implements RaftMessage {}
 
-  /** A call whose payload is a Ratis protobuf message, or empty for {@code GET_STATUS}. */
-  record Request(long callId, Procedure procedure, byte[] payload) implements RaftMessage {}
+  /**
+   * A call whose payload is a Ratis protobuf message, or empty for {@code GET_STATUS}.
+   *
+   * @param entries the log entries of an append, which travel apart so that no array is large
+   */
+  record Request(long callId, Procedure procedure, byte[] payload, List<byte[]> entries)
+      implements RaftMessage {
+    long getByteCount() {
+      long byteCount = payload.length;
+      for (byte[] entry : entries) {
+        byteCount += entry.length;
+      }
+      return byteCount;
+    }
+  }
 
   /** The result of a {@link Request}: a Ratis protobuf message or a {@link MemberStatus}. */
   record Reply(long callId, byte[] payload) implements RaftMessage {}

@@ -88,9 +88,14 @@ public final class RaftNode implements AutoCloseable {
         new TransportRpc(
             gate,
             directory,
-            context.getClock(),
             new FollowerAppender.Services(
-                peers, settings.getCallTimeout(), pacer, stallLog, context.getMetrics()));
+                context.getClock(),
+                commitLog::isAppending,
+                peers,
+                settings.getCallTimeout(),
+                pacer,
+                stallLog,
+                context.getMetrics()));
     context.getMetrics().registerGauge("raft_startup_gate_open", () -> gate.isOpen() ? 1 : 0);
     heartbeatDueAtNanos = context.getClock().readNanos() + getHeartbeatIntervalNanos();
     heartbeatTimer = context.scheduleRepeating(getHeartbeatIntervalNanos(), this::sendHeartbeats);
@@ -156,7 +161,7 @@ public final class RaftNode implements AutoCloseable {
         .registerGauge("raft_term", () -> (double) ratis.getInfo().getCurrentTerm());
     tasks.startTask(() -> requestHandler.serveCalls(protocol, ratis.getLog()));
     tasks.startTask(() -> forwarder.serveRequests(ratis.getLog()));
-    tasks.startTask(() -> commitLog.submitEntries(ratis));
+    tasks.startTask(() -> commitLog.submitEntries(ratis, rpc::notifyAppenders));
     tasks.startTask(() -> failoverAgent.resignOnDiskStalls(ratis));
     tasks.startTask(
         () -> {
@@ -254,7 +259,7 @@ public final class RaftNode implements AutoCloseable {
   private final class RatisListener implements MemberStateMachine.Listener {
     @Override
     public void onCommit() {
-      rpc.announceCommit();
+      rpc.notifyAppenders();
     }
 
     @Override

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedInputStream;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
@@ -121,15 +122,19 @@ final class RaftRequestHandler implements ConnectionHandler {
                 call -> call.connection().send(replyFactory.apply(call.request()))));
   }
 
-  /** Parses without copying the entries, which then share the array of the payload. */
+  /** Parses without copying the entries, which then share the arrays of {@code request}. */
   private static @Nullable AppendEntriesRequestProto parseAppend(Request request)
       throws IOException {
     if (request.procedure() != Procedure.APPEND_ENTRIES) {
       return null;
     }
-    CodedInputStream input = UnsafeByteOperations.unsafeWrap(request.payload()).newCodedInput();
-    input.enableAliasing(true);
-    return AppendEntriesRequestProto.parseFrom(input);
+    var append = AppendEntriesRequestProto.newBuilder().mergeFrom(request.payload());
+    for (byte[] entry : request.entries()) {
+      CodedInputStream input = UnsafeByteOperations.unsafeWrap(entry).newCodedInput();
+      input.enableAliasing(true);
+      append.addEntries(LogEntryProto.parseFrom(input));
+    }
+    return append.build();
   }
 
   private Failure createRefusal(Request request, String detail) {

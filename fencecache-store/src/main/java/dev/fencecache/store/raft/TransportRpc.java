@@ -1,6 +1,5 @@
 package dev.fencecache.store.raft;
 
-import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import java.io.IOException;
@@ -38,25 +37,22 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   private final GroupPeers peers;
   private final StartupGate gate;
   private final DataDirectory directory;
-  private final Clock clock;
+
   private final FollowerAppender.Services services;
   private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
   private @Nullable LeaderState leaderState;
   private @Nullable ReplicationChain chain;
 
-  TransportRpc(
-      StartupGate gate, DataDirectory directory, Clock clock, FollowerAppender.Services services) {
+  TransportRpc(StartupGate gate, DataDirectory directory, FollowerAppender.Services services) {
     this.peers = services.peers();
     this.gate = gate;
     this.directory = directory;
-    this.clock = clock;
+
     this.services = services;
   }
 
-  /**
-   * Makes a leader send its commit index now, because the replicas wait for it at the followers.
-   */
-  void announceCommit() {
+  /** Makes a leader check for new entries and a new commit index. */
+  void notifyAppenders() {
     appenders.values().forEach(LogAppender::notifyLogAppender);
   }
 
@@ -97,7 +93,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
       RaftServer.Division server, LeaderState state, FollowerInfo follower) {
     if (chain == null || !state.equals(leaderState)) {
       leaderState = state;
-      chain = new ReplicationChain(clock, peers::areReachableOnSeparateHosts);
+      chain = new ReplicationChain(services.clock(), peers::areReachableOnSeparateHosts);
     }
     var appender = new FollowerAppender(server, state, follower, chain, services);
     appenders.put(follower.getId(), appender);

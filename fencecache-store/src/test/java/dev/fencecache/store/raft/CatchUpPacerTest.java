@@ -25,7 +25,7 @@ class CatchUpPacerTest {
     countSentRequests(Duration.ofMillis(5));
     double sentBytes = (double) countSentRequests(Duration.ofMillis(80)) * REQUEST_BYTES;
 
-    assertThat(sentBytes / (STEP_COUNT * ENTRY_BYTES)).isBetween(1.1, 1.3);
+    assertThat(sentBytes / (STEP_COUNT * ENTRY_BYTES)).isBetween(1.2, 1.4);
   }
 
   @Test
@@ -39,11 +39,19 @@ class CatchUpPacerTest {
     assertThat(pacer.canSend()).isTrue();
   }
 
-  private int countSentRequests(Duration commitLatency) {
+  @Test
+  void ignoresOccasionalSlowCommits() {
+    Duration[] latencies = {Duration.ofMillis(80), Duration.ofMillis(40), Duration.ofMillis(5)};
+    countSentRequests(latencies);
+
+    assertThat(countSentRequests(latencies)).isGreaterThan(STEP_COUNT * 9 / 10);
+  }
+
+  private int countSentRequests(Duration... commitLatencies) {
     int requestCount = 0;
     for (int step = 0; step < STEP_COUNT; step++) {
       network.runFor(Duration.ofMillis(10));
-      pacer.recordCommit(ENTRY_BYTES, commitLatency.toNanos());
+      pacer.recordCommit(ENTRY_BYTES, commitLatencies[step % commitLatencies.length].toNanos());
       if (pacer.canSend()) {
         pacer.recordSend(REQUEST_BYTES);
         requestCount++;
