@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.StreamMessage;
 import dev.fencecache.core.metrics.MetricId;
@@ -289,6 +291,26 @@ class NearCacheTest {
                 .filter(index -> client.getAsync("row:" + 2 * index).isDone())
                 .count())
         .isGreaterThan(150);
+  }
+
+  @Test
+  void staysSubscribedWhileItsReadsFail() {
+    cluster
+        .listNodes(Role.CACHE)
+        .forEach(
+            node ->
+                node.refusalPolicy =
+                    message ->
+                        message instanceof CacheMessage.Get get
+                                && get.key().toString().equals("steady")
+                            ? RequestError.of(ErrorCode.OVERLOADED, "injected")
+                            : null);
+    startSteadyReads();
+    cluster.readText(client, "a");
+
+    writeOtherKey(1000, 3);
+
+    assertThat(client.getAsync("a")).isCompleted();
   }
 
   @Test

@@ -156,6 +156,8 @@ final class FencePoller extends DeadlineQueue.Entry {
           && fences.positions().length == slotCount) {
         pollCounter.increment();
         engine.nearCache.addFences(stream, slots, fences, sentAtNanos);
+      } else {
+        rejectReply(reply);
       }
     }
 

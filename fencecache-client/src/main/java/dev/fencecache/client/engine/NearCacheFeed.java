@@ -70,11 +70,13 @@ final class NearCacheFeed {
     unsubscribe();
   }
 
+  /** Counts failed reads too, or an overloaded client would unsubscribe and double its load. */
   private long countReads() {
     ClientCounters counters = engine.counters;
     return counters.nearCacheHits.getCount()
         + counters.cacheHits.getCount()
-        + counters.databaseReads.getCount();
+        + counters.databaseReads.getCount()
+        + counters.failedReads.getCount();
   }
 
   /** Without a stream, charges the records that one would have delivered. */

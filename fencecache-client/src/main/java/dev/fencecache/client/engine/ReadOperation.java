@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Reads one key: from the cache nodes of its preference list, and from an origin if one of them
  * grants a lease or none can serve. Every answer ends at {@link #offerAnswer}.
  */
-final class ReadOperation extends Operation {
+final class ReadOperation extends RoutedOperation {
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
 
   /** How long the refusal of one attempt waits for another attempt to succeed. */
@@ -30,18 +30,8 @@ final class ReadOperation extends Operation {
   /** After this many rejected answers the primary is asked, whose answer cannot be outdated. */
   private static final int MAX_REJECTION_COUNT = 3;
 
-  /** A request that is this old is taken to be lost, and is replaced whatever the budget. */
-  private static final long LOST_CALL_NANOS = Duration.ofMillis(500).toNanos();
-
-  /** After this long and two nodes, an origin is asked, so that a refusal still comes promptly. */
-  private static final long MAX_CACHE_TIER_NANOS = Duration.ofMillis(100).toNanos();
-
-  private final Key key;
   private final ReadRequirement requirement;
   private final ReadCallback callback;
-
-  // Bit i is set once the node at rank i of the preference list has been asked.
-  private int triedRanks;
 
   // The floor of the first attempt. A session that edits or reads the key faster than it is filled
   // would otherwise reject every answer.
@@ -51,7 +41,6 @@ final class ReadOperation extends Operation {
 
   // Requests to cache nodes, and fills of their leases, that can still produce an answer.
   private int pendingAttemptCount;
-  private int sentAttemptCount;
 
   // The reads that wait for this one's first answer, linked by Operation.next.
   private @Nullable Operation followers;
@@ -66,9 +55,9 @@ final class ReadOperation extends Operation {
     super(
         engine,
         session,
+        key,
         startedAtNanos,
         requirement.timeoutNanos() == 0 ? engine.timeoutNanos : requirement.timeoutNanos());
-    this.key = key;
     this.requirement = requirement;
     this.callback = callback;
   }
@@ -111,9 +100,6 @@ final class ReadOperation extends Operation {
     Peer cacheNode = takeNextCacheNode();
     if (cacheNode != null) {
       pendingAttemptCount++;
-      if (sentAttemptCount++ == 0) {
-        engine.hedgeBudget.recordRead();
-      }
       var call = new GetCall(cacheNode, floor, priority);
       if (engine.largeKeys.containsKey(key)) {
         cacheNode.sendLargeCall(call);
@@ -190,25 +176,6 @@ final class ReadOperation extends Operation {
     }
   }
 
-  private @Nullable Peer takeNextCacheNode() {
-    Peer owner = triedRanks == 0 ? engine.router.findHealthyOwner(key.getSlot()) : null;
-    if (owner != null) {
-      triedRanks = 1;
-      return owner;
-    }
-    if (Integer.bitCount(triedRanks) > 1
-        && engine.clock.readNanos() - startedAtNanos > MAX_CACHE_TIER_NANOS) {
-      return null;
-    }
-    Peer[] nodes = engine.router.getPreferenceList(key);
-    int rank = engine.router.selectReadRank(key, nodes, triedRanks);
-    if (rank == Router.NO_RANK) {
-      return null;
-    }
-    triedRanks |= 1 << rank;
-    return nodes[rank];
-  }
-
   /**
    * Returns {@code answer} to the caller if it passes the freshness rule, and retries if not.
    *
@@ -235,7 +202,7 @@ final class ReadOperation extends Operation {
     }
     engine.counters.rejectedAnswers.increment();
     rejectionCount++;
-    triedRanks = 0;
+    forgetTriedNodes();
     ownProbe = null;
     resume();
   }
@@ -276,7 +243,7 @@ final class ReadOperation extends Operation {
     if (exception != null) {
       handleRefusal(exception);
     } else if (!tryFallBackOnNearCache()) {
-      triedRanks = 0;
+      forgetTriedNodes();
       resumeAfter(RETRY_DELAY_NANOS, error.detail());
     }
   }
@@ -358,27 +325,11 @@ final class ReadOperation extends Operation {
 
     @Override
     boolean onSlow() {
-      if (!isFinished() && !tryJustifyHedge()) {
+      if (!isFinished() && !tryJustifyHedge(peer, sentAtNanos)) {
         return false;
       }
       resume();
       return true;
-    }
-
-    private boolean tryJustifyHedge() {
-      if (engine.clock.readNanos() - sentAtNanos
-              > (peer.isResponsive() ? LOST_CALL_NANOS : MAX_CACHE_TIER_NANOS)
-          || (!peer.isWorthAwaiting() && !peer.isReachable())) {
-        return true;
-      }
-      // A hedge to a cold node costs a database read, so it needs more evidence than one slow call.
-      boolean hasOtherCopy =
-          engine.router.findResponsiveCopy(engine.router.getPreferenceList(key), triedRanks)
-              != Router.NO_RANK;
-      return (hasOtherCopy
-              || sentAttemptCount == 2
-              || (sentAttemptCount == 1 && !peer.isReachable()))
-          && engine.hedgeBudget.tryAcquire();
     }
 
     @Override
