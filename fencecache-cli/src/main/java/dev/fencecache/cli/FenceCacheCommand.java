@@ -1,5 +1,6 @@
 package dev.fencecache.cli;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.fencecache.cli.canary.CanaryCommand;
 import dev.fencecache.cli.cluster.ConfigCommand;
 import dev.fencecache.cli.cluster.DownCommand;
@@ -22,12 +23,14 @@ import dev.fencecache.cli.workload.WorkloadCommand;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.server.admin.BuildInfo;
 import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -72,6 +75,10 @@ public final class FenceCacheCommand {
   /** Bad usage or input. Commands report it by throwing {@link IllegalArgumentException}. */
   public static final int EXIT_USAGE = 2;
 
+  /** The end of a JSON syntax error that names the parser's Java options. */
+  private static final Pattern PARSER_DETAIL =
+      Pattern.compile("\\s*\\((start marker|for \\w+ starting) at .*|: enable `.*", Pattern.DOTALL);
+
   private FenceCacheCommand() {}
 
   public static void main(String[] arguments) {
@@ -85,6 +92,7 @@ public final class FenceCacheCommand {
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(ByteSize.class, FenceCacheCommand::parseByteSize)
+        .registerConverter(Charset.class, FenceCacheCommand::parseCharset)
         .setExecutionExceptionHandler((error, command, parsed) -> reportError(error, command));
   }
 
@@ -95,6 +103,15 @@ public final class FenceCacheCommand {
       // For any other exception, picocli prints the names of the Java classes.
       throw new CommandLine.TypeConversionException(e.getMessage());
     }
+  }
+
+  private static Charset parseCharset(String name) {
+    Charset charset = Charset.forName(name, null);
+    if (charset == null) {
+      throw new CommandLine.TypeConversionException(
+          "encoding=" + name + " is unknown; expected a name such as windows-1252 or UTF-16");
+    }
+    return charset;
   }
 
   private static int reportError(Throwable error, CommandLine command) {
@@ -117,6 +134,8 @@ public final class FenceCacheCommand {
       case NoSuchFileException missing -> "path=" + missing.getFile() + " does not exist";
       case AccessDeniedException denied -> "path=" + denied.getFile() + ": permission denied";
       case FileAlreadyExistsException existing -> "path=" + existing.getFile() + " already exists";
+      case Throwable _ when error.getCause() instanceof JsonProcessingException ->
+          PARSER_DETAIL.matcher(String.valueOf(error.getMessage())).replaceFirst("");
       default -> Objects.requireNonNullElse(error.getMessage(), error.toString());
     };
   }

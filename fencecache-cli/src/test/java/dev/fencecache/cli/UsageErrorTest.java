@@ -14,6 +14,9 @@ class UsageErrorTest {
   @ParameterizedTest
   @CsvSource({
     "up --cache-memory 4GB --data-dir, such as 256MiB",
+    "import rows.csv --encoding ansi --data-dir, encoding=ansi is unknown",
+    RUN + "--set copy_count=NaN --output, NaN",
+    RUN + "--set gateway={ --output, expected close marker",
     RUN + "--set foo=1 --output, --set foo=1: unknown key",
     RUN + "--set copy_count=1.5 --output, must be an integer",
     RUN + "--set uncached_prefixes=1 --output, expected an array"
@@ -24,6 +27,7 @@ class UsageErrorTest {
             Stream.concat(Stream.of(arguments.split(" ", -1)), Stream.of(directory)).toArray());
 
     result.assertError(FenceCacheCommand.EXIT_USAGE, expectedText);
-    assertThat(result.errorOutput()).doesNotContain("java.", "dev.fencecache", "Exception");
+    assertThat(result.errorOutput())
+        .doesNotContain("java.", "dev.fencecache", "Exception", "Feature");
   }
 }

@@ -44,6 +44,9 @@ public final class PutCommand implements Runnable {
   }
 
   private static byte[] readValue(Path file) {
+    if (Files.isDirectory(file)) {
+      throw new IllegalArgumentException("--file=" + file + " is a directory");
+    }
     try (InputStream input = file.toString().equals("-") ? System.in : Files.newInputStream(file)) {
       byte[] contents = input.readNBytes(Limits.MAX_VALUE_BYTES + 1);
       if (contents.length > Limits.MAX_VALUE_BYTES) {

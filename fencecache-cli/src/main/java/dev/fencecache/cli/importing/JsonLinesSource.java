@@ -11,7 +11,6 @@ import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 
 /**
  * Reads rows from a sequence of JSON objects: one per line, indented over several lines, or within
@@ -20,8 +19,6 @@ import java.util.regex.Pattern;
 record JsonLinesSource(TextFile file, ColumnMapping mapping) implements RowSource {
   private static final JsonFactory FACTORY =
       JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
-  private static final Pattern PARSER_DETAIL =
-      Pattern.compile("\\s*\\((start marker|for \\w+ starting) at .*|: enable `.*", Pattern.DOTALL);
 
   /** A top-level field. Its {@code text} is the contents of a string, or else the value as JSON. */
   private record Field(String name, JsonToken type, String text) {}
@@ -112,9 +109,6 @@ record JsonLinesSource(TextFile file, ColumnMapping mapping) implements RowSourc
   }
 
   private static InputException createSyntaxError(long lineNumber, JsonProcessingException error) {
-    return new InputException(
-        lineNumber,
-        "invalid JSON: " + PARSER_DETAIL.matcher(error.getOriginalMessage()).replaceFirst(""),
-        error);
+    return new InputException(lineNumber, "invalid JSON: " + error.getOriginalMessage(), error);
   }
 }
