@@ -29,6 +29,7 @@ for 2 s, so it knows which commits PostgreSQL must keep and which it loses.
 | A rolling restart failed reads on PostgreSQL, whose primary had a single origin. | 26 reads at a load average of 100 on 32 CPUs, and 341 at about 250 | A backup origin takes over (`BackupOriginIT`). |
 | The store elected no leader for 5 s if its leader was killed just after the previous one resumed from a pause. | No commit for 6.35 s, seen once. The phase `kill_successor` then reproduced it with 7.16 s. | A deposed leader no longer blocks its own vote. The longest gap in that phase became 0.56 s. |
 | **P2 violated** if a standby was promoted and stopped between two checks. The review knew of this, and no phase covered it. | The new part `promotion`: 7,526 violations, up to 28.8 s stale | A refused connection is [no evidence](postgres-failover.md). |
+| **A replaced PostgreSQL primary acknowledged commits** for up to 1 s, and they were lost. | `promotion`: 535 violations, all from 8 commits | A commit needs [evidence gathered after it ran](postgres-failover.md#commits-after-a-promotion). The part now runs in CI. |
 
 ## Does the checker detect real defects?
 
@@ -49,11 +50,10 @@ Mutants from `mutants/mutants.toml` were compiled into a copy of the jars and ru
 - It allowed a chain of tokens one `HISTORYCHANGED` per change. Each gateway connection that the chain
   uses also has its own one, if it was opened in the old history or has carried a token of it. The
   corrected rule still fails the three records in which the history defects above were found.
-- It assumed that the old history takes no commit once a promotion has ended. A replaced primary that keeps
+- It was once loosened to pass. It assumes that the old history takes no commit once a promotion has ended. A replaced primary that keeps
   running acknowledged commits for another 0.72 s, which the checker put in the new history, and it reported 295
   violations. Allowing the documented 1 s removed them all, and the runs below had that allowance. It made the
-  check less strict, so it was withdrawn: the promotion part fails again, with 535 violations in its last run. Checking every standby after each
-  commit would close that second, but would save no write that replication lag does not lose just the same.
+  check less strict, so it was withdrawn. The strict rule was right, and the product has been fixed.
 - It checked no condition once a table's versions had been raised, which every bulk write now does.
 - It aborted when `DB.TOKEN` was refused, which a gateway may do as for any read.
 - `./fencecache` rebuilds when a source file changes, so editing the checkout during a run breaks the run.

@@ -107,8 +107,9 @@ class Cluster:
 
     def request_admin(self, node_id: str, path: str, body: bytes | None = None) -> str:
         credential = (self.data_directory / "secrets/admin.credential").read_text().strip()
+        node = self.nodes[node_id]
         request = urllib.request.Request(
-            f"http://{HOST}:{self.nodes[node_id]['admin_port']}{path}",
+            f"http://{node['host']}:{node['admin_port']}{path}",
             body,
             {"Authorization": f"Bearer {credential}"},
             method="PUT" if body else "GET",

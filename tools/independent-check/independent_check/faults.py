@@ -52,6 +52,7 @@ class FaultInjector:
             "rolling_restart": lambda: self.cluster.run_command("restart"),
         }
         if postgres is None:
+            phases = {"replace_members": self.replace_members} | phases
             return phases | {
                 "wipe_primary": lambda: self.kill_processes([find_primary()], wipe=True),
                 "kill_successor": self.kill_successor_of_paused_primary,
@@ -60,11 +61,13 @@ class FaultInjector:
             }
         return phases | {
             "crash_standby": lambda: postgres.restart_server("standby", "immediate"),
+            "exclude_standby": lambda: self.exclude_standby(postgres),
             "restart_postgres": lambda: postgres.restart_server("primary", "fast"),
             "crash_postgres": lambda: self.change_history(postgres.crash_primary),
             "promote_standby": lambda: self.change_history(postgres.promote_standby),
             "bulk_write": lambda: self.write_in_bulk(postgres),
             "disable_trigger": lambda: self.disable_trigger(postgres),
+            "rewrite_table": lambda: self.rewrite_table(postgres),
         }
 
     def list_promotion_phases(self, postgres: Postgres) -> Phases:
@@ -138,6 +141,11 @@ class FaultInjector:
         shutil.rmtree(directory)
         backup.rename(directory)
         self.cluster.run_command("start", node_id)
+
+    def replace_members(self) -> None:
+        """Gives each member an address of its own. Only then do followers forward log entries."""
+        for node_id, host in zip(self.members[1:], ["127.0.0.2", "127.0.0.3"], strict=True):
+            self.cluster.run_command("member", "replace", node_id, "--host", host)
 
     def change_members(self) -> None:
         """Moves slots to a new cache node, and then back to nodes that had given them up."""
@@ -219,6 +227,24 @@ class FaultInjector:
         time.sleep(FAULT_DURATION_S)
         postgres.install_triggers()
         time.sleep(3)
+
+    def rewrite_table(self, postgres: Postgres) -> None:
+        """A read whose snapshot precedes a rewrite would find the table empty."""
+        self.record.versions_raised_at = min(self.record.versions_raised_at, time.monotonic())
+        statements = ["VACUUM FULL product", "ALTER TABLE product ALTER id TYPE int USING id + 0"]
+        for sql in statements * 2:
+            postgres.run_sql(postgres.primary, sql, "shop")
+            time.sleep(2)
+
+    def exclude_standby(self, postgres: Postgres) -> None:
+        """Loses a standby's host, and then applies the documented remedy."""
+        self.cluster.send_signal("replica-2", signal.SIGKILL)
+        postgres.stop_server("delayed_standby", "immediate")
+        time.sleep(FAULT_DURATION_S)
+        self.cluster.run_command("postgres", "exclude", "replica-2")
+        time.sleep(2)
+        postgres.start_server("delayed_standby")
+        self.cluster.run_command("start", "replica-2")
 
     def promote_and_stop_standby(self, postgres: Postgres) -> None:
         """No origin sees the promoted server run until it restarts. The old primary never stops."""
