@@ -145,11 +145,7 @@ final class CommitStatement {
   private static RowAddress resolveKey(TableCatalog catalog, Write write) throws SQLException {
     RowAddress address = catalog.resolveKey(write.key());
     if (address == null) {
-      List<String> forms =
-          catalog.getUserTables().stream()
-              .map(table -> table.keyPrefix() + "<" + table.keyType().getSqlName() + ">")
-              .toList();
-      throw new SQLDataException("a key has none of the installed forms " + forms, "22023");
+      throw new SQLDataException(catalog.describeInvalidKey(), "22023");
     }
     return address;
   }

@@ -32,6 +32,9 @@ final class RowQuery {
   /** The table has changed since the last batch in a way that its trigger does not record. */
   record Untracked(CachedTable table) implements Result {}
 
+  /** No table has the key's prefix. The row may well exist, in a table that is not installed. */
+  record UnknownPrefix(TableCatalog catalog) implements Result {}
+
   private final CatalogCache catalogCache;
   private final Map<CachedTable, String> queriesByTable = new ConcurrentHashMap<>();
 
@@ -43,7 +46,7 @@ final class RowQuery {
     TableCatalog catalog = catalogCache.getCatalog();
     var primaryKeysByTable = new HashMap<CachedTable, Map<Key, @Nullable String>>();
     for (Key key : keys) {
-      // A key that names no row still needs a position, from a lookup of NULL.
+      // For a key that names no row, a lookup of NULL yields a position and verifies the catalog.
       RowAddress address = catalog.resolveKey(key);
       primaryKeysByTable
           .computeIfAbsent(
@@ -59,7 +62,10 @@ final class RowQuery {
         tableKeys.forEach(key -> results.put(key, new Untracked(table)));
       }
       for (Row row : rows) {
-        results.put(tableKeys.get((int) row.getLong("index") - 1), decodeResult(row));
+        Key key = tableKeys.get((int) row.getLong("index") - 1);
+        results.put(
+            key,
+            catalog.findTableOfKey(key) == null ? new UnknownPrefix(catalog) : decodeResult(row));
       }
     }
     return results;
@@ -102,8 +108,7 @@ final class RowQuery {
   private static String createQuery(CachedTable table) {
     String valueColumn = table.valueColumn();
     // This must be a top-level statement: its snapshot is then taken after its locks, and so after
-    // a
-    // table rewrite that it waited for. A snapshot from before the rewrite sees an empty table.
+    // a table rewrite that it waited for. A snapshot from before the rewrite sees an empty table.
     return Sql.wrapInTransaction(
         """
       WITH head AS MATERIALIZED (

@@ -10,6 +10,7 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.BatchLog.SequencedWrite;
 import dev.fencecache.postgres.RowQuery.Result;
 import dev.fencecache.postgres.RowQuery.Sequenced;
+import dev.fencecache.postgres.RowQuery.UnknownPrefix;
 import dev.fencecache.postgres.RowQuery.Unsequenced;
 import dev.fencecache.postgres.RowQuery.Untracked;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -118,6 +119,7 @@ final class RowReader {
   private void handleResults(Read read, List<Result> results) {
     if (!read.isPrimary) {
       // A standby can show a write long before the primary does, so its position has no bound.
+      // It can also lack a table that the primary has.
       var answers = new ArrayList<@Nullable Answer>();
       results.forEach(
           result -> answers.add(result instanceof Sequenced(Answer answer) ? answer : null));
@@ -132,6 +134,7 @@ final class RowReader {
 
   private boolean isInLog(Result result) {
     return result instanceof Sequenced
+        || result instanceof UnknownPrefix
         || (result instanceof Unsequenced row
             && sequencer.getLog().findWrite(row.writeNumber()) != null);
   }
@@ -146,6 +149,10 @@ final class RowReader {
             answers.add(assignPosition(row));
         case Unsequenced _ -> {
           retryRead(read, "PostgreSQL started a new history during the read");
+          return;
+        }
+        case UnknownPrefix(var catalog) -> {
+          read.fail(ErrorCode.INVALID_REQUEST, catalog.describeInvalidKey());
           return;
         }
         case Untracked(var table) -> {

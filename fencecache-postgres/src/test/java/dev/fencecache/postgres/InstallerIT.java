@@ -84,7 +84,8 @@ class InstallerIT extends PostgresFixture {
     installTable("product");
     TestOrigin origin = startPrimaryOrigin();
     LogPosition start = origin.probe();
-    assertThat(origin.readText("seller:" + id)).isNull();
+    assertThatThrownBy(() -> origin.read("seller:" + id))
+        .hasMessageContainingAll("INVALID_REQUEST", "[product:<bigint>]", "postgres install");
 
     installTable("seller");
 
@@ -198,7 +199,7 @@ class InstallerIT extends PostgresFixture {
     var installer = new Installer(connection);
 
     installer.runScript(installer.planUninstall(List.of("product")));
-    assertThat(origin.readText("product:1")).isNull();
+    assertThatThrownBy(() -> origin.read("product:1")).hasMessageContaining("INVALID_REQUEST");
     assertThat(origin.probe().historyId()).isNotEqualTo(historyId);
 
     runSql("CREATE VIEW backlog AS TABLE fencecache.outbox");

@@ -8,7 +8,9 @@ import dev.fencecache.cli.CommandResult;
 import dev.fencecache.cli.FenceCacheCommand;
 import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.KeyResult;
 import dev.fencecache.client.ReadOptions;
+import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
@@ -84,6 +86,7 @@ class PostgresCommandsIT {
                 .connectTimeout(TIMEOUT)
                 .build()) {
           waitForTitle(client, "Desk");
+          assertOnlyUnknownPrefixIsRejected(client);
           cluster.runCommand("stop", "primary-1").assertSuccess();
           cluster.runCommand("put", "product:43", "{\"title\": \"Bench\"}").assertSuccess();
           assertThat(readValue(cluster, "product:43")).contains("Bench");
@@ -127,6 +130,16 @@ class PostgresCommandsIT {
     assertThat(report.required("violation_count").asLong()).isZero();
     assertThat(report.required("final_row_count").asLong()).isPositive();
     assertThat(report.requiredAt("/phases/2/on_time_share").asDouble()).isPositive();
+  }
+
+  private static void assertOnlyUnknownPrefixIsRejected(FenceCacheClient client) {
+    List<KeyResult> results = client.getAll(List.of("product:42", "products:42", "product:042"));
+
+    assertThat(results.get(0).getResult().isPresent()).isTrue();
+    assertThat(results.get(1).getError())
+        .isInstanceOf(RequestRejectedException.class)
+        .hasMessageContaining("product:<bigint>");
+    assertThat(results.get(2).getResult().isPresent()).isFalse();
   }
 
   /** Restarted origins do not know the data directory of a standby that is down. */

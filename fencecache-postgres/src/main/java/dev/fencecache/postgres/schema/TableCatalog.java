@@ -68,16 +68,33 @@ public record TableCatalog(long formatVersion, String definitionId, List<CachedT
 
   /** Returns where {@code key} is stored, or null if no row can have this key. */
   public @Nullable RowAddress resolveKey(Key key) {
+    CachedTable table = findTableOfKey(key);
     String text = key.toString();
-    if (Arrays.equals(text.getBytes(UTF_8), key.getBytes())) {
-      for (CachedTable table : tables) {
-        if (text.startsWith(table.keyPrefix())) {
-          String primaryKey = text.substring(table.keyPrefix().length());
-          return table.keyType().isCanonical(primaryKey) ? new RowAddress(table, primaryKey) : null;
-        }
+    if (table == null || !Arrays.equals(text.getBytes(UTF_8), key.getBytes())) {
+      return null;
+    }
+    String primaryKey = text.substring(table.keyPrefix().length());
+    return table.keyType().isCanonical(primaryKey) ? new RowAddress(table, primaryKey) : null;
+  }
+
+  /** Returns the table whose prefix {@code key} has, or null. */
+  public @Nullable CachedTable findTableOfKey(Key key) {
+    for (CachedTable table : tables) {
+      if (key.startsWith(table.keyPrefix().getBytes(UTF_8))) {
+        return table;
       }
     }
     return null;
+  }
+
+  /** Returns the error message for a key that {@link #resolveKey} does not resolve. */
+  public String describeInvalidKey() {
+    List<String> forms =
+        getUserTables().stream()
+            .map(table -> table.keyPrefix() + "<" + table.keyType().getSqlName() + ">")
+            .toList();
+    return "a key has none of the installed forms %s; \"fencecache postgres install\" adds a table"
+        .formatted(forms);
   }
 
   /**
