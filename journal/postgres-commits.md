@@ -34,6 +34,26 @@ so part of its miss may have been the machine's.
 A profile at saturation shows no single cost left: the user's own `UPDATE` with the trigger's call takes 36% of the SQL time, the
 trigger's statement 20%, the request ids 12%, looking up the write numbers 5% and planning 4%.
 
+## Hot keys while the standbys lag
+
+In the flash sale, `all_failures` had only 90.6% of writes within 100 ms. The first guess was the 20 restarting cache nodes, but
+`cache_restart` had 100%. An earlier report showed where the late writes were: 30% of the edits of hot keys, and 2% of the uniform ones.
+
+With `hot_standby_feedback`, a standby that lags 8 s keeps the primary from pruning row versions, and each write walks the versions of its key.
+In `pg_stat_statements`, a one-row `UPDATE` of a repeated key went from 72 buffers and 0.14 ms to 904 buffers and 1.3 ms. At 2,500 rows a second,
+the groups then ran for 0.87 s in each second. That is little for 12 connections, but the hot keys used only one: a second group
+was formed only above 96 ready rows, so all the keys that waited for a slow group entered the next one together.
+
+There is now also one group per 16 ms that the oldest ready commit has waited. Alternating runs on 6 cores, with 4,275 rows a second and one
+standby 8 s behind:
+
+| | Within 100 ms | p99 | Groups in 22 s |
+|---|---|---|---|
+| Before | 99.3%, 96.9%, 96.4% | 91, 139, 157 ms | 2,660-2,679 |
+| After | 100%, 99.998%, 99.6% | 48, 50, 63 ms | 3,172-3,279 |
+
+The writes to the single hottest key remain serial, and their cost grows with the square of its rate.
+
 ## A version that was too low
 
 Reading the code for bulk writes showed a race. A commit read its table's version offset, a round raised the offset, and the

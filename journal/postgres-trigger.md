@@ -51,3 +51,20 @@ Medians of alternating runs on one server with 6 cores and 1 million rows, with 
 | First `UPDATE` of every row (3 runs) | 4.2 s | 31.9 s | 10.4 s |
 
 The new trigger was faster in nine of the ten pairs. It still writes two indexed rows for each of the user's, which bounds the gain.
+
+## An unlogged outbox
+
+Standbys never read the outbox, and a crash or promotion starts a new history, so it seemed not to need WAL. Commits a second with
+32 clients and 300,000 rows, as medians of four alternating runs of 3 s on 6 cores of a busy machine:
+
+| Trigger | One row | Five rows |
+|---|---|---|
+| None | 21,579 | 17,290 |
+| Returns at once | 21,089 | 15,327 |
+| **The current one** | 11,928 | 6,997 |
+| With an unlogged outbox | 12,302 | 8,210 |
+| With no outbox row at all, as a bound | 13,979 | 8,616 |
+
+The unlogged table gains 3% and 17%, and was rejected as unsafe. A prepared transaction survives a crash and its outbox rows would not, so
+its later `COMMIT PREPARED` would invalidate nothing. The last row shows that most of the cost is the version's upsert, which no
+change to the outbox removes. Avoiding that needs a column in the user's table or a replication slot.

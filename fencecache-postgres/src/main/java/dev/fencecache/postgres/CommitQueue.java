@@ -32,6 +32,12 @@ final class CommitQueue {
   /** Each group costs a WAL flush on every instance and a round, whatever its size. */
   private static final Duration MIN_GROUP_INTERVAL = Duration.ofMillis(8);
 
+  /**
+   * The commits that waited for a slow group get one new group per this much waiting. In a single
+   * group its frequently written keys would again run one after another, and be as slow.
+   */
+  private static final Duration QUEUE_TIME_PER_GROUP = Duration.ofMillis(16);
+
   private record Entry(PendingCommit commit, long byteCount, long queuedAtNanos) {}
 
   private final NodeContext context;
@@ -98,7 +104,7 @@ final class CommitQueue {
       queuedBytes -= entries.getFirst().byteCount;
       refuseCommit(entries.removeFirst().commit);
     }
-    int newGroupCount = countNewGroups();
+    int newGroupCount = countNewGroups(nowNanos);
     if (newGroupCount == 0) {
       return;
     }
@@ -116,16 +122,20 @@ final class CommitQueue {
     planner.listGroups().forEach(this::startGroup);
   }
 
-  private int countNewGroups() {
-    int readyRowCount =
-        entries.stream()
-            .map(entry -> entry.commit.getKeys())
-            .filter(keys -> Collections.disjoint(keysInFlight, keys))
-            .mapToInt(List::size)
-            .sum();
-    return Math.min(
-        MAX_GROUP_COUNT - groupCount,
-        Math.ceilDiv(readyRowCount, retryQueue == null ? 1 : TARGET_GROUP_ROW_COUNT));
+  private int countNewGroups(long nowNanos) {
+    int readyRowCount = 0;
+    long maxWaitNanos = 0;
+    for (Entry entry : entries) {
+      if (Collections.disjoint(keysInFlight, entry.commit.getKeys())) {
+        readyRowCount += entry.commit.getKeys().size();
+        maxWaitNanos = Math.max(maxWaitNanos, nowNanos - entry.queuedAtNanos);
+      }
+    }
+    long targetCount =
+        Math.max(
+            Math.ceilDiv(readyRowCount, retryQueue == null ? 1 : TARGET_GROUP_ROW_COUNT),
+            Math.ceilDiv(maxWaitNanos, QUEUE_TIME_PER_GROUP.toNanos()));
+    return Math.clamp(targetCount, 0, MAX_GROUP_COUNT - groupCount);
   }
 
   private void startGroup(List<PendingCommit> group) {

@@ -141,6 +141,25 @@ class CommitIT extends PostgresFixture {
   }
 
   @Test
+  void splitsCommitsThatWaitedForSlowGroup() throws SQLException {
+    Connection blocker = blockWrites("product");
+    Write[] writes = {
+      createWrite("product:1", "{\"price\": 1}"), createWrite("product:2", "{\"price\": 2}")
+    };
+    var slowCommit = origin.startCommit(createTransaction(writes));
+    waitForBlockedSession();
+    var firstWaiter = origin.startCommit(createTransaction(writes[0]));
+    var secondWaiter = origin.startCommit(createTransaction(writes[1]));
+    origin.runWhilePaused(() -> server.runSql("SELECT pg_sleep(0.05)"));
+
+    blocker.commit();
+
+    CompletableFuture.allOf(slowCommit, firstWaiter, secondWaiter).join();
+    assertThat(queryLong(connection, "SELECT count(DISTINCT xmin::text) FROM product"))
+        .isEqualTo(2);
+  }
+
+  @Test
   void returnsCurrentVersionIfVersionsRiseDuringCommit() throws SQLException {
     runSql(
         """
