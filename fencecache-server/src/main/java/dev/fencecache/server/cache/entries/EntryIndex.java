@@ -67,12 +67,14 @@ final class EntryIndex {
     return NO_CELL;
   }
 
-  /** Returns the cell at which a search for {@code tag} starts, or 0 if the slot has no table. */
-  long readHomeCell(int slot, int tag) {
+  /**
+   * Returns the address at which a search for {@code tag} starts, or 0 if the slot has no table.
+   */
+  long computeHomeAddress(int slot, int tag) {
     int cellCount = cellCounts[slot];
     return cellCount == 0
         ? 0
-        : records.getCell(tableAddresses[slot], computeHomeIndex(tag, cellCount));
+        : Records.computeCellAddress(tableAddresses[slot], computeHomeIndex(tag, cellCount));
   }
 
   /** Returns the table size for one more entry: the current size while it is 20% to 80% full. */

@@ -38,6 +38,10 @@ record Records(StoreMemory memory) {
     return HEADER_BYTES + cellCount * Long.BYTES;
   }
 
+  static long computeCellAddress(long tableAddress, int index) {
+    return tableAddress + HEADER_BYTES + (long) index * Long.BYTES;
+  }
+
   void writeEntry(long address, Key key, Answer answer) {
     byte[] keyBytes = key.getBytes();
     byte[] value = answer.value();
@@ -60,11 +64,11 @@ record Records(StoreMemory memory) {
   }
 
   long getCell(long tableAddress, int index) {
-    return memory.getLong(tableAddress + HEADER_BYTES + (long) index * Long.BYTES);
+    return memory.getLong(computeCellAddress(tableAddress, index));
   }
 
   void setCell(long tableAddress, int index, long cell) {
-    memory.setLong(tableAddress + HEADER_BYTES + (long) index * Long.BYTES, cell);
+    memory.setLong(computeCellAddress(tableAddress, index), cell);
   }
 
   /** Copies a record. The source and the target can overlap. */

@@ -12,7 +12,6 @@ import java.util.Arrays;
  */
 final class StoreMemory {
   private static final int DEFAULT_STRIDE_BITS = 29;
-  private static final int CACHE_LINE_BYTES = 64;
 
   private final MemorySegment segment;
   private final ByteBuffer[] windows;
@@ -91,17 +90,6 @@ final class StoreMemory {
     return difference == 0;
   }
 
-  /** Reads a byte of each cache line in the range, and returns their sum. */
-  int loadCacheLines(long address, int length) {
-    ByteBuffer window = getWindow(address);
-    int offset = getOffset(address);
-    int sum = window.get(offset + length - 1);
-    for (int index = 0; index < length; index += CACHE_LINE_BYTES) {
-      sum += window.get(offset + index);
-    }
-    return sum;
-  }
-
   /** Copies {@code length} bytes. The source and the target can overlap. */
   void copyBytes(long sourceAddress, long targetAddress, int length) {
     MemorySegment.copy(segment, sourceAddress, segment, targetAddress, length);
@@ -109,6 +97,10 @@ final class StoreMemory {
 
   void clearBytes(long address, long length) {
     segment.asSlice(address, length).fill((byte) 0);
+  }
+
+  boolean isInSameWindow(long address, long otherAddress) {
+    return address >>> strideBits == otherAddress >>> strideBits;
   }
 
   ByteBuffer getWindow(long address) {
