@@ -28,13 +28,11 @@ import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 
 /**
- * Measures what a read costs when a cache node has many connections that are nearly idle, as in a
- * large cluster, and what it costs to open them all at once. Reads arrive independently, in an open
+ * Measures what a read costs when a cache node has many nearly idle connections, as in a large
+ * cluster, and its latency while as many more open at once. Reads arrive independently, in an open
  * loop.
  */
 public final class ConnectionsBenchmark implements ConnectionHandler {
-  public static final String HEADER =
-      "connect_ms node_us/connection   reads/s node_us/read client_us/read  p50_us  p99_us";
 
   private static final int RUN_COUNT = 3;
   private static final int WARMUP_READS_PER_S = 20_000;
@@ -43,6 +41,7 @@ public final class ConnectionsBenchmark implements ConnectionHandler {
 
   // The mutable fields are confined to the runtime's event loop.
   private final NettyRuntime runtime;
+  private final BenchmarkCluster cluster;
   private final long historyId;
   private final List<Connection> connections = new ArrayList<>();
   private final Map<Long, Read> reads = new HashMap<>();
@@ -53,7 +52,8 @@ public final class ConnectionsBenchmark implements ConnectionHandler {
 
   private record Read(int rowId, long sentAtNanos) {}
 
-  private ConnectionsBenchmark(NettyRuntime runtime, long historyId) {
+  private ConnectionsBenchmark(NettyRuntime runtime, BenchmarkCluster cluster, long historyId) {
+    this.cluster = cluster;
     this.runtime = runtime;
     this.historyId = historyId;
   }
@@ -63,44 +63,54 @@ public final class ConnectionsBenchmark implements ConnectionHandler {
       int connectionCount, int readsPerS, boolean tls, Duration duration, Consumer<String> output) {
     var layout = new CpuLayout();
     try (var cluster = new BenchmarkCluster(layout, 128L << 20, tls);
-        var runtime =
-            new NettyRuntime(
-                "client-benchmark",
-                cluster.getDeployment().createTransportSettings(Permission.READ))) {
-      var load = new ConnectionsBenchmark(runtime, cluster.commitRows(ROWS));
+        var runtime = createRuntime(cluster);
+        var stormRuntime = createRuntime(cluster)) {
+      long historyId = cluster.commitRows(ROWS);
       cluster.fillCache(ROWS);
-      Member member = cluster.getMember(Role.CACHE).toMember();
-      List<ProcessHandle> node = cluster.listProcesses(Role.CACHE);
-      for (int runIndex = -2; runIndex < RUN_COUNT; runIndex++) {
-        var connectMeter = new CpuMeter(node);
-        long startNanos = System.nanoTime();
-        load.runStep(() -> load.reconnect(member, connectionCount));
-        double connectMillis = (double) (System.nanoTime() - startNanos) / 1e6;
-        double connectMicros = connectMeter.readMicros();
-        // New connections make the JVMs recompile, which is not part of a read's cost.
-        load.runReads(runIndex < 0 ? WARMUP_READS_PER_S : readsPerS, duration);
-        if (runIndex < 0) {
-          continue;
-        }
-        cluster.pinNodes(1);
-        CpuScheduling.pinProcess(ProcessHandle.current(), layout.getClientCpus());
-        var nodeMeter = new CpuMeter(node);
-        var clientMeter = new CpuMeter(List.of(ProcessHandle.current()));
-        Histogram result = load.runReads(readsPerS, duration);
-        double readCount = (double) result.getTotalCount();
+      var load = new ConnectionsBenchmark(runtime, cluster, historyId);
+      load.reconnect(connectionCount);
+      load.runReads(WARMUP_READS_PER_S, duration.multipliedBy(2));
+      load.runReads(readsPerS, duration);
+      cluster.pinNodes(1);
+      CpuScheduling.pinProcess(ProcessHandle.current(), layout.getClientCpus());
+      for (int runIndex = 0; runIndex < RUN_COUNT; runIndex++) {
+        output.accept(load.measureReads(readsPerS, duration));
+      }
+      cluster.pinNodes(2);
+      var storm = new ConnectionsBenchmark(stormRuntime, cluster, historyId);
+      for (int runIndex = 0; runIndex < RUN_COUNT; runIndex++) {
+        var stormDuration = CompletableFuture.supplyAsync(() -> storm.reconnect(connectionCount));
+        Histogram result = load.runReads(readsPerS, duration.dividedBy(4));
         output.accept(
-            String.format(
-                Locale.ROOT,
-                "%10.0f %18.0f %9.0f %12.1f %14.1f %7d %7d",
-                connectMillis,
-                connectMicros / connectionCount,
-                readCount * 1e9 / (double) duration.toNanos(),
-                nodeMeter.readMicros() / readCount,
-                clientMeter.readMicros() / readCount,
-                result.getValueAtPercentile(50) / 1000,
-                result.getValueAtPercentile(99) / 1000));
+            "storm: connect_ms=" + stormDuration.join().toMillis() + " " + formatLatencies(result));
       }
     }
+  }
+
+  private static NettyRuntime createRuntime(BenchmarkCluster cluster) {
+    return new NettyRuntime(
+        "client-benchmark", cluster.getDeployment().createTransportSettings(Permission.READ));
+  }
+
+  private String measureReads(int readsPerS, Duration duration) {
+    var nodeMeter = new CpuMeter(cluster.listProcesses(Role.CACHE));
+    var clientMeter = new CpuMeter(List.of(ProcessHandle.current()));
+    Histogram result = runReads(readsPerS, duration);
+    double readCount = (double) Math.max(1, result.getTotalCount());
+    return String.format(
+        Locale.ROOT,
+        "steady: reads_per_s=%.0f node_us=%.1f client_us=%.1f %s",
+        readCount * 1e9 / (double) duration.toNanos(),
+        nodeMeter.readMicros() / readCount,
+        clientMeter.readMicros() / readCount,
+        formatLatencies(result));
+  }
+
+  private static String formatLatencies(Histogram result) {
+    return "p50_us="
+        + result.getValueAtPercentile(50) / 1000
+        + " p99_us="
+        + result.getValueAtPercentile(99) / 1000;
   }
 
   @Override
@@ -148,13 +158,19 @@ public final class ConnectionsBenchmark implements ConnectionHandler {
     future.orTimeout(2 * BenchmarkCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
   }
 
-  private void reconnect(Member member, int connectionCount) {
-    connections.forEach(Connection::close);
-    connections.clear();
-    pendingCount = connectionCount;
-    while (connections.size() < connectionCount) {
-      connections.add(runtime.connect(member, this));
-    }
+  private Duration reconnect(int connectionCount) {
+    Member member = cluster.getMember(Role.CACHE).toMember();
+    long startNanos = System.nanoTime();
+    runStep(
+        () -> {
+          connections.forEach(Connection::close);
+          connections.clear();
+          pendingCount = connectionCount;
+          while (connections.size() < connectionCount) {
+            connections.add(runtime.connect(member, this));
+          }
+        });
+    return Duration.ofNanos(System.nanoTime() - startNanos);
   }
 
   private void sendDueReads(long firstDueNanos, long endNanos, double meanIntervalNanos) {

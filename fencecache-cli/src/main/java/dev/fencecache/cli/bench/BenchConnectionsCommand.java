@@ -34,7 +34,6 @@ public final class BenchConnectionsCommand implements Callable<Integer> {
     Limits.checkRange("--connections", connectionCount, 1, 4000);
     Limits.checkRange("--reads-per-s", readsPerS, 1, 1_000_000);
     Limits.checkRange("--run-ms", runMillis, 10, 60_000);
-    console.getOut().println(ConnectionsBenchmark.HEADER);
     ConnectionsBenchmark.runBenchmark(
         connectionCount, readsPerS, tls, Duration.ofMillis(runMillis), console.getOut()::println);
     return ExitCode.OK;

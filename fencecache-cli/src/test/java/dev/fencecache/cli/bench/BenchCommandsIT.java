@@ -70,7 +70,7 @@ class BenchCommandsIT {
             CommandResult.runCommand(
                     "bench", "connections", "--tls", "--connections=50", "--run-ms=50")
                 .assertSuccess())
-        .containsPattern("(?m)^( +[0-9.]+){7}$");
+        .contains("steady: reads_per_s=", "storm: connect_ms=");
   }
 
   @Test
