@@ -151,6 +151,11 @@ final class NettyConnection implements Connection {
     }
   }
 
+  @Override
+  public void setMaxTurnBytes(int byteCount) {
+    receiveBuffer.setMaxReadBytes(byteCount / MAX_TURN_READ_COUNT);
+  }
+
   private void completeSend() {
     requestFlush();
     if (sendQueue.getByteCount() > WATERMARK.high()) {

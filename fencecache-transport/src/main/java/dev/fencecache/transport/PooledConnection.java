@@ -46,6 +46,12 @@ final class PooledConnection implements Connection, ConnectionHandler {
   }
 
   @Override
+  public void setMaxTurnBytes(int byteCount) {
+    Connection target = getDelegate();
+    runInOrder(() -> target.setMaxTurnBytes(byteCount));
+  }
+
+  @Override
   public boolean isWritable() {
     return !closed && getDelegate().isWritable();
   }

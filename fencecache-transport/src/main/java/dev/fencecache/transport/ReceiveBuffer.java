@@ -39,10 +39,15 @@ final class ReceiveBuffer {
   private final ArrayDeque<Message> decodedMessages = new ArrayDeque<>(1);
   private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
   private boolean borrowed;
+  private int maxReadBytes = BufferCache.READ_BUFFER_BYTES;
 
   ReceiveBuffer(MessageCodec codec, BufferCache buffers) {
     this.codec = codec;
     this.buffers = buffers;
+  }
+
+  void setMaxReadBytes(int byteCount) {
+    maxReadBytes = Math.min(byteCount, BufferCache.READ_BUFFER_BYTES);
   }
 
   /** Returns the memory held, which can exceed the unread bytes. */
@@ -71,7 +76,7 @@ final class ReceiveBuffer {
    */
   ReadResult readFrom(ByteStream stream) {
     int excessBytes = stream.getMaxExcessBytes();
-    int maxBytes = BufferCache.READ_BUFFER_BYTES;
+    int maxBytes = maxReadBytes;
     if (bytes.readableBytes() < MIN_DEDICATED_BYTES) {
       moveBytesTo(buffers.borrowReadBuffer());
       borrowed = true;

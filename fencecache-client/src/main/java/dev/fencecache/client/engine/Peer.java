@@ -2,6 +2,7 @@ package dev.fencecache.client.engine;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.flow.TokenBucket;
 import dev.fencecache.core.link.PeerLink;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
@@ -58,6 +59,11 @@ final class Peer implements ConnectionHandler {
     this.largeLink = new LargeValueLink(context, this, link);
     this.deferredMessages = new DeferredMessages(deadlines, link);
     this.batch = new CallBatch(deadlines, batchDelay, this);
+  }
+
+  Peer allowEarlyRetries(TokenBucket budget) {
+    link.allowEarlyRetries(budget);
+    return this;
   }
 
   /** Returns whether a call can be sent. */

@@ -6,6 +6,7 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.flow.TokenBucket;
 import dev.fencecache.core.link.PrimaryLocator;
 import dev.fencecache.core.runtime.NodeContext;
 import java.nio.charset.StandardCharsets;
@@ -24,6 +25,7 @@ final class Router {
 
   static final int NO_RANK = -1;
 
+  private static final int EARLY_RETRIES_PER_SECOND = 10;
   private static final Duration SLOW_PRIMARY_LATENCY = Duration.ofMillis(100);
 
   // Linked in advance: doing so at the first node failure deoptimizes the read path.
@@ -36,6 +38,7 @@ final class Router {
   private final LatencyEstimator cacheLatency;
   private final LatencyEstimator replicaLatency;
   private final BatchDelayController batchDelay;
+  private final TokenBucket earlyRetries;
   private final PrimaryLocator locator;
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
   private ClusterView view = EMPTY_VIEW;
@@ -56,6 +59,7 @@ final class Router {
     this.cacheLatency = new LatencyEstimator(minHedgeDelay);
     this.replicaLatency = new LatencyEstimator(minHedgeDelay);
     this.batchDelay = new BatchDelayController(context.getMetrics(), deadlines.clock.readNanos());
+    this.earlyRetries = new TokenBucket(context.getClock(), EARLY_RETRIES_PER_SECOND, 2);
     this.locator = new PrimaryLocator(context, EMPTY_VIEW, this::changePrimary);
   }
 
@@ -225,6 +229,8 @@ final class Router {
   private Peer connectPeer(Member member) {
     LatencyEstimator latency = member.role() == Role.CACHE ? cacheLatency : replicaLatency;
     return peers.computeIfAbsent(
-        member, key -> new Peer(context, deadlines, latency, batchDelay, key));
+        member,
+        key ->
+            new Peer(context, deadlines, latency, batchDelay, key).allowEarlyRetries(earlyRetries));
   }
 }

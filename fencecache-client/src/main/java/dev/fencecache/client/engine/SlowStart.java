@@ -48,16 +48,16 @@ final class SlowStart {
     rampTimer = context.schedule(DURATION_NANOS, stopTask);
   }
 
-  /** Admits no read until the node reports its slots again, and fewer then if one was slow. */
+  /** Admits no read until the node reports its slots again, and fewer then if it has had any. */
   void recordSlowCall() {
     if (hasAdmittedRead) {
+      hasAdmittedRead = false;
       readCredit = -SLOW_CALL_PENALTY;
     }
     stop();
   }
 
   void stop() {
-    hasAdmittedRead = false;
     servedSlots = NO_SLOTS;
     if (rampTimer != null) {
       rampTimer.cancel();

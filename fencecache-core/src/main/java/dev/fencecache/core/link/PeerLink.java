@@ -2,11 +2,13 @@ package dev.fencecache.core.link;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.flow.TokenBucket;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one outbound connection to a member open, reconnecting with jittered exponential backoff.
@@ -16,11 +18,13 @@ import java.time.Duration;
 public final class PeerLink {
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(20).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(500).toNanos();
+  private static final long EARLY_RETRY_NANOS = Duration.ofMillis(150).toNanos();
   private final NodeContext context;
   private final Member member;
   private final ConnectionHandler handler;
   private final ConnectionHandler listener = new Listener();
   private final Runnable reconnectTask = this::openConnection;
+  private @Nullable TokenBucket earlyRetries;
   private Connection connection;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private boolean open;
@@ -32,6 +36,14 @@ public final class PeerLink {
     this.member = member;
     this.handler = handler;
     this.connection = context.connect(member, listener);
+  }
+
+  /**
+   * Shortens each backoff for which {@code budget} has a token. Links that share it find one
+   * restarted node sooner, at a bounded cost when many are down.
+   */
+  public void allowEarlyRetries(TokenBucket budget) {
+    earlyRetries = budget;
   }
 
   public Member getMember() {
@@ -99,7 +111,11 @@ public final class PeerLink {
       if (closed) {
         return;
       }
-      context.schedule(context.getRandom().nextLong(backoffNanos / 2, backoffNanos), reconnectTask);
+      boolean early =
+          backoffNanos > EARLY_RETRY_NANOS && earlyRetries != null && earlyRetries.tryAcquire(1);
+      long maxDelayNanos = early ? EARLY_RETRY_NANOS : backoffNanos;
+      context.schedule(
+          context.getRandom().nextLong(maxDelayNanos / 2, maxDelayNanos), reconnectTask);
       backoffNanos = Math.min(MAX_BACKOFF_NANOS, backoffNanos * 2);
       handler.onClose(source);
     }

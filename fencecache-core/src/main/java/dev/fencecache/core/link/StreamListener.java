@@ -3,6 +3,7 @@ package dev.fencecache.core.link;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.core.runtime.Connection;
 
 /** Receives the events of a {@link StreamSubscriber}, never from within a call to it. */
 public interface StreamListener {
@@ -34,4 +35,7 @@ public interface StreamListener {
 
   /** The current source failed, closed its connection, went silent or fell behind. */
   default void onSourceFailure() {}
+
+  /** A connection to a source has opened. */
+  default void onSourceOpen(Connection connection) {}
 }

@@ -287,6 +287,11 @@ public final class StreamSubscriber {
     }
 
     @Override
+    public void onOpen(Connection connection) {
+      listener.onSourceOpen(connection);
+    }
+
+    @Override
     public void onMessage(Connection connection, Message message) {
       if (message instanceof ControlMessage.ViewUpdate update) {
         viewVersion = Math.max(viewVersion, update.view().version());

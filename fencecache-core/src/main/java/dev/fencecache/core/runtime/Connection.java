@@ -28,6 +28,9 @@ public interface Connection {
   /** A hint to write the queued messages now, instead of at the end of the iteration. */
   default void flush() {}
 
+  /** A hint to read at most {@code byteCount} bytes before other connections get a turn. */
+  default void setMaxTurnBytes(int byteCount) {}
+
   /** Returns false while the send buffer is above its high watermark. */
   boolean isWritable();
 

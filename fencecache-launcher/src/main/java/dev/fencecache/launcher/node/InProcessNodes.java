@@ -17,20 +17,20 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.Set;
+import java.util.function.Predicate;
 
 /** Runs members of a deployment in this JVM, with an in-memory database as the primary. */
 final class InProcessNodes implements AutoCloseable {
-  static final Topology TOPOLOGY = new Topology(1, 0, 1, 1, 0);
+
   static final Duration START_TIMEOUT = Duration.ofSeconds(60);
 
   private final Deque<Node> nodes = new ArrayDeque<>();
 
-  /** Starts the members that have one of {@code roles}, and waits until they serve. */
-  InProcessNodes(Deployment deployment, Set<Role> roles) {
+  /** Starts the members that pass {@code filter}, and waits until they serve. */
+  InProcessNodes(Deployment deployment, Predicate<MemberConfig> filter) {
     try {
       for (MemberConfig member : deployment.config().members()) {
-        if (roles.contains(member.role())) {
+        if (filter.test(member)) {
           nodes.add(
               new Node(
                   deployment,
@@ -54,10 +54,10 @@ final class InProcessNodes implements AutoCloseable {
 
   /** Writes into {@code directory} a deployment that this class can run. */
   static Deployment createDeployment(
-      Path directory, ClusterConfig.Builder settings, PortReservation ports) {
+      Path directory, Topology topology, ClusterConfig.Builder settings, PortReservation ports) {
     return Deployment.save(
         directory.resolve(ConfigFile.DEFAULT_NAME),
-        settings.members(TOPOLOGY.createLoopbackMembers(ports.getPorts().iterator())).build());
+        settings.members(topology.createLoopbackMembers(ports.getPorts().iterator())).build());
   }
 
   @Override

@@ -1,15 +1,14 @@
 package dev.fencecache.launcher.node;
 
 import dev.fencecache.client.FenceCacheClient;
-import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.FileOperations;
+import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.process.PortReservation;
 import java.nio.file.Path;
-import java.util.EnumSet;
 import java.util.List;
 
 /**
@@ -23,16 +22,17 @@ import java.util.List;
  * }</pre>
  */
 public final class InProcessServer implements AutoCloseable {
+  private static final Topology TOPOLOGY = new Topology(1, 0, 1, 1, 0);
+
   private final Path directory = FileOperations.createTemporaryDirectory();
-  private final PortReservation ports =
-      PortReservation.reserve(InProcessNodes.TOPOLOGY.countPorts());
+  private final PortReservation ports = PortReservation.reserve(TOPOLOGY.countPorts());
   private final Deployment deployment;
   private final InProcessNodes nodes;
 
   private InProcessServer(ClusterConfig.Builder settings) {
     try {
-      deployment = InProcessNodes.createDeployment(directory, settings, ports);
-      nodes = new InProcessNodes(deployment, EnumSet.allOf(Role.class));
+      deployment = InProcessNodes.createDeployment(directory, TOPOLOGY, settings, ports);
+      nodes = new InProcessNodes(deployment, _ -> true);
     } catch (RuntimeException e) {
       releaseResources();
       throw e;

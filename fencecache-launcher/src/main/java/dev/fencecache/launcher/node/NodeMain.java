@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.server.admin.Json;
+import dev.fencecache.server.memory.NativeMemory;
+import io.netty.channel.epoll.Epoll;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,8 +21,6 @@ public final class NodeMain {
   /** The environment variable that holds, as JSON, the faults in force from the start. */
   public static final String FAULTS_VARIABLE = "FENCECACHE_INJECTED_FAULTS";
 
-  private static final Logger LOGGER = LoggerFactory.getLogger(NodeMain.class);
-
   private NodeMain() {}
 
   /** Returns the arguments of {@link #main}. */
@@ -30,7 +31,7 @@ public final class NodeMain {
   /** Runs the node until SIGTERM or SIGINT, and then exits with 0. */
   public static void main(String[] arguments) {
     try {
-      Deployment deployment = Deployment.load(Path.of(arguments[0]));
+      Deployment deployment = loadDeployment(Path.of(arguments[0]));
       var node =
           new Node(
               deployment,
@@ -49,15 +50,33 @@ public final class NodeMain {
       node.startAdminServer();
       node.tuneScheduling();
     } catch (IllegalArgumentException e) {
-      LOGGER.error("The node cannot start: {}", e.getMessage());
+      getLogger().error("The node cannot start: {}", e.getMessage());
       Runtime.getRuntime().halt(2);
     } catch (UncheckedIOException e) {
-      LOGGER.error("The node cannot start: {}", e.getMessage());
+      getLogger().error("The node cannot start: {}", e.getMessage());
       Runtime.getRuntime().halt(1);
     } catch (InterruptedException | RuntimeException e) {
       haltProcess(e);
     }
     new CompletableFuture<Void>().join();
+  }
+
+  /** Initializes the slowest libraries in parallel; journal/restart-time.md has their times. */
+  private static Deployment loadDeployment(Path configFile) {
+    Thread.ofPlatform().daemon().name("link-functions").start(NativeMemory::linkFunctions);
+    var firstParse =
+        CompletableFuture.runAsync(
+            () -> ConfigFile.readBuilder(configFile),
+            Thread.ofPlatform().daemon().name("load-parser")::start);
+    // Validation uses the logger, which warns if it is used while another thread initializes it.
+    Epoll.isAvailable();
+    // The second parse reports any error.
+    firstParse.exceptionally(_ -> null).join();
+    return Deployment.load(configFile);
+  }
+
+  private static Logger getLogger() {
+    return LoggerFactory.getLogger(NodeMain.class);
   }
 
   private static InjectedFaults readInitialFaults(ClusterConfig config) {
@@ -69,7 +88,7 @@ public final class NodeMain {
 
   /** Ends the process at once, because continuing after {@code error} would be unsafe. */
   static void haltProcess(Throwable error) {
-    LOGGER.error("The node stops after a fatal error", error);
+    getLogger().error("The node stops after a fatal error", error);
     Runtime.getRuntime().halt(1);
   }
 }

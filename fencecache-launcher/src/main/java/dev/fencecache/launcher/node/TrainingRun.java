@@ -9,24 +9,25 @@ import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.process.JavaCommand;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.launcher.process.PortReservation;
 import dev.fencecache.server.admin.NodeState;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Sends typical traffic to a cache node process that records the {@link AotCache}. The other roles
- * and the client run in this JVM, because the node would load every recorded class at each start.
+ * Sends typical traffic to a cache node process that records the {@link AotCache}. The client and
+ * the other nodes, including the one from which it copies its slots, run in this JVM, because the
+ * node would load every recorded class at each start.
  */
 final class TrainingRun {
+  private static final Topology TOPOLOGY = new Topology(1, 0, 1, 2, 0);
   private static final int ROW_COUNT = 4000;
   private static final int MAX_READS_PER_ROUND = 24;
   private static final int MAX_VALUE_BYTES = 4096;
@@ -40,11 +41,11 @@ final class TrainingRun {
   /** The first argument says whether to use TLS, and the others are the node's JVM options. */
   public static void main(String[] arguments) {
     Path directory = FileOperations.createTemporaryDirectory();
-    try (var ports = PortReservation.reserve(InProcessNodes.TOPOLOGY.countPorts())) {
+    try (var ports = PortReservation.reserve(TOPOLOGY.countPorts())) {
       ClusterConfig.Builder settings =
           ClusterConfig.builder().tls(Boolean.parseBoolean(arguments[0])).cacheMemory(CACHE_MEMORY);
       trainNode(
-          InProcessNodes.createDeployment(directory, settings, ports),
+          InProcessNodes.createDeployment(directory, TOPOLOGY, settings, ports),
           List.of(arguments).subList(1, arguments.length));
     } finally {
       FileOperations.deleteRecursively(directory);
@@ -53,6 +54,13 @@ final class TrainingRun {
 
   private static void trainNode(Deployment deployment, List<String> jvmOptions) {
     MemberConfig member = deployment.config().getMembers(Role.CACHE).getFirst();
+    try (var _ = new InProcessNodes(deployment, other -> !other.equals(member))) {
+      sendRequests(deployment, ROUND_COUNT / 10);
+      runNode(deployment, member, jvmOptions);
+    }
+  }
+
+  private static void runNode(Deployment deployment, MemberConfig member, List<String> jvmOptions) {
     List<String> nodeArguments =
         NodeMain.createArguments(
             deployment.configFile(),
@@ -63,18 +71,9 @@ final class TrainingRun {
             JavaCommand.create(jvmOptions, NodeMain.class, nodeArguments)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.INHERIT));
-    Duration timeout = InProcessNodes.START_TIMEOUT;
-    try (var _ = new InProcessNodes(deployment, EnumSet.of(Role.PRIMARY_GROUP, Role.RELAY));
-        FenceCacheClient client =
-            deployment
-                .createClientBuilder(Permission.COMMIT)
-                .nearCacheBytes(0)
-                .timeout(timeout)
-                .connectTimeout(timeout)
-                .build();
-        var adminClient = new AdminClient(deployment)) {
+    try (var adminClient = new AdminClient(deployment)) {
       if (!Polling.waitUntil(
-          timeout,
+          InProcessNodes.START_TIMEOUT,
           () ->
               adminClient
                   .fetchStatus(member)
@@ -83,20 +82,28 @@ final class TrainingRun {
                   .isPresent())) {
         throw new IllegalStateException("node_id=" + member.id() + " is not serving");
       }
-      sendRequests(client);
+      sendRequests(deployment, ROUND_COUNT);
     } finally {
       process.destroy();
       process.onExit().join();
     }
   }
 
-  private static void sendRequests(FenceCacheClient client) {
+  private static void sendRequests(Deployment deployment, int roundCount) {
     var random = new SplittableRandom(1);
     Supplier<String> skewedKeys = () -> "row:" + (int) Math.pow(ROW_COUNT, random.nextDouble());
-    for (int round = 0; round < ROUND_COUNT; round++) {
-      client.commitValue(skewedKeys.get(), new byte[random.nextInt(MAX_VALUE_BYTES)]);
-      client.getAll(
-          Stream.generate(skewedKeys).limit(random.nextInt(1, MAX_READS_PER_ROUND)).toList());
+    try (FenceCacheClient client =
+        deployment
+            .createClientBuilder(Permission.COMMIT)
+            .nearCacheBytes(0)
+            .timeout(InProcessNodes.START_TIMEOUT)
+            .connectTimeout(InProcessNodes.START_TIMEOUT)
+            .build()) {
+      for (int round = 0; round < roundCount; round++) {
+        client.commitValue(skewedKeys.get(), new byte[random.nextInt(MAX_VALUE_BYTES)]);
+        client.getAll(
+            Stream.generate(skewedKeys).limit(random.nextInt(1, MAX_READS_PER_ROUND)).toList());
+      }
     }
   }
 }

@@ -12,12 +12,9 @@ import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Set;
 import java.util.function.LongFunction;
 
@@ -109,11 +106,11 @@ final class PeerRefill {
     var otherCopies = new ArrayList<SlotCopy>();
     for (int slot : newTrackedSlots.toArray()) {
       boolean withEntries = newStoredSlots.contains(slot) && !storedSlots.contains(slot);
-      List<Member> sources = findSources(assignment, slot);
-      if ((withEntries || !trackedSlots.contains(slot)) && !sources.isEmpty()) {
+
+      if ((withEntries || !trackedSlots.contains(slot)) && assignment.getCacheNodes().size() > 1) {
         pendingSlots.set(slot);
         (preferredSlots.contains(slot) ? queue : otherCopies)
-            .add(new SlotCopy(slot, withEntries ? Content.ENTRIES : Content.FENCES, sources));
+            .add(new SlotCopy(slot, withEntries ? Content.ENTRIES : Content.FENCES, assignment));
       }
     }
     queue.addAll(otherCopies);
@@ -139,19 +136,11 @@ final class PeerRefill {
     }
     for (int slot : trackedSlots.toArray()) {
       if (earlySlots.get(slot)) {
-        queue.addFirst(new SlotCopy(slot, Content.NEWER_FENCES, findSources(assignment, slot)));
+        queue.addFirst(new SlotCopy(slot, Content.NEWER_FENCES, assignment));
       }
     }
     earlySlots.clear();
     startCopies();
-  }
-
-  private List<Member> findSources(SlotAssignment assignment, int slot) {
-    return Arrays.stream(assignment.getPreferenceList(slot))
-        .mapToObj(assignment.getCacheNodes()::get)
-        .filter(member -> !member.id().equals(context.getNodeId()))
-        .limit(MAX_SOURCE_COUNT)
-        .toList();
   }
 
   /** Returns false once sources stay silent, or most of the cluster is down or starting too. */
@@ -176,18 +165,21 @@ final class PeerRefill {
   private final class SlotCopy {
     private final int slot;
     private final Content content;
-    private final Iterator<Member> sources;
+    private final SlotAssignment assignment;
+    private int nextRank;
 
-    SlotCopy(int slot, Content content, List<Member> sources) {
+    SlotCopy(int slot, Content content, SlotAssignment assignment) {
       this.slot = slot;
       this.content = content;
-      this.sources = sources.iterator();
+      this.assignment = assignment;
     }
 
     void tryNextSource() {
-      while (sources.hasNext() && isWorthContinuing()) {
-        Member source = sources.next();
-        if (!skippedSources.contains(source)) {
+      int[] nodeIndexes = assignment.getPreferenceList(slot);
+      // This node has one of the ranks.
+      while (nextRank < Math.min(nodeIndexes.length, MAX_SOURCE_COUNT + 1) && isWorthContinuing()) {
+        Member source = assignment.getCacheNodes().get(nodeIndexes[nextRank++]);
+        if (!source.id().equals(context.getNodeId()) && !skippedSources.contains(source)) {
           callSource(
               source,
               callId -> new CacheMessage.SlotFencesRequest(callId, state.getHistoryId(), slot));

@@ -8,17 +8,24 @@ import dev.fencecache.core.data.SlotCounts;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.link.StreamListener;
 import dev.fencecache.core.link.StreamSubscriber;
+import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
+import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the relays' invalidation stream to the slots that this node tracks. */
 final class StreamFollower implements StreamListener {
+  // A new JVM needs hundreds of milliseconds for the replay, and must serve reads in between.
+  private static final int REPLAY_TURN_BYTES = 8192;
+  private static final long REPLAY_NANOS = Duration.ofSeconds(3).toNanos();
+
   private final NodeContext context;
   private final CacheState state;
   private final HeartbeatTracker heartbeatTracker;
   private final Runnable historyMismatchListener;
   private final Consumer<ClusterView> viewListener;
+  private final long replayEndNanos;
   private @Nullable StreamSubscriber subscriber;
   private SlotSet slotSet = SlotSet.of();
   private int[] slots = {};
@@ -37,6 +44,7 @@ final class StreamFollower implements StreamListener {
     this.heartbeatTracker = heartbeatTracker;
     this.historyMismatchListener = historyMismatchListener;
     this.viewListener = viewListener;
+    replayEndNanos = context.getClock().readNanos() + REPLAY_NANOS;
     context.getMetrics().registerGauge("stream_position", () -> (double) streamPosition);
     context.getMetrics().registerGauge("applied_position", () -> (double) lowestAppliedPosition);
   }
@@ -76,6 +84,15 @@ final class StreamFollower implements StreamListener {
   void close() {
     if (subscriber != null) {
       subscriber.close();
+    }
+  }
+
+  @Override
+  public void onSourceOpen(Connection connection) {
+    long remainingNanos = replayEndNanos - context.getClock().readNanos();
+    if (remainingNanos > 0) {
+      connection.setMaxTurnBytes(REPLAY_TURN_BYTES);
+      context.schedule(remainingNanos, () -> connection.setMaxTurnBytes(Integer.MAX_VALUE));
     }
   }
 

@@ -24,6 +24,11 @@ public final class NativeMemory {
 
   private NativeMemory() {}
 
+  /** Links the C functions, which takes a new JVM about 50 ms. */
+  public static void linkFunctions() {
+    adviseKernel(allocateMemory(0), MADV_HUGEPAGE);
+  }
+
   /** Returns uninitialized memory that is freed when it becomes unreachable. */
   public static MemorySegment allocateMemory(long byteCount) {
     var mallocType = FunctionDescriptor.of(JAVA_LONG, JAVA_LONG);
@@ -38,9 +43,7 @@ public final class NativeMemory {
                 byteCount,
                 Arena.ofAuto(),
                 _ -> callFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG), address));
-    if (byteCount >= MIN_HUGE_ALLOCATION_BYTES
-        && "Linux".equals(System.getProperty("os.name"))
-        && adviseKernel(memory, MADV_HUGEPAGE)) {
+    if (byteCount >= MIN_HUGE_ALLOCATION_BYTES && adviseKernel(memory, MADV_HUGEPAGE)) {
       Thread.ofPlatform().daemon().name("memory-prefault").start(() -> prefaultPages(memory));
     }
     return memory;
@@ -59,6 +62,7 @@ public final class NativeMemory {
   /** Returns whether the kernel took the advice. Without it the memory is only slower. */
   private static boolean adviseKernel(MemorySegment memory, int advice) {
     var type = FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_LONG, JAVA_INT);
-    return (int) callFunction("madvise", type, memory, memory.byteSize(), advice) == 0;
+    return "Linux".equals(System.getProperty("os.name"))
+        && (int) callFunction("madvise", type, memory, memory.byteSize(), advice) == 0;
   }
 }
