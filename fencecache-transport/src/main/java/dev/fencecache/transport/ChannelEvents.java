@@ -36,7 +36,8 @@ final class ChannelEvents extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    connection.handleEndOfInput();
+    connection.getInput().drainSharedMemory();
+    connection.close();
   }
 
   @Override
@@ -46,7 +47,7 @@ final class ChannelEvents extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object received) {
-    connection.receiveBytes((ByteBuf) received);
+    connection.getInput().receiveBytes((ByteBuf) received);
   }
 
   @Override

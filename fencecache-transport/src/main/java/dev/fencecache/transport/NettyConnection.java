@@ -14,7 +14,6 @@ import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.core.runtime.Timer;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -23,8 +22,6 @@ import io.netty.channel.epoll.AbstractEpollStreamChannel;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslHandler;
 import java.util.Locale;
-import java.util.Objects;
-import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,8 +49,6 @@ final class NettyConnection implements Connection {
   /** After this many bytes of replies, the event loop's other connections get a turn. */
   private static final int MAX_TURN_REPLY_BYTES = 256 * 1024;
 
-  private static final int MAX_TURN_READ_COUNT = 2;
-
   private enum State {
     HANDSHAKE,
     OPEN,
@@ -69,24 +64,19 @@ final class NettyConnection implements Connection {
   private final boolean plaintext;
   private final ChannelEvents channelEvents;
   private final SendQueue sendQueue;
-  private final ReceiveBuffer receiveBuffer;
+  private final ConnectionInput input;
   private final Timer handshakeTimer;
   private @Nullable Channel channel;
   private @Nullable DirectSocket socket;
-  private @Nullable ByteStream input;
   private @Nullable SharedMemoryUpgrade upgrade;
-  private @Nullable SharedMemoryLink link;
 
   private State state = State.HANDSHAKE;
   private volatile String peerId;
   private Set<Permission> permissions = Set.of();
-  private int maxFrameBytes = Handshake.MAX_FRAME_BYTES;
   private long measuredBytes;
   private long turnStartByteCount;
   private boolean flushRequested;
   private boolean delayedFlushScheduled;
-  private boolean reader;
-  private boolean readingPaused;
 
   // Another event loop of the node can call isWritable.
   private volatile boolean backpressured;
@@ -110,7 +100,7 @@ final class NettyConnection implements Connection {
     sendQueue =
         new SendQueue(
             context, settings.codec(), connections.getBuffers(), connections.getSlicePolicy());
-    receiveBuffer = new ReceiveBuffer(settings.codec(), connections.getBuffers());
+    input = new ConnectionInput(this, connections);
     handshakeTimer = context.schedule(Handshake.TIMEOUT.toNanos(), this::close);
     if (!accepted) {
       sendQueue.addMessage(
@@ -153,7 +143,7 @@ final class NettyConnection implements Connection {
 
   @Override
   public void setMaxTurnBytes(int byteCount) {
-    receiveBuffer.setMaxReadBytes(byteCount / MAX_TURN_READ_COUNT);
+    input.setMaxTurnBytes(byteCount);
   }
 
   private void completeSend() {
@@ -186,7 +176,7 @@ final class NettyConnection implements Connection {
       }
     }
     sendQueue.discardFrames();
-    receiveBuffer.discardBytes();
+    input.discardBytes();
     if (upgrade != null) {
       upgrade.releaseFile();
     }
@@ -230,8 +220,8 @@ final class NettyConnection implements Connection {
       return;
     }
     long waitNanos = writeDueFrames();
-    if (link != null) {
-      link.startWritingIfDue();
+    if (upgrade != null) {
+      upgrade.startWritingIfDue();
     }
     if (waitNanos > 0 && !delayedFlushScheduled) {
       delayedFlushScheduled = true;
@@ -251,7 +241,7 @@ final class NettyConnection implements Connection {
   /** Measures the buffers and returns their growth since the previous measurement. */
   long measureBufferGrowth() {
     long previousBytes = measuredBytes;
-    measuredBytes = sendQueue.getByteCount() + receiveBuffer.getCapacity();
+    measuredBytes = sendQueue.getByteCount() + input.getCapacity();
     if (!isClosed()
         && (socket == null || socket.mayHaveChannelOutput())
         && channel != null
@@ -289,86 +279,21 @@ final class NettyConnection implements Connection {
     }
   }
 
-  /** Takes ownership of {@code received}. */
-  void receiveBytes(ByteBuf received) {
-    if (link != null && link.isReading()) {
-      received.release();
-      link.handleWakeup();
-      return;
-    }
-    receiveBuffer.addBytes(received);
-    if (isClosed()) {
-      receiveBuffer.discardBytes();
-    } else {
-      dispatchMessages();
-      setReadingPaused(isStalled());
-    }
-  }
-
-  /** Handles the frames that the peer left in shared memory, and closes the connection. */
-  void handleEndOfInput() {
-    if (link != null && link.isReading()) {
-      readInput();
-    }
-    close();
-  }
-
-  void attachSharedMemory(SharedMemoryFile file) {
-    link = new SharedMemoryLink(this, Objects.requireNonNull(socket), sendQueue, connections, file);
-  }
-
-  void detachSharedMemory() {
-    SharedMemoryLink detached = link;
-    link = null;
-    if (detached != null) {
-      if (detached.isReading()) {
-        close();
-      }
-      detached.getStream().detachMemory();
-    }
-  }
-
-  /** Serves a read event past the pipeline. Returns false if the channel must handle it. */
-  private boolean handleReadEvent() {
-    if (link != null && link.isReading()) {
-      return link.receiveWakeups();
-    }
-    if (isStalled()) {
-      setReadingPaused(true);
-    }
-    return readInput();
-  }
-
-  /** Reads and dispatches one turn's messages. Returns false if the socket failed. */
-  boolean readInput() {
-    var result = ReceiveBuffer.ReadResult.FILLED;
-    for (int readCount = 0;
-        result == ReceiveBuffer.ReadResult.FILLED
-            && readCount < MAX_TURN_READ_COUNT
-            && input != null
-            && !isStalled();
-        readCount++) {
-      try {
-        result = receiveBuffer.readFrom(input);
-        dispatchMessages();
-      } catch (RuntimeException | Error e) {
-        channelEvents.handleFailure(e);
-      }
-    }
-    return result != ReceiveBuffer.ReadResult.FAILED;
-  }
-
   boolean isStalled() {
     return isClosed() || (accepted && backpressured);
   }
 
-  private void setReadingPaused(boolean paused) {
-    if (link != null && link.isReading()) {
-      // The socket stays readable, for the wake-up that reports space for replies.
-      link.resumePolling();
-    } else if (paused != readingPaused && channel != null && !isClosed()) {
-      readingPaused = paused;
-      channel.config().setAutoRead(!paused);
+  ConnectionInput getInput() {
+    return input;
+  }
+
+  SendQueue getSendQueue() {
+    return sendQueue;
+  }
+
+  void setAutoRead(boolean autoRead) {
+    if (channel != null && !isClosed()) {
+      channel.config().setAutoRead(autoRead);
     }
   }
 
@@ -392,10 +317,7 @@ final class NettyConnection implements Connection {
     }
     backpressured = false;
     try {
-      dispatchMessages();
-      if (!isStalled()) {
-        setReadingPaused(false);
-      }
+      input.resumeDispatch();
       if (state == State.OPEN && !backpressured) {
         handler.onWritable(this);
       }
@@ -404,60 +326,39 @@ final class NettyConnection implements Connection {
     }
   }
 
-  private void dispatchMessages() {
+  void startTurn() {
     turnStartByteCount = sendQueue.getTotalByteCount();
-    while (!isStalled()) {
-      if (reader) {
-        Queue<Message> batch = receiveBuffer.decodeAhead(maxFrameBytes);
-        if (!batch.isEmpty()) {
-          handler.serveReads(connections.getLoopIndex(), this, batch);
-          if (batch.isEmpty() || isStalled()) {
-            continue;
-          }
-        }
+  }
+
+  void handleMessage(Message message) {
+    if (state == State.HANDSHAKE) {
+      completeHandshake(message);
+    } else if (message instanceof HandshakeMessage.Wakeup) {
+      if (upgrade == null || !upgrade.tryStartReading()) {
+        throw new MalformedMessageException("a wake-up requires shared memory");
       }
-      Message message = receiveBuffer.pollMessage(maxFrameBytes);
-      if (message == null) {
-        break;
+    } else if (!accepted && message instanceof HandshakeMessage.SharedMemoryOffer offer) {
+      if (upgrade != null) {
+        upgrade.openFile(offer.fileId());
       }
-      if (state == State.HANDSHAKE) {
-        completeHandshake(message);
-      } else if (message instanceof HandshakeMessage.Wakeup) {
-        startReadingSharedMemory();
-      } else if (!accepted && message instanceof HandshakeMessage.SharedMemoryOffer offer) {
-        if (upgrade != null) {
-          upgrade.openFile(offer.fileId());
-        }
-      } else if (accepted && !hasPermission(message.getRequiredPermission())) {
-        send(
-            new ControlMessage.Failure(
-                message.callId(),
-                RequestError.of(
-                    ErrorCode.PERMISSION_DENIED,
-                    "the credential lacks permission=" + message.getRequiredPermission())));
-      } else {
-        handler.onMessage(this, message);
-      }
+    } else if (accepted && !hasPermission(message.getRequiredPermission())) {
+      send(
+          new ControlMessage.Failure(
+              message.callId(),
+              RequestError.of(
+                  ErrorCode.PERMISSION_DENIED,
+                  "the credential lacks permission=" + message.getRequiredPermission())));
+    } else {
+      handler.onMessage(this, message);
     }
-    receiveBuffer.returnBorrowedBuffer();
+  }
+
+  void endTurn() {
     if (accepted && !isClosed() && sendQueue.getByteCount() >= EARLY_WRITE_BYTES) {
       writeDueFrames();
     }
     if (!isClosed()) {
       connections.enforceBufferLimit(this);
-    }
-  }
-
-  private void startReadingSharedMemory() {
-    if (link == null) {
-      throw new MalformedMessageException("a wake-up requires shared memory");
-    }
-    if (!link.isReading()) {
-      setReadingPaused(false);
-      receiveBuffer.discardBytes();
-      input = link.getStream();
-      link.startReading();
-      context.getMetrics().getCounter("shared_memory_connections_total").increment();
     }
   }
 
@@ -484,11 +385,11 @@ final class NettyConnection implements Connection {
   private void markOpen(String announcedPeerId) {
     peerId = announcedPeerId;
     state = State.OPEN;
-    maxFrameBytes =
+    int maxFrameBytes =
         permissions.equals(Set.of(Permission.READ))
             ? MAX_READER_FRAME_BYTES
             : MessageCodec.MAX_MESSAGE_BYTES;
-    reader = hasPermission(Permission.READ);
+    input.admitPeer(maxFrameBytes, hasPermission(Permission.READ) ? handler : null);
     if (channel instanceof AbstractEpollStreamChannel epollChannel) {
       bypassPipeline(epollChannel);
     }
@@ -502,20 +403,21 @@ final class NettyConnection implements Connection {
     writeDueFrames();
     var directSocket = new DirectSocket(epollChannel);
     SslHandler tlsHandler = epollChannel.pipeline().get(SslHandler.class);
+    ByteStream stream = directSocket;
     if (plaintext) {
-      input = directSocket;
       if (SharedMemoryUpgrade.isPossible(epollChannel)) {
-        upgrade = new SharedMemoryUpgrade(context, this, connections);
+        upgrade = new SharedMemoryUpgrade(context, this, directSocket, connections);
       }
     } else if (tlsHandler != null
         && tlsHandler.engine() instanceof ReferenceCountedOpenSslEngine engine) {
-      input = new DirectTlsSocket(directSocket, engine, connections.getBuffers());
+      stream = new DirectTlsSocket(directSocket, engine, connections.getBuffers());
     } else {
       return;
     }
     socket = directSocket;
-    sendQueue.setStream(input, directSocket);
-    connections.getEventLoop().setDirectReader(epollChannel, this::handleReadEvent);
+    sendQueue.setStream(stream, directSocket);
+    input.setSocket(stream);
+    connections.getEventLoop().setDirectReader(epollChannel, input::handleReadEvent);
   }
 
   void refuse(RequestError error) {

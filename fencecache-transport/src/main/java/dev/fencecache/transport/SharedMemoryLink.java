@@ -27,12 +27,11 @@ final class SharedMemoryLink {
   SharedMemoryLink(
       NettyConnection connection,
       DirectSocket socket,
-      SendQueue sendQueue,
       ConnectionSet connections,
       SharedMemoryFile file) {
     this.connection = connection;
     this.socket = socket;
-    this.sendQueue = sendQueue;
+    sendQueue = connection.getSendQueue();
     codec = connections.getCodec();
     buffers = connections.getBuffers();
     poller = connections.getEventLoop().getSharedMemoryPoller();
@@ -97,7 +96,7 @@ final class SharedMemoryLink {
   }
 
   void readInput() {
-    connection.readInput();
+    connection.getInput().readMessages();
   }
 
   /** Requests a wake-up, and returns false if there is input to read first. */

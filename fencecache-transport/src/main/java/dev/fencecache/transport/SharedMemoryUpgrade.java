@@ -25,16 +25,23 @@ final class SharedMemoryUpgrade {
 
   private final NodeContext context;
   private final NettyConnection connection;
+  private final DirectSocket socket;
   private final ConnectionSet connections;
   private @Nullable SharedMemoryFile file;
+  private @Nullable SharedMemoryLink link;
   private boolean attempted;
   private int windowHitCount;
   private long windowBytes;
   private long windowStartNanos;
 
-  SharedMemoryUpgrade(NodeContext context, NettyConnection connection, ConnectionSet connections) {
+  SharedMemoryUpgrade(
+      NodeContext context,
+      NettyConnection connection,
+      DirectSocket socket,
+      ConnectionSet connections) {
     this.context = context;
     this.connection = connection;
+    this.socket = socket;
     this.connections = connections;
     windowStartNanos = context.getClock().readNanos();
   }
@@ -81,11 +88,34 @@ final class SharedMemoryUpgrade {
         });
   }
 
+  /** Handles a wake-up frame. Returns false if the connection has no shared memory. */
+  boolean tryStartReading() {
+    if (link != null && !link.isReading()) {
+      connection.getInput().switchToSharedMemory(link);
+      link.startReading();
+      context.getMetrics().getCounter("shared_memory_connections_total").increment();
+    }
+    return link != null;
+  }
+
+  void startWritingIfDue() {
+    if (link != null) {
+      link.startWritingIfDue();
+    }
+  }
+
   void releaseFile() {
     SharedMemoryFile released = file;
+    SharedMemoryLink detached = link;
     file = null;
+    link = null;
+    if (detached != null) {
+      if (detached.isReading()) {
+        connection.close();
+      }
+      detached.getStream().detachMemory();
+    }
     if (released != null) {
-      connection.detachSharedMemory();
       connections.runBlockingTask(released::release);
       getPoller().releaseLink();
     }
@@ -97,7 +127,7 @@ final class SharedMemoryUpgrade {
       releaseFile();
       return;
     }
-    connection.attachSharedMemory(opened);
+    link = new SharedMemoryLink(connection, socket, connections, opened);
     if (connection.isAccepted()) {
       connection.send(new HandshakeMessage.SharedMemoryOffer(opened.id()));
       context.schedule(

@@ -2,7 +2,10 @@ package dev.fencecache.core.message;
 
 import java.util.UUID;
 
-/** The first message in each direction of a connection. Only the transport sees these. */
+/**
+ * Messages that set up a connection, and that no state machine sees. A {@link Hello} and its reply
+ * are the first in each direction.
+ */
 public sealed interface HandshakeMessage extends Message {
   int PROTOCOL_VERSION = 3;
 
