@@ -13,7 +13,6 @@ import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.IdentityHashMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -26,22 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class DirectReadIoHandler implements IoHandler {
   private static final int READABLE = EpollIoOps.EPOLLIN.value();
 
-  /** A peer that pauses for this long is not waiting for each reply before its next request. */
-  private static final long MIN_IDLE_NANOS = Duration.ofMillis(10).toNanos();
-
-  // A step of a TLS handshake takes up to half a millisecond. Long iterations allow more of them,
-  // so
-  // that an overloaded loop still completes its handshakes.
-  private static final int MIN_HANDSHAKE_READS_PER_POLL = 2;
-  private static final long ITERATION_NANOS_PER_HANDSHAKE_READ = Duration.ofMillis(1).toNanos();
-
   private final IoHandler delegate;
   private final IdentityHashMap<FileDescriptor, Handle> handles = new IdentityHashMap<>();
 
   private final SharedMemoryPoller poller = new SharedMemoryPoller();
-  private long polledAtNanos = System.nanoTime();
-  private int idleReadBalance;
-  private long handshakeReadBudget;
 
   DirectReadIoHandler(ThreadAwareExecutor executor) {
     SelectStrategy strategy =
@@ -65,20 +52,6 @@ final class DirectReadIoHandler implements IoHandler {
     }
   }
 
-  long getPolledAtNanos() {
-    return polledAtNanos;
-  }
-
-  /** Returns the last poll's reads from connections that had been idle, less its other reads. */
-  int getIdleReadBalance() {
-    return idleReadBalance;
-  }
-
-  /** A reader that leaves a handshake's event to a later poll once this one has had enough. */
-  boolean deferHandshakeRead() {
-    return --handshakeReadBudget < 0;
-  }
-
   @Override
   public IoRegistration register(IoHandle channelHandle) throws Exception {
     var handle = new Handle((EpollIoHandle) channelHandle);
@@ -94,16 +67,7 @@ final class DirectReadIoHandler implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
-    long nowNanos = System.nanoTime();
-    handshakeReadBudget =
-        MIN_HANDSHAKE_READS_PER_POLL
-            + (nowNanos - polledAtNanos) / ITERATION_NANOS_PER_HANDSHAKE_READ;
-    polledAtNanos = nowNanos;
-    idleReadBalance = 0;
-    int socketCount = delegate.run(context);
-    int linkCount = poller.pollLinks();
-    idleReadBalance -= linkCount;
-    return socketCount + linkCount;
+    return delegate.run(context) + poller.pollLinks();
   }
 
   @Override
@@ -129,7 +93,6 @@ final class DirectReadIoHandler implements IoHandler {
   private final class Handle implements EpollIoHandle {
     private final EpollIoHandle channelHandle;
     private @Nullable BooleanSupplier reader;
-    private long handledAtNanos = polledAtNanos;
 
     Handle(EpollIoHandle channelHandle) {
       this.channelHandle = channelHandle;
@@ -137,8 +100,6 @@ final class DirectReadIoHandler implements IoHandler {
 
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
-      idleReadBalance += polledAtNanos - handledAtNanos > MIN_IDLE_NANOS ? 1 : -1;
-      handledAtNanos = polledAtNanos;
       if (reader == null
           || ((EpollIoEvent) event).ops().value() != READABLE
           || !reader.getAsBoolean()) {

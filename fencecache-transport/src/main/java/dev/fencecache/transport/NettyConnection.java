@@ -269,9 +269,6 @@ final class NettyConnection implements Connection {
         .setWriteBufferWaterMark(WATERMARK)
         .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(8192, 8192, 256 * 1024));
     Sockets.configureChannel(channel);
-    if (!plaintext && channel instanceof AbstractEpollStreamChannel epollChannel) {
-      connections.getEventLoop().limitHandshakeReads(epollChannel);
-    }
   }
 
   void handleWritability(boolean writable) {
@@ -415,8 +412,6 @@ final class NettyConnection implements Connection {
         && tlsHandler.engine() instanceof ReferenceCountedOpenSslEngine engine) {
       stream = new DirectTlsSocket(directSocket, engine, connections.getBuffers());
     } else {
-      // The JDK's engine stays in the pipeline, without the limit on handshakes.
-      connections.getEventLoop().setDirectReader(epollChannel, () -> false);
       return;
     }
     socket = directSocket;

@@ -247,16 +247,6 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
   }
 
   /**
-   * Makes each event loop poll at a fixed interval while requests from many nearly idle connections
-   * arrive faster than that. See journal/idle-connections.md. Call it after {@link #createPool}.
-   */
-  public void enableIdleConnectionPacing() {
-
-    execute(() -> eventLoop.enableIdleConnectionPacing(Duration.ofMillis(1), 1.5));
-    workers.forEach(NettyRuntime::enableIdleConnectionPacing);
-  }
-
-  /**
    * Makes later connections to loopback addresses use Unix domain sockets, which cost the kernel
    * less than TCP (journal/wake-up-cost.md). It is off by default because a loopback port can be a
    * tunnel or a proxy. Turn it on where the nodes are known to run on this host. Thread-safe.

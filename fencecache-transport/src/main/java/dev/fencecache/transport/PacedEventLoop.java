@@ -19,7 +19,6 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
   private static final int TASK_QUANTUM_MILLIS = 1;
 
   private @Nullable PollPacer pacer;
-  private @Nullable PollPacer idleConnectionPacer;
   private Runnable flushTask = () -> {};
 
   PacedEventLoop() {
@@ -57,36 +56,11 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
     pacer = new PollPacer(interval.toNanos(), minEventsPerPoll, System.nanoTime());
   }
 
-  /**
-   * Like {@link #enablePacing}, but only while most events come from otherwise idle connections.
-   */
-  void enableIdleConnectionPacing(Duration interval, double minEventsPerPoll) {
-    idleConnectionPacer = new PollPacer(interval.toNanos(), minEventsPerPoll, System.nanoTime());
-  }
-
-  /**
-   * Keeps many TLS handshakes from delaying the open connections, until {@link #setDirectReader}.
-   */
-  void limitHandshakeReads(AbstractEpollStreamChannel channel) {
-    setDirectReader(channel, ((DirectReadIoHandler) ioHandler())::deferHandshakeRead);
-  }
-
-  private int pollIdleConnections(PollPacer current, DirectReadIoHandler handler) {
-    if (current.isPacing() && !hasTasks() && !hasScheduledTasks()) {
-      LockSupport.parkNanos(current.computeDelayNanos(System.nanoTime()));
-    }
-    int eventCount = super.runIo();
-    current.recordPoll(handler.getPolledAtNanos(), handler.getIdleReadBalance());
-    return eventCount;
-  }
-
   @Override
   protected int runIo() {
     PollPacer current = pacer;
     if (current == null) {
-      return idleConnectionPacer != null && ioHandler() instanceof DirectReadIoHandler handler
-          ? pollIdleConnections(idleConnectionPacer, handler)
-          : super.runIo();
+      return super.runIo();
     }
     if (ioHandler() instanceof DirectReadIoHandler handler) {
       handler.getPoller().setPaced(current.isPacing());

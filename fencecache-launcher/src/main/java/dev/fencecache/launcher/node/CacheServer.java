@@ -20,7 +20,6 @@ final class CacheServer implements RoleServer {
     ClusterConfig config = environment.getConfig();
     int loopCount = Integer.getInteger(JvmOptions.CACHE_THREADS_PROPERTY, 1);
     runtime = environment.runtime().createPool(loopCount);
-    environment.runtime().enableIdleConnectionPacing();
     Signer signer = environment.createSigner();
     cacheNode =
         runtime.call(
