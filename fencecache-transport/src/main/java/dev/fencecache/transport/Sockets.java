@@ -14,13 +14,6 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
-import io.netty.channel.uring.IoUringBufferRingConfig;
-import io.netty.channel.uring.IoUringChannelOption;
-import io.netty.channel.uring.IoUringFixedBufferRingAllocator;
-import io.netty.channel.uring.IoUringIoHandler;
-import io.netty.channel.uring.IoUringIoHandlerConfig;
-import io.netty.channel.uring.IoUringServerSocketChannel;
-import io.netty.channel.uring.IoUringSocketChannel;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
@@ -29,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates and configures channels: epoll where it is available, otherwise NIO. */
 final class Sockets {
-  /** Off by default because it gains nothing; see journal/idle-connections.md. */
-  private static final boolean IO_URING = Boolean.getBoolean("fencecache.io_uring");
-
   private static final int MIN_UNPRIVILEGED_PORT = 1024;
   private static final int DOMAIN_SEND_BUFFER_BYTES = 2 * 1024 * 1024;
 
@@ -60,18 +50,6 @@ final class Sockets {
   }
 
   static IoHandler createIoHandler(ThreadAwareExecutor executor) {
-    if (IO_URING) {
-      var buffers =
-          IoUringBufferRingConfig.builder()
-              .bufferGroupId((short) 1)
-              .bufferRingSize((short) 256)
-              .batchSize(128)
-              .allocator(new IoUringFixedBufferRingAllocator(8192))
-              .build();
-      return IoUringIoHandler.newFactory(
-              new IoUringIoHandlerConfig().setRingSize(1024).setBufferRingConfig(buffers))
-          .newHandler(executor);
-    }
     return Epoll.isAvailable()
         ? new DirectReadIoHandler(executor)
         : NioIoHandler.newFactory().newHandler(executor);
@@ -82,8 +60,7 @@ final class Sockets {
    * is none. Any local process can bind a free name, so a privileged port has none.
    */
   static @Nullable SocketAddress findDomainAddress(InetSocketAddress address) {
-    return !IO_URING
-            && Epoll.isAvailable()
+    return Epoll.isAvailable()
             && address.getAddress().isLoopbackAddress()
             && address.getPort() >= MIN_UNPRIVILEGED_PORT
         ? new DomainSocketAddress(
@@ -92,9 +69,6 @@ final class Sockets {
   }
 
   static Channel createChannel(SocketAddress address) {
-    if (IO_URING) {
-      return new IoUringSocketChannel();
-    }
     if (address instanceof DomainSocketAddress) {
       return new EpollDomainSocketChannel();
     }
@@ -102,9 +76,6 @@ final class Sockets {
   }
 
   static ServerChannel createServerChannel(SocketAddress address) {
-    if (IO_URING) {
-      return new IoUringServerSocketChannel();
-    }
     if (address instanceof DomainSocketAddress) {
       return new EpollServerDomainSocketChannel();
     }
@@ -112,9 +83,7 @@ final class Sockets {
   }
 
   static void configureChannel(Channel channel) {
-    if (IO_URING) {
-      channel.config().setOption(IoUringChannelOption.IO_URING_BUFFER_GROUP_ID, (short) 1);
-    } else if (channel instanceof EpollDomainSocketChannel) {
+    if (channel instanceof EpollDomainSocketChannel) {
       // Unlike TCP's, this buffer does not grow with the traffic.
       channel.config().setOption(ChannelOption.SO_SNDBUF, DOMAIN_SEND_BUFFER_BYTES);
     } else {
