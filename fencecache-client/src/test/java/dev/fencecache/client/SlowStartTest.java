@@ -70,7 +70,8 @@ class SlowStartTest {
       receivedCount += countReceivedReads(50);
     }
 
-    assertThat(receivedCount).isEqualTo(2);
+    // Of 16 reads, the node loses 1, 2, 4 and 8.
+    assertThat(receivedCount).isEqualTo(4);
   }
 
   private int countReceivedReads(int readCount) {

@@ -68,7 +68,7 @@ public final class ConnectionsBenchmark implements ConnectionHandler {
       long historyId = cluster.commitRows(ROWS);
       cluster.fillCache(ROWS);
       var load = new ConnectionsBenchmark(runtime, cluster, historyId);
-      load.reconnect(connectionCount);
+      load.openConnections(connectionCount);
       load.runReads(WARMUP_READS_PER_S, duration.multipliedBy(2));
       load.runReads(readsPerS, duration);
       cluster.pinNodes(1);
@@ -79,10 +79,13 @@ public final class ConnectionsBenchmark implements ConnectionHandler {
       cluster.pinNodes(2);
       var storm = new ConnectionsBenchmark(stormRuntime, cluster, historyId);
       for (int runIndex = 0; runIndex < RUN_COUNT; runIndex++) {
-        var stormDuration = CompletableFuture.supplyAsync(() -> storm.reconnect(connectionCount));
+        var stormDuration =
+            CompletableFuture.supplyAsync(() -> storm.openConnections(connectionCount));
         Histogram result = load.runReads(readsPerS, duration.dividedBy(4));
         output.accept(
             "storm: connect_ms=" + stormDuration.join().toMillis() + " " + formatLatencies(result));
+        stormRuntime.execute(storm::closeConnections);
+        load.runReads(readsPerS, duration.dividedBy(8));
       }
     }
   }
@@ -158,19 +161,22 @@ public final class ConnectionsBenchmark implements ConnectionHandler {
     future.orTimeout(2 * BenchmarkCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
   }
 
-  private Duration reconnect(int connectionCount) {
+  private Duration openConnections(int connectionCount) {
     Member member = cluster.getMember(Role.CACHE).toMember();
     long startNanos = System.nanoTime();
     runStep(
         () -> {
-          connections.forEach(Connection::close);
-          connections.clear();
           pendingCount = connectionCount;
           while (connections.size() < connectionCount) {
             connections.add(runtime.connect(member, this));
           }
         });
     return Duration.ofNanos(System.nanoTime() - startNanos);
+  }
+
+  private void closeConnections() {
+    connections.forEach(Connection::close);
+    connections.clear();
   }
 
   private void sendDueReads(long firstDueNanos, long endNanos, double meanIntervalNanos) {

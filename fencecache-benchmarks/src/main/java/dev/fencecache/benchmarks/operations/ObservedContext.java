@@ -12,7 +12,7 @@ import dev.fencecache.core.runtime.Timer;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 
-/** A context that shows each received message to {@code observer} before it is handled. */
+/** A context that shows each received message to {@code observer} after it is handled. */
 record ObservedContext(NodeContext delegate, BiConsumer<Member, Message> observer)
     implements NodeContext {
   @Override
@@ -27,8 +27,8 @@ record ObservedContext(NodeContext delegate, BiConsumer<Member, Message> observe
 
           @Override
           public void onMessage(Connection connection, Message message) {
-            observer.accept(member, message);
             handler.onMessage(connection, message);
+            observer.accept(member, message);
           }
 
           @Override

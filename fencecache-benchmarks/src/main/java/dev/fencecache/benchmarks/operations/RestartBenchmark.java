@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /**
  * Kills and restarts one cache node after another while a client reads and writes at a fixed rate,
@@ -58,6 +59,8 @@ public final class RestartBenchmark {
   private final Settings settings;
   private final Dataset rows;
   private final LongAdder lateReadCount = new LongAdder();
+  private long usedHitCount;
+  private volatile LongSupplier usedHitCounter = () -> 0;
   private volatile Restart restart = new Restart("");
 
   public RestartBenchmark(Settings settings) {
@@ -84,6 +87,7 @@ public final class RestartBenchmark {
                 .timeout(BenchmarkCluster.TIMEOUT)
                 .nearCacheBytes(0)
                 .build()) {
+      usedHitCounter = client.getEngine().getCounters().cacheHits::getCount;
       cluster.commitRows(rows);
       cluster.fillCache(rows);
       List<String> nodeIds = cluster.getLocalCluster().getNodeIds(Role.CACHE);
@@ -127,11 +131,14 @@ public final class RestartBenchmark {
   }
 
   private void recordMessage(Member sender, Message message) {
+    // A hit that arrives after the other copy's answer to a hedge does not count.
+    long oldHitCount = usedHitCount;
+    usedHitCount = usedHitCounter.getAsLong();
     Restart current = restart;
     if (sender.id().equals(current.nodeId())) {
       long nowNanos = System.nanoTime();
       current.firstReply().complete(nowNanos);
-      if (message instanceof CacheMessage.Hit) {
+      if (message instanceof CacheMessage.Hit && usedHitCount > oldHitCount) {
         current.firstHit().complete(nowNanos);
       } else if (message instanceof ControlMessage.Pong) {
         current.refilled().complete(nowNanos);

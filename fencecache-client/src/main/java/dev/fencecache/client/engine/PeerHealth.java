@@ -20,6 +20,9 @@ final class PeerHealth extends DeadlineQueue.Entry {
   /** Collection pauses and scheduling delays are shorter than this. */
   private static final long LASTING_SUSPICION_NANOS = Duration.ofMillis(40).toNanos();
 
+  /** A starting node gets a few reads despite pings this slow, since each can be hedged. */
+  private static final long MAX_STARTING_LATENCY_NANOS = Duration.ofMillis(10).toNanos();
+
   private enum State {
     HEALTHY,
     /** A call was slow, and a ping is in flight. */
@@ -144,7 +147,7 @@ final class PeerHealth extends DeadlineQueue.Entry {
       pingLatencyNanos = pongAtNanos - sentAtNanos;
       if (reply instanceof ControlMessage.RefillProgress progress) {
         markStarting();
-        if (!slow) {
+        if (!slow || pingLatencyNanos < MAX_STARTING_LATENCY_NANOS) {
           slowStart.admitCopiedSlots(progress.servedSlots());
         }
         // The first slots are copied soon after the node starts to listen.

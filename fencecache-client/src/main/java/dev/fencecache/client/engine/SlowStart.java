@@ -15,8 +15,8 @@ final class SlowStart {
   private static final long DURATION_NANOS = Duration.ofSeconds(90).toNanos();
   private static final double MIN_SHARE = 1.0 / 32;
 
-  /** How many reads a node loses with each slow call while it copies. */
-  private static final int SLOW_CALL_PENALTY = 8;
+  /** A copying node loses twice as many reads with each slow call, up to this count. */
+  private static final int MAX_PENALTY_READ_COUNT = 32;
 
   private static final SlotSet NO_SLOTS = SlotSet.of();
 
@@ -26,6 +26,7 @@ final class SlowStart {
   private @Nullable Timer rampTimer;
   private long rampStartNanos;
   private double readCredit = 1;
+  private int penaltyReadCount = 1;
   private boolean hasAdmittedRead;
 
   SlowStart(NodeContext context) {
@@ -43,6 +44,7 @@ final class SlowStart {
   }
 
   void startRamp() {
+    penaltyReadCount = 1;
     admitCopiedSlots(SlotSet.ALL);
     rampStartNanos = context.getClock().readNanos();
     rampTimer = context.schedule(DURATION_NANOS, stopTask);
@@ -52,7 +54,8 @@ final class SlowStart {
   void recordSlowCall() {
     if (hasAdmittedRead) {
       hasAdmittedRead = false;
-      readCredit = -SLOW_CALL_PENALTY;
+      readCredit = -penaltyReadCount;
+      penaltyReadCount = Math.min(MAX_PENALTY_READ_COUNT, 2 * penaltyReadCount);
     }
     stop();
   }
