@@ -74,6 +74,15 @@ class SlowStartTest {
     assertThat(receivedCount).isEqualTo(4);
   }
 
+  @Test
+  void findsTheOnlyRestartedNodeBeforeItsUsualBackoffEnds() {
+    restarted.process.kill();
+    var successor = new FakeNode(cluster, restarted.process.getNodeId());
+    cluster.advanceMillis(200);
+
+    assertThat(successor.listReceived(ControlMessage.Ping.class)).isNotEmpty();
+  }
+
   private int countReceivedReads(int readCount) {
     int oldCount = restarted.listReceived(CacheMessage.Get.class).size();
     for (int index = 0; index < readCount; index++) {

@@ -92,7 +92,7 @@ final class SharedMemoryLink {
   }
 
   boolean hasInput() {
-    return !connection.isStalled() && stream.hasInput();
+    return stream.hasInput() && !connection.isStalled();
   }
 
   void readInput() {

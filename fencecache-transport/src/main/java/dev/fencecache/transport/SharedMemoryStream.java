@@ -108,7 +108,7 @@ public final class SharedMemoryStream implements ByteStream {
   }
 
   boolean hasInput() {
-    return memory.getInt(peerHeader + WRITTEN_COUNT) != readCount;
+    return memory.capacity() > 0 && memory.getInt(peerHeader + WRITTEN_COUNT) != readCount;
   }
 
   /** Asks for a wake-up at the peer's next write. Check {@link #hasInput} afterwards. */

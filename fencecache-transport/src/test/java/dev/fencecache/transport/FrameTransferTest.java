@@ -74,6 +74,9 @@ class FrameTransferTest {
         replyQueues.add(replies);
         Connection connection =
             client.call(() -> client.connect(member, (source, reply) -> replies.add(reply)));
+        if (seed == 0) {
+          client.execute(() -> connection.setMaxTurnBytes(8192));
+        }
         do {
           sendFills(client, connection, List.of(new byte[1]));
           replies.take();

@@ -1,5 +1,7 @@
 package dev.fencecache.transport;
 
+import static dev.fencecache.transport.RawFrames.readMessage;
+import static dev.fencecache.transport.RawFrames.writeMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,12 +19,16 @@ import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage.Failure;
 import dev.fencecache.core.message.ControlMessage.Ping;
 import dev.fencecache.core.message.ControlMessage.Pong;
+import dev.fencecache.core.message.HandshakeMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.Permission;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -30,11 +36,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -240,6 +248,38 @@ class NettyRuntimeTest {
                 .exchange(new Ping(1)))
         .isEqualTo(CLOSED);
     assertThat(new Peer(settings).exchange(new Ping(1))).isEqualTo(CLOSED);
+  }
+
+  @Test
+  void followsAKeyUpdateAndClosesAtAForgedTlsRecord() throws Exception {
+    startServer(settings.withTls(TestCertificates.createTls(directory, "trusted", "localhost")));
+    var context =
+        (JdkSslContext)
+            SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(directory.resolve("trusted.ca").toFile())
+                .build();
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      var tlsSocket =
+          (SSLSocket)
+              context.context().getSocketFactory().createSocket(socket, "localhost", port, false);
+      writeMessage(
+          tlsSocket,
+          new HandshakeMessage.Hello(HandshakeMessage.PROTOCOL_VERSION, "client-1", CREDENTIAL));
+      readMessage(tlsSocket);
+      for (long callId = 1; callId <= 3; callId++) {
+        // On an open TLS 1.3 connection, this updates the keys of both directions.
+        tlsSocket.startHandshake();
+        writeMessage(tlsSocket, new Ping(callId));
+        assertThat(readMessage(tlsSocket)).isEqualTo(new Pong(callId));
+      }
+
+      socket.getOutputStream().write(Arrays.copyOf(new byte[] {23, 3, 3, 0, 32}, 5 + 32));
+      socket.getInputStream().readAllBytes();
+    }
+    assertThat(
+            server.getMetrics().getCounter("dropped_connections_total", "reason", "tls").getCount())
+        .isOne();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.fencecache.transport;
 
+import static dev.fencecache.transport.RawFrames.readMessage;
+import static dev.fencecache.transport.RawFrames.writeMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.cluster.Member;
@@ -16,9 +18,6 @@ import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.Permission;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -220,21 +219,6 @@ class SharedMemoryTest {
         return offer.fileId();
       }
     }
-  }
-
-  private static void writeMessage(Socket socket, Message message) throws IOException {
-    ByteBuf frame = Unpooled.buffer().writeInt(0);
-    SETTINGS.codec().encodeMessage(message, frame);
-    frame
-        .setInt(0, frame.writerIndex() - Integer.BYTES)
-        .readBytes(socket.getOutputStream(), frame.readableBytes());
-  }
-
-  private static Message readMessage(Socket socket) throws IOException {
-    var input = new DataInputStream(socket.getInputStream());
-    return SETTINGS
-        .codec()
-        .decodeMessage(Unpooled.wrappedBuffer(input.readNBytes(input.readInt())));
   }
 
   private static long countMappings(String name) throws IOException {
