@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from .cluster import DRIVERS, GATEWAYS, Cluster
+from .cluster import DRIVERS, GATEWAYS, Cluster, wait_until
 from .postgres import Postgres
 from .record import HistoryChange, Interval, Record
 
@@ -146,6 +146,11 @@ class FaultInjector:
         """Gives each member an address of its own. Only then do followers forward log entries."""
         for node_id, host in zip(self.members[1:], ["127.0.0.2", "127.0.0.3"], strict=True):
             self.cluster.run_command("member", "replace", node_id, "--host", host)
+        metric = "raft_forwarded_bytes_total"
+        wait_until(
+            lambda: any(self.cluster.read_metric(node_id, metric) for node_id in self.members),
+            metric,
+        )
 
     def change_members(self) -> None:
         """Moves slots to a new cache node, and then back to nodes that had given them up."""
@@ -240,9 +245,12 @@ class FaultInjector:
         """Loses a standby's host, and then applies the documented remedy."""
         self.cluster.send_signal("replica-2", signal.SIGKILL)
         postgres.stop_server("delayed_standby", "immediate")
+        directory = postgres.directory / "delayed_standby"
+        unreachable_directory = directory.rename(directory.with_suffix(".unreachable"))
         time.sleep(FAULT_DURATION_S)
         self.cluster.run_command("postgres", "exclude", "replica-2")
         time.sleep(2)
+        unreachable_directory.rename(directory)
         postgres.start_server("delayed_standby")
         self.cluster.run_command("start", "replica-2")
 
