@@ -1,8 +1,8 @@
 # Reviews
 
-A model that wrote none of the code reviewed it twice. The first review read the Raft, transport, gateway and
+A model that wrote none of the protocol code reviewed the project three times. The first review read the Raft, transport, gateway and
 PostgreSQL code and the client's floors and near cache. The second also read the cache node, relay and origin,
-and then each later change.
+and then each later change. The third read each change since, and moved the scripted scenarios to real processes.
 
 ## Defects that the first review found
 
@@ -26,7 +26,7 @@ retries and cleanup, where the simulator's invariants were weakest.
 | A cache node that restarted while every relay was down never served from its cache, and kept sending gap reads to the primary. | It starts a new stream from a heartbeat. | `FailureScenarioTest.nodeThatRestartsWhileEveryRelayIsDownServesFromCache` |
 | An origin published a new member list only once a relay read its outbox record. | It no longer waits for a relay. | `OriginTest.publishesMemberListWhileNoRelayReadsTheOutbox` |
 | A node subscribed to the member list once per connection, so one lost message left it with an old list. | The subscription is renewed every 2 s. | A new recovery invariant, which failed 4 of 400 seeds |
-| A replaced PostgreSQL primary refused probes, but acknowledged commits without limit. | Commits fail after 1 s without evidence. | `PromotionIT`, and the [independent check](independent-check.md) |
+| A replaced PostgreSQL primary refused probes, but acknowledged commits without limit. | Commits first failed after 1 s without evidence, and now [need evidence of their own](postgres-failover.md#commits-after-a-promotion). | `PromotionIT`, and the [independent check](independent-check.md) |
 | A probe could skip a standby whose exclusion had ended. | Each probe reads the exclusions itself. | The mutant `EXCLUSIONS_CACHED` |
 | A bulk reload left tombstones beside live rows, and the collector never got past the first 1,000 of them. | It clears them. | `CleanupIT.collectsTombstoneAfterBulkReloadOfDeletedRows` |
 | A lease sent a large value to each waiter on the connection for small ones, whose send buffer about 24 values of 1 MiB fill. | Waiters are sent to the other connection. | `LeaseTest.sendsValueAboveWaitersLimitOnlyIfItWasNotStored` |
@@ -38,6 +38,25 @@ retries and cleanup, where the simulator's invariants were weakest.
 None of 175 variants of import, configuration and workload files (encodings, line endings, quoting, truncation)
 was misread silently or caused a crash.
 
+## Defects that the third review found
+
+| Defect | How it was found | Fix and test |
+|---|---|---|
+| While the database failed, a hot key that had just been edited caused 86,876 database reads in 10 s, for 50,000 calls. Reads with a session floor never shared a bypass read. | The first run of the stampede scenario on real processes. In the simulated one, a near cache had answered until the session floor no longer mattered. | They share a read whose floor covers theirs. `PostgresScenarioIT`; the simulated test without a near cache made 66,133 reads before the fix. |
+| A cache node could send a shared-memory wake-up ahead of queued replies, or inside a partly written value. | Reading the change on the day that it landed | No wake-up precedes the node's own switch. `SharedMemoryTest.keepsQueuedRepliesWhenRequestsFillTheRingDuringTheSwitch` |
+| The delay that lets reads share packets took lease waits for congestion, and delayed hits on idle nodes. | `HotKeyTest` failed, and passed at the change's parent. | It also requires queued pings. |
+| An unpaired surrogate became `?` in the key of an HTTP batch read, an imported key or value, a `Codec.UTF_8` value and a request id. A batch read also replaced invalid bytes. | Bad input through HTTP, then a search for `getBytes` | All are refused. `HttpApiTest`, `ImportCommandTest`, `TextEncodingTest` |
+| In `commit` mode, `DEL` counted the keys named, so each of several callers was told that it had consumed a key. | Comparison with Redis | [Below](#counting-deleted-rows). `DeleteCountTest` |
+| A truncated JSON file and a bad `--set`, `--cache-memory` or `--encoding` printed Java class names. | 73 variants of a configuration and a workload file, none of which was misread, and 18 bad command lines | `UsageErrorTest` |
+
+### Counting deleted rows
+
+| Option | Result |
+|---|---|
+| Report existence in the receipt | Needs no read, but changes the wire format, the store's snapshots (for repeated request ids) and the PostgreSQL schema. Not built. |
+| Read, then delete | Two concurrent callers both count the row. Not built. |
+| Read, then delete on condition of the versions read | Chosen. The count is exact even from a stale read, so only a retry reads the primary. A row that changes during 32 attempts gives `OVERLOADED`. |
+
 ## Assumptions that held
 
 | Assumption | Source read |
@@ -47,18 +66,16 @@ was misread silently or caused a crash.
 | A `+` in a key's path stays a `+`. | `QueryStringDecoder` |
 | By default, the flush index rises after `force`. | Ratis 3.3.1 `SegmentedRaftLogWorker`, `BufferedWriteChannel` |
 | A leader holds a write's share of its byte limit until it applies the entry or steps down, so `RecoveryPlan` replays only committed entries. | Ratis 3.3.1 `PendingRequests` |
+| Ratis flushes before it closes a segment, because it flushes whenever its next task is not a write. The second review had wrongly concluded otherwise. | Ratis 3.3.1 `SegmentedRaftLogWorker.shouldFlush` |
 
 ## Open
 
-- The store syncs the log directory from `StateMachine.flush`, which Ratis skips when it closes a segment. If a
-  whole segment is written between two flushes, its name is synced only with the next one. That matters only on
-  a file system that does not persist a new file's name with its first sync.
-- `FenceTable.listFences` scans every fence to export one slot, and `LeaseTable.removeConnection` every lease.
-- In the gateway's `commit` mode, `DEL` counts the keys named, where Redis counts those that existed.
 - `OperationsIT` once found no reachable origin on a saturated machine, and this review put that down to CPU
   starvation. That was a wrong guess: replicas never learned a new member list, which has since been fixed.
   Other failures on a saturated machine deserve the same suspicion.
-- A member is presumed failed after 300 ms of silence, so CPU starvation alone causes elections.
+- By default a member is presumed failed after 300 ms of silence, so CPU starvation alone causes elections.
+- The simulator runs neither Raft's forwarding between followers nor shared memory. Only tests on real
+  processes cover them.
 
 ## Design
 
