@@ -28,3 +28,4 @@ A delay that follows the p90 is unsafe as a default. One pause raises that estim
 Its first version required a median queue of 4 ms. On four nodes with 120 clients it had 99.1% at 20,000 and 98.2% at 34,000, so the limit became 2.5 ms.
 
 That version also took waits for a slow fill as queueing, and delayed a hot key's readers on an idle node. `HotKeyTest` failed on it. Pings, which never wait for a fill, must now be queued as well.
+With both changes, the same small cluster had 99.3% at 20,000, 99.6% at 26,000 and 98.0% at 34,000, where the load generators themselves ran late.

@@ -237,16 +237,16 @@ final class Peer implements ConnectionHandler {
       return;
     }
     deadlines.cancel(call);
+    boolean ping =
+        message instanceof ControlMessage.Pong || message instanceof ControlMessage.RefillProgress;
     // Pings go mostly to slow peers, which must not raise the threshold that excludes them.
-    if (!(message instanceof ControlMessage.Pong
-        || message instanceof ControlMessage.RefillProgress)) {
+    if (!ping) {
       LatencyEstimator estimator = call.large ? largeLatency : latency;
       congestion.recordReply(estimator.isInTail(nowNanos - call.sentAtNanos));
       estimator.recordLatency(nowNanos - call.sentAtNanos, nowNanos);
     }
     if (!call.large && member.role() == Role.CACHE) {
-      batch.recordLatency(
-          nowNanos - call.sentAtNanos, message instanceof ControlMessage.Pong, nowNanos);
+      batch.recordLatency(nowNanos - call.sentAtNanos, ping, nowNanos);
     }
     if (message instanceof ControlMessage.Failure failure) {
       call.onError(failure.error());
