@@ -93,6 +93,7 @@ public final class FenceCacheCommand {
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(ByteSize.class, FenceCacheCommand::parseByteSize)
         .registerConverter(Charset.class, FenceCacheCommand::parseCharset)
+        .registerConverter(String.class, FenceCacheCommand::checkText)
         .setExecutionExceptionHandler((error, command, parsed) -> reportError(error, command));
   }
 
@@ -103,6 +104,15 @@ public final class FenceCacheCommand {
       // For any other exception, picocli prints the names of the Java classes.
       throw new CommandLine.TypeConversionException(e.getMessage());
     }
+  }
+
+  /** Refuses an argument in which the JVM has replaced bytes that it could not decode. */
+  private static String checkText(String argument) {
+    if (argument.indexOf('\uFFFD') >= 0) {
+      throw new CommandLine.TypeConversionException(
+          "it is not valid text in the locale's encoding; `put --file` takes a binary value");
+    }
+    return argument;
   }
 
   private static Charset parseCharset(String name) {

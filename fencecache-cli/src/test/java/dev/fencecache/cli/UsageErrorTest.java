@@ -17,6 +17,10 @@ class UsageErrorTest {
     "import rows.csv --encoding ansi --data-dir, encoding=ansi is unknown",
     RUN + "--set copy_count=NaN --output, NaN",
     RUN + "--set gateway={ --output, expected close marker",
+    "put a caf\uFFFD --data-dir, not valid text",
+    "get caf\uFFFD --data-dir, not valid text",
+    "import rows.csv --key-prefix caf\uFFFD --data-dir, not valid text",
+    "init --uncached-prefix caf\uFFFD --output, not valid text",
     RUN + "--set foo=1 --output, --set foo=1: unknown key",
     RUN + "--set copy_count=1.5 --output, must be an integer",
     RUN + "--set uncached_prefixes=1 --output, expected an array"

@@ -8,6 +8,7 @@ import dev.fencecache.cli.FenceCacheCommand;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.ReadOptions;
 import dev.fencecache.client.ReadResult;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.runtime.Permission;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -56,7 +57,7 @@ public final class GetCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    byte[] keyBytes = ArgumentText.encodeKey(key);
+    byte[] keyBytes = Key.of(key).getBytes();
     try (FenceCacheClient client = clientOptions.connect(Permission.READ)) {
       ReadResult result =
           client.get(keyBytes, primary ? ReadOptions.primary() : ReadOptions.defaults());

@@ -1,5 +1,7 @@
 package dev.fencecache.cli.data;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.fencecache.cli.Console;
 import dev.fencecache.core.data.Limits;
 import java.io.IOException;
@@ -35,7 +37,7 @@ public final class PutCommand implements Runnable {
   @Override
   public void run() {
     if (value != null && valueFile == null) {
-      writeOptions.commitWrite(ArgumentText.encodeArgument("VALUE", value), console);
+      writeOptions.commitWrite(value.getBytes(UTF_8), console);
     } else if (value == null && valueFile != null) {
       writeOptions.commitWrite(readValue(valueFile), console);
     } else {

@@ -4,6 +4,7 @@ import dev.fencecache.cli.ClientOptions;
 import dev.fencecache.cli.Console;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.Transaction;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.runtime.Permission;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -35,7 +36,7 @@ final class WriteOptions {
 
   /** Commits {@code value}, or a delete if it is null, and prints the version. */
   void commitWrite(byte @Nullable [] value, Console console) {
-    Transaction transaction = createTransaction(ArgumentText.encodeKey(key), value).build();
+    Transaction transaction = createTransaction(Key.of(key).getBytes(), value).build();
     try (FenceCacheClient client = clientOptions.connect(Permission.COMMIT)) {
       long version = client.commit(transaction).getVersion();
       if (json) {
