@@ -98,6 +98,7 @@ final class CallQueue {
       AppendEntriesRequestProto first, AppendEntriesRequestProto second) {
     return first.getLeaderTerm() == second.getLeaderTerm()
         && first.getEntriesCount() > 0
+        && second.getEntriesCount() > 0
         && TermIndex.valueOf(first.getEntriesList().getLast())
             .equals(TermIndex.valueOf(second.getPreviousLog()));
   }

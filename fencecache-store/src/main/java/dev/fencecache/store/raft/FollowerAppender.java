@@ -136,6 +136,7 @@ final class FollowerAppender extends LogAppenderBase {
         if (!calls.isEmpty() && calls.getFirst().reply.isDone()) {
           handleReply(calls.removeFirst());
         } else if (!channel.isReachable()) {
+          abandonCalls();
           Thread.sleep(RETRY_DELAY);
         } else {
           sendOrWait();
@@ -334,7 +335,9 @@ final class FollowerAppender extends LogAppenderBase {
       }
       case INCONSISTENCY -> {
         abandonCalls();
-        if (reply.getNextIndex() <= follower.getMatchIndex()) {
+        // The reply to a call with entries can predate the success of an earlier call.
+        if (call.request.getEntriesCount() == 0
+            && reply.getNextIndex() <= follower.getMatchIndex()) {
           LOGGER.warn("{} lost acknowledged entries; refilling it", getFollowerId());
           metrics.getCounter("raft_follower_refills_total").increment();
         }
