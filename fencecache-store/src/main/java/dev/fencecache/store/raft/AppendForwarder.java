@@ -18,6 +18,9 @@ import org.apache.ratis.server.raftlog.RaftLog;
  * can restore the request exactly. Thread-safe.
  */
 final class AppendForwarder {
+  /** Short, so that the leader sends directly before the tail starts an election. */
+  static final Duration CALL_TIMEOUT = Duration.ofMillis(600);
+
   private static final int MAX_QUEUED_COUNT = 128;
   private static final long HEAD_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -25,15 +28,15 @@ final class AppendForwarder {
 
   private final Clock clock;
   private final GroupPeers peers;
-  private final Duration callTimeout;
+
   private final Counter forwardedBytes;
   private final BlockingQueue<Task> tasks = new ArrayBlockingQueue<>(MAX_QUEUED_COUNT);
   private volatile long headUntilNanos;
 
-  AppendForwarder(NodeContext context, GroupPeers peers, Duration callTimeout) {
+  AppendForwarder(NodeContext context, GroupPeers peers) {
     this.clock = context.getClock();
     this.peers = peers;
-    this.callTimeout = callTimeout;
+
     this.forwardedBytes = context.getMetrics().getCounter("raft_forwarded_bytes_total");
     this.headUntilNanos = clock.readNanos();
   }
@@ -104,6 +107,6 @@ final class AppendForwarder {
       headUntilNanos = clock.readNanos() + HEAD_TIMEOUT_NANOS;
     }
     forwardedBytes.add(request.getSerializedSize());
-    return peers.getReceiverChannel(request.getServerRequest()).startAppend(request, callTimeout);
+    return peers.getReceiverChannel(request.getServerRequest()).startAppend(request, CALL_TIMEOUT);
   }
 }

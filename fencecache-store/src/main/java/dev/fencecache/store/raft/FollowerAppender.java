@@ -308,7 +308,9 @@ final class FollowerAppender extends LogAppenderBase {
         route == Route.DIRECT
             ? channel.startAppend(request, callTimeout)
             : otherFollowerChannel.startCall(
-                Procedure.FORWARD_APPEND, AppendForwarder.encodeWithoutData(request), callTimeout);
+                Procedure.FORWARD_APPEND,
+                AppendForwarder.encodeWithoutData(request),
+                AppendForwarder.CALL_TIMEOUT);
     previousRoute = route;
     if (request.getSerializedSize() >= LARGE_REQUEST_BYTES) {
       announceAtNanos = clock.readNanos() + ANNOUNCEMENT_DELAY.toNanos();

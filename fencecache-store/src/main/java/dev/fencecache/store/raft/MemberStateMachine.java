@@ -22,9 +22,13 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.LifeCycle;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Hands committed entries and installed snapshots from the threads of Ratis to the event loop. */
 final class MemberStateMachine extends BaseStateMachine {
+  private static final Logger LOGGER = LoggerFactory.getLogger(MemberStateMachine.class);
+
   /** Bounds the memory and the duration of one event loop iteration during a replay. */
   private static final int MAX_QUEUED_TASK_COUNT = 16;
 
@@ -158,6 +162,7 @@ final class MemberStateMachine extends BaseStateMachine {
 
   @Override
   public void notifyLeaderReady() {
+    LOGGER.info("Accepting commits in term={}", getDivision().getInfo().getCurrentTerm());
     listener.onLeaderChange();
   }
 

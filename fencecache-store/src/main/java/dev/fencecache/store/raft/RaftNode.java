@@ -81,7 +81,7 @@ public final class RaftNode implements AutoCloseable {
     stallLog = new StallLog(context.getClock(), context.getMetrics());
     commitLog = new RaftCommitLog(context, pacer, stallLog);
     member = new GroupMember(context, storeSettings, commitLog);
-    forwarder = new AppendForwarder(context, peers, settings.getCallTimeout());
+    forwarder = new AppendForwarder(context, peers);
     requestHandler = new RaftRequestHandler(context, peers, forwarder, stallLog);
     failoverAgent = new FailoverAgent(context, peers, settings);
     rpc =

@@ -20,7 +20,7 @@ final class ReplicationChain {
   /** While entries do commit, the cause may be the leader's own link, which hedges load further. */
   private static final long HEDGE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
-  private static final long FAILURE_BACKOFF_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long FAILURE_BACKOFF_NANOS = Duration.ofSeconds(3).toNanos();
 
   enum Route {
     DIRECT,

@@ -58,12 +58,12 @@ class ReplicationChainTest {
   }
 
   @Test
-  void sendsDirectlyForOneSecondAfterForwardingFails() {
+  void sendsDirectlyForThreeSecondsAfterForwardingFails() {
     chain.recordForwardingFailure();
     assertThat(chain.chooseRoute("second", 10, 10)).isEqualTo(Route.DIRECT);
     assertThat(chain.chooseCatchUpRoute("second", Route.DIRECT)).isEqualTo(Route.DIRECT);
 
-    network.runFor(Duration.ofMillis(1100));
+    network.runFor(Duration.ofMillis(3100));
 
     assertThat(chain.chooseCatchUpRoute("second", Route.DIRECT)).isEqualTo(Route.FORWARDED);
     assertThat(chain.chooseCatchUpRoute("second", Route.FORWARDED)).isEqualTo(Route.DIRECT);
