@@ -42,6 +42,20 @@ final class CommitWarmUp implements Connection {
   /** A smaller store, whose size includes its recent writes, has too little load to need it. */
   private static final long MIN_STORE_BYTES = 64L << 20;
 
+  private static final int BUFFER_BYTES = 1 << 20;
+
+  /** Keeps the run within a few megabytes, which the member's heap budget does not count. */
+  private static final StoreSettings SETTINGS =
+      new StoreSettings(
+          1,
+          Duration.ofSeconds(1),
+          BUFFER_BYTES,
+          BATCH_INTERVAL,
+          BUFFER_BYTES,
+          16L * BUFFER_BYTES,
+          BUFFER_BYTES,
+          BUFFER_BYTES);
+
   private final NettyRuntime runtime =
       new NettyRuntime("warm-up", TransportSettings.createDefault());
   private final MessageCodec codec = new MessageCodec();
@@ -103,8 +117,7 @@ final class CommitWarmUp implements Connection {
   }
 
   private void startOrigin() {
-    Database database =
-        StoreNode.startInMemory(runtime, StoreSettings.withReadCapacity(1)).getDatabase();
+    Database database = StoreNode.startInMemory(runtime, SETTINGS).getDatabase();
     var origin =
         new Origin(
             runtime,

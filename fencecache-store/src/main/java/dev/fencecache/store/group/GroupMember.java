@@ -109,7 +109,7 @@ public final class GroupMember extends StoreInstance {
     startHistory();
   }
 
-  /** Sets whether this member sends entries to the other follower, which replicas then prefer. */
+  /** Sets whether this member forwards entries. Replicas then prefer the other follower. */
   public void setForwarding(boolean forwarding) {
     replicationSource.setFallbackOnly(forwarding);
   }

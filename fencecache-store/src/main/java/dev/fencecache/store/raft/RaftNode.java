@@ -222,7 +222,9 @@ public final class RaftNode implements AutoCloseable {
   }
 
   private void sendHeartbeats() {
-    stallLog.checkDuration("event_loop", heartbeatDueAtNanos);
+    if (gate.isOpen()) {
+      stallLog.checkDuration("event_loop", heartbeatDueAtNanos);
+    }
     heartbeatDueAtNanos = context.getClock().readNanos() + getHeartbeatIntervalNanos();
     if (!tasks.isStopping()) {
       peers.channels().forEach(PeerChannel::sendHeartbeat);
