@@ -12,6 +12,7 @@ record HeapBudget(long heapBytes) {
   private static final long MIB = 1024 * 1024;
   private static final long MAX_BUFFER_BYTES = 1024 * MIB;
   private static final long COLLECTOR_HEADROOM_BYTES = 800 * MIB;
+  private static final long MIN_HEADROOM_BYTES = 450 * MIB;
   private static final Duration TARGET_UPDATE_INTERVAL = Duration.ofMillis(250);
 
   static HeapBudget ofThisProcess() {
@@ -41,15 +42,28 @@ record HeapBudget(long heapBytes) {
   /**
    * Keeps the collector's target size a little above the data. Otherwise ZGC lets garbage fill the
    * maximum heap, which wastes that memory and stalls the event loop in page faults.
+   *
+   * @param reserveShare the room, as a share of the rows, for what grows with the write rate
    */
-  void startTracking(NodeContext context, StoreInstance instance) {
+  void startTracking(NodeContext context, StoreInstance instance, double reserveShare) {
     var virtualMachine = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     context.scheduleRepeating(
         TARGET_UPDATE_INTERVAL.toNanos(),
         () -> {
-          long targetBytes = instance.estimateMemoryBytes() * 9 / 8 + COLLECTOR_HEADROOM_BYTES;
-          virtualMachine.setVMOption(
-              "SoftMaxHeapSize", Long.toString(Math.min(heapBytes, targetBytes)));
+          long targetBytes =
+              computeTargetBytes(
+                  instance.estimateSteadyBytes(), instance.estimateMemoryBytes(), reserveShare);
+          virtualMachine.setVMOption("SoftMaxHeapSize", Long.toString(targetBytes));
         });
+  }
+
+  /**
+   * Growth under load stalls commits in page faults, so the target normally follows only {@code
+   * steadyBytes}.
+   */
+  long computeTargetBytes(long steadyBytes, long totalBytes, double reserveShare) {
+    long reservedBytes =
+        (long) ((1 + reserveShare) * (double) steadyBytes) + COLLECTOR_HEADROOM_BYTES;
+    return Math.min(heapBytes, Math.max(reservedBytes, totalBytes * 17 / 16 + MIN_HEADROOM_BYTES));
   }
 }

@@ -21,6 +21,11 @@ import java.util.function.UnaryOperator;
  * members and replicas needs the messages of {@link StoreCodec}.
  */
 public final class StoreNode implements AutoCloseable {
+  /** A member also holds request ids, and the rows that change during a snapshot. */
+  private static final double MEMBER_RESERVE_SHARE = 0.25;
+
+  private static final double REPLICA_RESERVE_SHARE = 0.15;
+
   private final StoreInstance database;
   private final UnaryOperator<ConnectionHandler> handlerWrapper;
   private final Consumer<ClusterView> viewListener;
@@ -55,7 +60,7 @@ public final class StoreNode implements AutoCloseable {
     var node =
         new RaftNode(context, view, budget.limitBuffers(settings), raftSettings, fatalErrorHandler);
     node.getMember().setMaxRowBytes(budget.computeMaxRowBytes());
-    budget.startTracking(context, node.getMember());
+    budget.startTracking(context, node.getMember(), MEMBER_RESERVE_SHARE);
     return new StoreNode(
         context, node.getMember(), node::wrapHandler, node::updateView, node::close);
   }
@@ -65,7 +70,7 @@ public final class StoreNode implements AutoCloseable {
       NodeContext context, ClusterView view, StoreSettings settings) {
     HeapBudget budget = HeapBudget.ofThisProcess();
     var replica = new Replica(context, budget.limitBuffers(settings));
-    budget.startTracking(context, replica);
+    budget.startTracking(context, replica, REPLICA_RESERVE_SHARE);
     replica.updateView(view);
     return new StoreNode(
         context,

@@ -41,6 +41,11 @@ public abstract class StoreInstance extends AbstractDatabase {
     return storeState.estimateMemoryBytes() + loadingBytes + getBacklogBytes();
   }
 
+  /** Returns the part of {@link #estimateMemoryBytes} that does not vary with the write rate. */
+  public final long estimateSteadyBytes() {
+    return storeState.estimateRowMemoryBytes() + loadingBytes + getBacklogBytes();
+  }
+
   /** Sets the heap space of a state that is being loaded to replace the data. Thread-safe. */
   public final void setLoadingBytes(long byteCount) {
     loadingBytes = byteCount;

@@ -10,7 +10,7 @@ import java.time.Duration;
  * limit. Thread-safe.
  */
 final class CatchUpPacer {
-  private static final long SLOW_COMMIT_NANOS = Duration.ofMillis(25).toNanos();
+  private static final long SLOW_COMMIT_NANOS = Duration.ofMillis(35).toNanos();
   private static final long LIMIT_DURATION_NANOS = Duration.ofMillis(200).toNanos();
 
   /** Commits that are all slow for this long indicate a standing queue, and not jitter. */

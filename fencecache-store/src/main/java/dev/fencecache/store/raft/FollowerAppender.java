@@ -238,8 +238,10 @@ final class FollowerAppender extends LogAppenderBase {
     return byteCount;
   }
 
+  /** The only reachable follower is never held back, because every commit needs it. */
   private boolean isCatchingUp() {
-    return getRaftLog().getLastCommittedIndex() - getNextIndexToSend() > MAX_LAG_ENTRY_COUNT;
+    return otherFollowerChannel.isReachable()
+        && getRaftLog().getLastCommittedIndex() - getNextIndexToSend() > MAX_LAG_ENTRY_COUNT;
   }
 
   private void abandonCalls() {

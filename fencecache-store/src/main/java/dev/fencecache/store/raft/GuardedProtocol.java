@@ -5,6 +5,7 @@ import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.raft.RaftMessage.Request;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -12,6 +13,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
@@ -110,7 +112,8 @@ final class GuardedProtocol {
             .mapToLong(CommitInfoProto::getCommitIndex)
             .max()
             .orElse(request.getLeaderCommit());
-    AppendEntriesReplyProto reply = ratis.getProtocol().appendEntries(request);
+    AppendEntriesReplyProto reply =
+        ratis.getProtocol().appendEntries(removeCommittedEntries(request));
     if (reply.getResult() != AppendResult.SUCCESS) {
       return reply;
     }
@@ -122,6 +125,29 @@ final class GuardedProtocol {
       return reply.toBuilder().setResult(AppendResult.NOT_LEADER).setTerm(term).build();
     }
     return reply;
+  }
+
+  /** Ratis rejects an append that repeats a committed entry, as a hedged one often does. */
+  private AppendEntriesRequestProto removeCommittedEntries(AppendEntriesRequestProto request) {
+    List<LogEntryProto> entries = request.getEntriesList();
+    int committedCount =
+        entries.isEmpty()
+            ? 0
+            : Math.clamp(
+                ratis.getLog().getLastCommittedIndex() - entries.getFirst().getIndex() + 1,
+                0,
+                entries.size());
+    if (committedCount == 0) {
+      return request;
+    }
+    TermIndex previous = TermIndex.valueOf(entries.get(committedCount - 1));
+    return ratis.getLog().contains(previous)
+        ? request.toBuilder()
+            .setPreviousLog(previous.toProto())
+            .clearEntries()
+            .addAllEntries(entries.subList(committedCount, entries.size()))
+            .build()
+        : request;
   }
 
   private InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)

@@ -29,10 +29,12 @@ final class StallLog {
 
   private record Trace(long index, long startedAtNanos, Map<Stage, Long> millisByStage) {}
 
+  private record LoggedStall(long loggedAtNanos, long durationMillis) {}
+
   private final Clock clock;
   private final Metrics metrics;
   private final Deque<Trace> traces = new ArrayDeque<>();
-  private final Map<String, Long> logTimesByKind = new HashMap<>();
+  private final Map<String, LoggedStall> lastStallsByKind = new HashMap<>();
 
   StallLog(Clock clock, Metrics metrics) {
     this.clock = clock;
@@ -74,9 +76,11 @@ final class StallLog {
     }
     metrics.getCounter("store_stalls_total", "kind", kind).increment();
     long nowNanos = clock.readNanos();
-    Long loggedAtNanos = logTimesByKind.get(kind);
-    if (loggedAtNanos == null || nowNanos - loggedAtNanos >= MIN_LOG_INTERVAL_NANOS) {
-      logTimesByKind.put(kind, nowNanos);
+    LoggedStall last = lastStallsByKind.get(kind);
+    if (last == null
+        || nowNanos - last.loggedAtNanos >= MIN_LOG_INTERVAL_NANOS
+        || durationMillis >= 2 * last.durationMillis) {
+      lastStallsByKind.put(kind, new LoggedStall(nowNanos, durationMillis));
       var stages = new StringBuilder();
       millisByStage.forEach(
           (stage, millis) ->

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.store.raft.RaftMessage.Procedure;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.junit.jupiter.api.AfterEach;
@@ -70,6 +72,29 @@ class ForwardingIT {
     assertThatThrownBy(
             () -> channel.callProcedure(Procedure.FORWARD_APPEND, payload, Duration.ofMinutes(1)))
         .hasMessageContaining("no entry with term=999, index=1");
+  }
+
+  @Test
+  void acceptsAppendThatRepeatsCommittedEntry() throws IOException {
+    assertCommitReaches(followerIds, "repeated");
+    RatisMember leader = group.getRatis(group.waitForLeader());
+    RatisMember follower = group.getRatis(TestGroup.listOthers(leader.getLeaderId()).getFirst());
+    long index = follower.getLog().getLastCommittedIndex();
+    var header = follower.createElectionRequest(leader.getLeaderId()).getServerRequest();
+    AppendEntriesRequestProto request =
+        AppendEntriesRequestProto.newBuilder()
+            .setServerRequest(header)
+            .setLeaderTerm(leader.getInfo().getCurrentTerm())
+            .setPreviousLog(leader.getLog().getTermIndex(index - 1).toProto())
+            .addEntries(leader.getLog().get(index))
+            .build();
+    PeerChannel channel =
+        group.openChannel(leader.getLeaderId(), header.getReplyId().toStringUtf8());
+
+    byte[] reply = channel.waitForReply(channel.startAppend(request, Duration.ofMinutes(1)));
+
+    assertThat(AppendEntriesReplyProto.parseFrom(reply).getResult())
+        .isEqualTo(AppendEntriesReplyProto.AppendResult.SUCCESS);
   }
 
   private void assertCommitReaches(List<String> ids, String value) {

@@ -152,6 +152,10 @@ final class TestGroup implements AutoCloseable {
     return nodes.get(id).getRatis().getStateMachine().getDivision();
   }
 
+  RatisMember getRatis(String id) {
+    return nodes.get(id).getRatis();
+  }
+
   long getCount(String id, String counterName) {
     return runtimes.get(id).getMetrics().getCounter(counterName).getCount();
   }
