@@ -100,6 +100,9 @@ final class FollowerAppender extends LogAppenderBase {
   /** Whether the last call succeeded. Until one does, calls are empty and do not overlap. */
   private boolean synchronizedWithFollower = true;
 
+  /** A follower reports that its snapshot is ahead only in reply to a call with entries. */
+  private boolean emptyCallRejected;
+
   FollowerAppender(
       RaftServer.Division server,
       LeaderState leaderState,
@@ -247,6 +250,7 @@ final class FollowerAppender extends LogAppenderBase {
   private void abandonCalls() {
     calls.clear();
     synchronizedWithFollower = false;
+    emptyCallRejected = false;
   }
 
   /** Sends the next entries before {@code endIndex}, or a snapshot if they have been purged. */
@@ -268,7 +272,9 @@ final class FollowerAppender extends LogAppenderBase {
           route,
           nextIndex,
           previous,
-          synchronizedWithFollower ? readEntries(nextIndex, endIndex) : List.of());
+          synchronizedWithFollower || emptyCallRejected
+              ? readEntries(nextIndex, endIndex)
+              : List.of());
     }
   }
 
@@ -339,9 +345,9 @@ final class FollowerAppender extends LogAppenderBase {
       }
       case INCONSISTENCY -> {
         abandonCalls();
+        emptyCallRejected = call.request.getEntriesCount() == 0;
         // The reply to a call with entries can predate the success of an earlier call.
-        if (call.request.getEntriesCount() == 0
-            && reply.getNextIndex() <= follower.getMatchIndex()) {
+        if (emptyCallRejected && reply.getNextIndex() <= follower.getMatchIndex()) {
           LOGGER.warn("{} lost acknowledged entries; refilling it", getFollowerId());
           metrics.getCounter("raft_follower_refills_total").increment();
         }
