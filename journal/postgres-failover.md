@@ -117,3 +117,19 @@ database's capacity is the limit. After a crash, with all standbys usable, reads
 
 Keeping the entries from before the fork would help, but every version changes with the history, and each node and client would
 need the fork's position. It was not built.
+
+## Reads after a crash
+
+In the flash sale's `primary_crash` the server is down for 5 s and then replays its WAL. No read can be proven from 4.5 s after the crash until
+that ends. An origin served 0.2 s after the server accepted connections, so little was to gain there.
+
+The counters showed a delay of our own. A cache node treated a new history like its own restart, and refused each slot until it had tried to copy it from
+other nodes, which were just as empty. Clients meanwhile read around the cache. A node that leaves one history for another now copies nothing.
+Alternating runs at scale 0.03 with 4 cache nodes, on 6 cores of a busy machine (the first also collected SQL statistics):
+
+| | Requests refused as `refilling` | Bypass reads | On time in the phase |
+|---|---|---|---|
+| Before | 11,556, 11,780, 8,627 | 6,211, 5,594, 7,391 | 74.9%, 84.5%, 82.0% |
+| After | 0 | 1,204, 2,854, 1,310 | 83.5%, 82.9%, 86.3% |
+
+The on-time ranges overlap. The cost is that a node that learns of the change much later than the others also starts cold.

@@ -159,8 +159,10 @@ public final class CacheNode implements ConnectionHandler {
     poller =
         new HeartbeatPoller(
             context, probe.historyId(), follower, repairer.getLocator(), freshness::getAgeSeconds);
+    // A change of history empties the other nodes too, so copying would only delay the first fills.
+    boolean copyFromPeers = service == null;
     service = new CacheService(context, signer, settings, state, follower, repairer);
-    service.applyView(control.getView());
+    service.applyView(control.getView(), copyFromPeers);
   }
 
   private void updateView(ClusterView view) {
@@ -168,7 +170,7 @@ public final class CacheNode implements ConnectionHandler {
       prober.updateView(view);
       relayProber.updateView(view);
       if (service != null) {
-        service.applyView(view);
+        service.applyView(view, /* copyFromPeers= */ true);
       }
     }
   }

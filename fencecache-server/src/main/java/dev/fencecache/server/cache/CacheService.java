@@ -93,13 +93,17 @@ final class CacheService {
         && follower.getLowestAppliedPosition() >= position.position();
   }
 
-  void applyView(ClusterView view) {
+  void applyView(ClusterView view, boolean copyFromPeers) {
     repairer.updateView(view);
     var assignment = new SlotAssignment(view);
     SlotSet trackedSlots = assignment.findSlots(context.getNodeId(), view.getTrackingCount());
     SlotSet storedSlots = assignment.findSlots(context.getNodeId(), view.copyCount());
     follower.trackSlots(view, trackedSlots);
-    refill.updateSlots(assignment, trackedSlots, storedSlots);
+    if (copyFromPeers) {
+      refill.updateSlots(assignment, trackedSlots, storedSlots);
+    } else {
+      refill.startWithEmptySlots(trackedSlots, storedSlots);
+    }
   }
 
   void serveReads(int loopIndex, Connection connection, Queue<Message> messages) {

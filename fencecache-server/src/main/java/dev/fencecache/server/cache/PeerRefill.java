@@ -124,6 +124,13 @@ final class PeerRefill {
     startCopies();
   }
 
+  /** Puts the slots of the first view in service without copying them. */
+  void startWithEmptySlots(SlotSet newTrackedSlots, SlotSet newStoredSlots) {
+    trackedSlots = newTrackedSlots;
+    storedSlots = newStoredSlots;
+    starting = false;
+  }
+
   void close() {
     closed = true;
     queue.clear();

@@ -145,6 +145,18 @@ class PeerRefillTest {
     assertThat(node.sendGet(KEY, 1).getLease().leaseFloor()).isEqualTo(1);
   }
 
+  @Test
+  void servesNewHistoryWithoutWaitingForPeer() {
+    CacheFixture.Node node = fixture.startNode(2, SETTINGS).waitUntilReady();
+    peer.process.pause();
+
+    upstream.historyId++;
+    assertThat(node.sendGet(KEY, 1).getErrorCode()).isEqualTo(ErrorCode.HISTORY_MISMATCH);
+    fixture.advanceMillis(100);
+
+    assertThat(node.sendGet(KEY, 1).getLease().leaseFloor()).isEqualTo(1);
+  }
+
   private static SlotSet findServedSlots(CacheFixture.Node node) {
     return node.sendMessage(new ControlMessage.Ping(1))
         .getReply(ControlMessage.RefillProgress.class)
