@@ -39,7 +39,32 @@ Wrong guess: that holding reads back would save wake-ups. A wake-up takes so lon
 
 Both clocks are still read in every call. A cached wall clock would miss a suspend, and a cached monotonic clock a backward step.
 
-Not built: merging reads of one key within a batch. At Zipf 0.99 about 15% of 128 keys repeat, an estimated gain of 5%, and the near cache absorbs them by default.
+A second series used shared memory, and 35 to 60 alternating runs of 250 ms. The figure is the median ratio of total CPU per read in paired runs. Nine runs of 1 s were too few: two copies of the same code differed by 10%.
+
+| Change | Load | Ratio | Kept |
+|---|---|---|---|
+| Reads of one key in a batch share a request | Remote | 0.95 | yes |
+| + an 8 KB table of slot owners, a bit filter before a large session's floors, and no near lookup without a near cache | Remote | 0.87 | yes |
+| Both, and popular entries first in their buckets | Near cache | 1.00 | yes |
+| A second array with each bucket's key and value, to load them beside the entry (1939588) | Near cache | 0.94, 0.95, 0.98 | no: it takes 2% to 3% of the near cache's memory |
+| Poll for commits every 3 ms instead of 1 | Near cache | 0.94 | at a quarter of their latency |
+
+Wrong guess: that sharing requests would save the 15% of reads that repeat in a batch. They are the cheapest reads, since their entries are in the node's CPU cache.
+
+What remains of a remote read's 3.7 µs is 2.2 in the client, 1.4 in the node and 0.1 in the relay. Wake-ups were about a third of the client's samples and a quarter of the node's, and waiting for memory two fifths of the node's. A third of Lettuce's cost, about 1.8 µs, is little more than the node alone takes. With a near cache, the caller's thread alone takes 0.7 of 2.0 µs, half of it waiting for the entry, and a quarter of Lettuce's cost is 1.0.
+
+None of this changed the CPU of a flash sale's client: its event loop took 258, 237 and 280 ms a second before, and 266, 246 and 283 afterwards, side by side and with 6% more refreshes. It handles seven reads per wake-up with cold CPU caches, a third of its time is in the kernel, and no Java method has over 4%.
+
+## The second after a failover
+
+At full scale each client had about 1,800 commits and 25,000 stream records waiting when the new primary appeared, and handled them in iterations of up to 82 ms. That made 9,400 reads late.
+
+- Resends, commit replies and invalidations now take about 0.3 ms of each iteration.
+- A probe that had waited for the election made the stream look 800 ms late, so near entries were not preferred. Lag now counts from just before the probe's reply.
+
+With both, 5,800 reads were late. They came from groups of CPUs that three times the usual write rate saturated, so resends are now spread over 1 ms per waiting commit. A single commit retries every 5 ms, where it used to wait up to 200 ms after the new primary was known.
+
+The first revalidation and the first substitute read each made the JVM discard compiled code of the read path, because a class was not loaded or a lambda not linked. `FailurePaths` loads such classes at start-up. Against scripted nodes, killing 20 of 80 still made 56 to 83 of a client's reads late, against 51 to 125 before.
 
 The benchmark had two faults. Its semaphore woke the caller at every reply. And the application had three or four CPUs, although each library is cheapest on one, where its threads wake each other without an interrupt: Lettuce fell from 5.2 to 4.4 µs, and our client from 3.7 to 2.9.
 

@@ -71,12 +71,46 @@ Wrong guess: that a frequency sketch would gain several points. The actual weakn
 
 From an empty cache it gains at most 1.3 points.
 
+## Eviction by reads per byte
+
+Values in the flash sale range from 200 B to 16 KB, and CLOCK ignored their size. The victim is now the lowest of 16 consecutive elements in an array of reads per byte, and 16 bits per cell remember the counts of keys without an entry. The production table ran traces of 25,000 reads/s with the sale's writes and refreshes. Hits per 100 reads from 110 to 200 s (to 500 s in the last column):
+
+| Policy | Zipf 0.99 | Zipf 0.8 | Popularity shifts | Newest keys are hottest | Equal sizes, 1M rows |
+|---|---|---|---|---|---|
+| CLOCK with speculative entries | 72.3 | 42.3 | 59.2 | 66.6 | 81.5 |
+| Every key must beat the victim (4 candidates, decay 1/16) | 75.0 | 46.8 | 58.3 | 56.9 | 81.1 |
+| A key read before is always admitted, decay 1/16 | 75.1 | 45.8 | 61.7 | 70.0 | 80.2 |
+| **The same, decay 1/64** | 75.3 | 47.1 | 59.9 | 69.8 | 81.6 |
+
+About 0.9 points of the first column come from allowing seven saved refreshes instead of three. From 35 to 50 s, when `sale` runs, the gain is only 1.4 points, because a client has by then read most of its entries once. For the same reason 40% more memory would gain only 1.2. Admitting first reads less readily cut admissions by a third and lost 0.2 points, which cost about the same.
+
+## Polling the cache nodes during a backlog
+
+While the relays lagged, each entry was fetched again every 150 ms, and when the backlog was skipped, all entries lost their proof. `backlog` had twice the remote reads of `sale`, and was the phase most often near its target.
+
+Cache nodes stay current in a backlog, through the writers' deletes and the heartbeats. A busy client now asks each node every 75 ms for the fences above its positions. The request is stateless, so a restarted or replaced node needs no special case; the price is that a fence is sent two or three times, until a heartbeat passes it. A cursor into the node's fence queue would avoid that, but needs the node's identity across restarts. Sending unproven hints instead would have limited each entry to 4.5 s.
+
+Two production clients, old and new, ran side by side with their generators at the full job's rates against 80 scripted nodes. One second of each of three runs:
+
+| Local reads | Before | With polls |
+|---|---|---|
+| 3 s into a stalled stream | 37%, 37%, 37% | 73%, 72%, 72% |
+| 1 s after it | 55%, 55%, 54% | 73%, 73%, 73% |
+
+The client's own CPU did not fall measurably, since polls and refreshes replace the reads.
+
+In the first run on real nodes, 5.7% of the backlog's first second was late. That was put down to every JVM loading and interpreting the polling code at once, without a profile. Clients therefore also poll every 2 s when there is no lag.
+
+## An overloaded client unsubscribed
+
+Only answered reads earned stream records. A client whose reads failed for a few seconds therefore unsubscribed, and came out of the overload with twice the remote reads for 17 s. A run with a badly sized heap showed it. Failed reads now count.
+
 ## Longer reuse during a backlog: removed
 
-A lagging stream leaves only revalidation. Commit 63d84dd reused entries for up to 3 s more while the stream lagged and over 1% of remote reads took 6 ms. In one pair of runs at 120,000 reads/s, the local share rose from 49% to 71%, but CPU per key fell only 6%, and 92.6% of reads were on time against 94.5% without it. Paced event loops cost about the same whatever they carry. At full scale it raised visibility p99 in `backlog` from 0.17 s to 2.1 s on a half-idle machine.
+Before the polls, a lagging stream left only revalidation. Commit 63d84dd reused entries for up to 3 s more while the stream lagged and over 1% of remote reads took 6 ms. In one pair of runs at 120,000 reads/s, the local share rose from 49% to 71%, but CPU per key fell only 6%, and 92.6% of reads were on time against 94.5% without it. Paced event loops cost about the same whatever they carry. At full scale it raised visibility p99 in `backlog` from 0.17 s to 2.1 s on a half-idle machine.
 
 ## Why not Caffeine
 
-An earlier measurement on a million entries put a Caffeine hit at 1.55 µs of process CPU and a `ConcurrentHashMap` hit at 0.69 µs. Here only the event loop writes, most stream records look up absent keys, an entry must be detached before it leaves the table, and the simulator needs exact replay. A chained table with CLOCK eviction does that in about 130 lines. The two were not compared inside the client.
+An earlier measurement on a million entries put a Caffeine hit at 1.55 µs of process CPU and a `ConcurrentHashMap` hit at 0.69 µs. Here only the event loop writes, most stream records look up absent keys, an entry must be detached before it leaves the table, and the simulator needs exact replay. A chained table does that. The two were not compared inside the client.
 
-Fences are a fixed array indexed by key hash. Colliding keys share the higher fence, so none is ever forgotten, and a false rejection only makes the entry a revalidating one.
+Fences are a fixed array indexed by key hash. Each cell has the fence of its last written key and one that its other keys share, so none is ever forgotten, and a false rejection only makes the entry a revalidating one.

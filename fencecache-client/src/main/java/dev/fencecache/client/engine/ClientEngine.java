@@ -40,7 +40,7 @@ public final class ClientEngine {
     this.components = new EngineComponents(context, settings);
     this.viewWatcher = new ViewWatcher(context, seeds, this::updateView);
     this.nearCacheFeed = new NearCacheFeed(components, settings.nearCache());
-    this.prefetcher = components.nearCache.createPrefetcher();
+    this.prefetcher = components.nearCache.prefetcher;
     this.hasNearCache = settings.nearCache().maxBytes() > 0;
     this.maxSessionKeyCount = settings.maxSessionKeyCount();
   }

@@ -31,7 +31,9 @@ final class NearCache {
   /** Beyond this lag the cache nodes, which also get the writers' deletes, are likely fresher. */
   private static final long MAX_STREAM_LAG_NANOS = Duration.ofMillis(125).toNanos();
 
-  private final Clock clock;
+  final NearCachePrefetcher prefetcher;
+
+private final Clock clock;
   private final Prober prober;
   private final BackgroundQueue backgroundQueue;
   private final NearCacheRefresher refresher;
@@ -58,6 +60,7 @@ final class NearCache {
     long fenceBytes = fences.getByteCount();
     table = new NearTable(maxBytes - fenceBytes);
     entries = table.index;
+prefetcher = new NearCachePrefetcher(entries);
     reuseNanos = settings.reuseDuration().toNanos();
 
     context.getMetrics().registerGauge("near_cache_entries", table::getEntryCount);
@@ -179,8 +182,7 @@ final class NearCache {
     long reuseEndNanos = nowNanos + (lagNanos > MAX_STREAM_LAG_NANOS ? 0 : reuseNanos);
     backgroundQueue.addChunks(
         batch.records(),
-        records -> {
-          for (OutboxRecord record : records) {
+        records -> { prefetcher.prefetchInvalidations(records, fences); for (OutboxRecord record : records) {
             invalidateKey(
                 batchStream, record.key().getHash(), record.position(), nowNanos, reuseEndNanos);
           }
@@ -212,9 +214,7 @@ final class NearCache {
         });
   }
 
-  NearCachePrefetcher createPrefetcher() {
-    return new NearCachePrefetcher(entries);
-  }
+  
 
   void clear() {
     table.clear();

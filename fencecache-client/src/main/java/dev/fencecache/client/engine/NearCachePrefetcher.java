@@ -1,5 +1,6 @@
 package dev.fencecache.client.engine;
 
+import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Key;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,18 @@ final class NearCachePrefetcher {
     }
   }
 
-  void prefetchKeys(SessionState session, List<Key> keys) {
+  void prefetchInvalidations(List<OutboxRecord> records, NearFences fences) {
+var entries = new @Nullable NearEntry[records.size()];
+long sum = 0;
+for (int index = 0; index < entries.length; index++) {
+  Key key = records.get(index).key();
+  entries[index] = nearIndex.getFirstInBucket(key.hashCode());
+  sum += fences.loadCell(key.getHash());
+}
+for (NearEntry entry : entries) { sum += entry == null ? 0 : entry.loadFields(); }
+checksum = sum; }
+
+void prefetchKeys(SessionState session, List<Key> keys) {
     var entries = new @Nullable NearEntry[keys.size()];
     long sum = 0;
     for (int index = 0; index < entries.length; index++) {

@@ -33,7 +33,10 @@ final class NearFences {
         offset + (fields[offset + LAST_KEY_HASH] == keyHash ? LAST_KEY_FENCE : SHARED_FENCE)];
   }
 
-  void raiseFence(long keyHash, long position) {
+  /** Loads the key's cell into the processor's cache; the result is arbitrary. */
+long loadCell(long keyHash) { return fields[getOffset(keyHash)]; }
+
+void raiseFence(long keyHash, long position) {
     int offset = getOffset(keyHash);
     if (position <= getFence(keyHash)) {
       return;
