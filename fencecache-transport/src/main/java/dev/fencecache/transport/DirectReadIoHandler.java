@@ -24,9 +24,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class DirectReadIoHandler implements IoHandler {
   private static final int READABLE = EpollIoOps.EPOLLIN.value();
+  private static final int HANGUP = EpollIoOps.EPOLLRDHUP.value();
+  private static final int WAITING_HANGUPS_PER_HANDLED = 32;
 
   private final IoHandler delegate;
   private final IdentityHashMap<FileDescriptor, Handle> handles = new IdentityHashMap<>();
+
+  // Closing a channel runs rarely used code for most of a millisecond, so the hang-ups of peers
+  // that
+  // fail together are spread over several polls. Epoll reports a skipped one again.
+  private int hangupCount;
+  private int maxHangupCount;
 
   private final SharedMemoryPoller poller = new SharedMemoryPoller();
 
@@ -67,6 +75,8 @@ final class DirectReadIoHandler implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
+    maxHangupCount = 1 + hangupCount / WAITING_HANGUPS_PER_HANDLED;
+    hangupCount = 0;
     return delegate.run(context) + poller.pollLinks();
   }
 
@@ -100,9 +110,11 @@ final class DirectReadIoHandler implements IoHandler {
 
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
-      if (reader == null
-          || ((EpollIoEvent) event).ops().value() != READABLE
-          || !reader.getAsBoolean()) {
+      int events = ((EpollIoEvent) event).ops().value();
+      if (reader != null && (events & HANGUP) != 0 && ++hangupCount > maxHangupCount) {
+        return;
+      }
+      if (reader == null || events != READABLE || !reader.getAsBoolean()) {
         channelHandle.handle(registration, event);
       }
     }
