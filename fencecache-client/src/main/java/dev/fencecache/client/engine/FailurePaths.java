@@ -24,16 +24,34 @@ final class FailurePaths {
           FencePoller.class,
           FreshnessUnprovenException.class,
           NearCacheFeed.class,
+          NearCacheRefresher.class,
+          NearStream.class,
           OriginRead.class,
           OverloadedException.class,
           PeerHealth.class,
           ReadOperation.class,
           Revalidator.class,
+          SubmissionQueue.class,
           UnavailableException.class);
+
+  /** Mostly those that the JDK loads when threads first contend for a session or a counter. */
+  private static final List<String> JDK_CLASS_NAMES =
+      List.of(
+          "java.util.IdentityHashMap$KeyIterator",
+          "java.util.concurrent.atomic.Striped64$Cell",
+          "java.util.concurrent.locks.StampedLock$ReaderNode",
+          "java.util.concurrent.locks.StampedLock$WriterNode");
 
   private FailurePaths() {}
 
   static void initializeClasses() {
+    for (String name : JDK_CLASS_NAMES) {
+      try {
+        Class.forName(name);
+      } catch (ClassNotFoundException e) {
+        // This JDK lacks the class, and so never loads it.
+      }
+    }
     for (Class<?> host : NEST_HOSTS) {
       for (Class<?> member : host.getNestMembers()) {
         try {

@@ -33,7 +33,7 @@ final class NearCache {
 
   final NearCachePrefetcher prefetcher;
 
-private final Clock clock;
+  private final Clock clock;
   private final Prober prober;
   private final BackgroundQueue backgroundQueue;
   private final NearCacheRefresher refresher;
@@ -60,7 +60,7 @@ private final Clock clock;
     long fenceBytes = fences.getByteCount();
     table = new NearTable(maxBytes - fenceBytes);
     entries = table.index;
-prefetcher = new NearCachePrefetcher(entries);
+    prefetcher = new NearCachePrefetcher(entries);
     reuseNanos = settings.reuseDuration().toNanos();
 
     context.getMetrics().registerGauge("near_cache_entries", table::getEntryCount);
@@ -182,7 +182,9 @@ prefetcher = new NearCachePrefetcher(entries);
     long reuseEndNanos = nowNanos + (lagNanos > MAX_STREAM_LAG_NANOS ? 0 : reuseNanos);
     backgroundQueue.addChunks(
         batch.records(),
-        records -> { prefetcher.prefetchInvalidations(records, fences); for (OutboxRecord record : records) {
+        records -> {
+          prefetcher.prefetchInvalidations(records, fences);
+          for (OutboxRecord record : records) {
             invalidateKey(
                 batchStream, record.key().getHash(), record.position(), nowNanos, reuseEndNanos);
           }
@@ -213,8 +215,6 @@ prefetcher = new NearCachePrefetcher(entries);
           }
         });
   }
-
-  
 
   void clear() {
     table.clear();

@@ -1,7 +1,7 @@
 package dev.fencecache.client.engine;
 
-import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.OutboxRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,17 +29,20 @@ final class NearCachePrefetcher {
   }
 
   void prefetchInvalidations(List<OutboxRecord> records, NearFences fences) {
-var entries = new @Nullable NearEntry[records.size()];
-long sum = 0;
-for (int index = 0; index < entries.length; index++) {
-  Key key = records.get(index).key();
-  entries[index] = nearIndex.getFirstInBucket(key.hashCode());
-  sum += fences.loadCell(key.getHash());
-}
-for (NearEntry entry : entries) { sum += entry == null ? 0 : entry.loadFields(); }
-checksum = sum; }
+    var entries = new @Nullable NearEntry[records.size()];
+    long sum = 0;
+    for (int index = 0; index < entries.length; index++) {
+      Key key = records.get(index).key();
+      entries[index] = nearIndex.getFirstInBucket(key.hashCode());
+      sum += fences.loadCell(key.getHash());
+    }
+    for (NearEntry entry : entries) {
+      sum += entry == null ? 0 : entry.loadFields();
+    }
+    checksum = sum;
+  }
 
-void prefetchKeys(SessionState session, List<Key> keys) {
+  void prefetchKeys(SessionState session, List<Key> keys) {
     var entries = new @Nullable NearEntry[keys.size()];
     long sum = 0;
     for (int index = 0; index < entries.length; index++) {

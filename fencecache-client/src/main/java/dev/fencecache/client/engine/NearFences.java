@@ -34,9 +34,11 @@ final class NearFences {
   }
 
   /** Loads the key's cell into the processor's cache; the result is arbitrary. */
-long loadCell(long keyHash) { return fields[getOffset(keyHash)]; }
+  long loadCell(long keyHash) {
+    return fields[getOffset(keyHash)];
+  }
 
-void raiseFence(long keyHash, long position) {
+  void raiseFence(long keyHash, long position) {
     int offset = getOffset(keyHash);
     if (position <= getFence(keyHash)) {
       return;

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +18,13 @@ final class SubmissionQueue {
   static final String CLOSED_MESSAGE = "the client is closed";
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
-  private final String limitName;
+  private enum Refusal {
+    CLOSED,
+    SATURATED,
+    FULL
+  }
+
+  private final String limitMessage;
   private final long maxWeight;
   private final LongSupplier finishedWeightSource;
   private final Runnable wakeUp;
@@ -33,7 +38,7 @@ final class SubmissionQueue {
 
   SubmissionQueue(
       String limitName, long maxWeight, LongSupplier finishedWeightSource, Runnable wakeUp) {
-    this.limitName = limitName;
+    this.limitMessage = "the client has reached " + limitName + "=" + maxWeight;
     this.maxWeight = maxWeight;
     this.finishedWeightSource = finishedWeightSource;
     this.wakeUp = wakeUp;
@@ -48,7 +53,7 @@ final class SubmissionQueue {
     for (Operation operation = head; operation != null; operation = operation.next) {
       weight += operation.getWeight();
     }
-    Supplier<FenceCacheException> refusal;
+    Refusal refusal;
     synchronized (this) {
       refusal = findRefusal(weight);
       if (refusal == null) {
@@ -65,7 +70,7 @@ final class SubmissionQueue {
       return;
     }
     for (Operation operation = head; operation != null; operation = operation.next) {
-      operation.deliverFailure(refusal.get());
+      operation.deliverFailure(createException(refusal));
     }
   }
 
@@ -113,15 +118,22 @@ final class SubmissionQueue {
     }
   }
 
-  private @Nullable Supplier<FenceCacheException> findRefusal(long weight) {
+  private FenceCacheException createException(Refusal refusal) {
+    return switch (refusal) {
+      case CLOSED -> new UnavailableException(CLOSED_MESSAGE);
+      case SATURATED ->
+          new OverloadedException("the client's event loop is saturated", RETRY_DELAY);
+      case FULL -> new OverloadedException(limitMessage, RETRY_DELAY);
+    };
+  }
+
+  private @Nullable Refusal findRefusal(long weight) {
     if (closed) {
-      return () -> new UnavailableException(CLOSED_MESSAGE);
+      return Refusal.CLOSED;
     } else if (saturated) {
-      return () -> new OverloadedException("the client's event loop is saturated", RETRY_DELAY);
+      return Refusal.SATURATED;
     } else if (!hasCapacity(weight)) {
-      return () ->
-          new OverloadedException(
-              "the client has reached " + limitName + "=" + maxWeight, RETRY_DELAY);
+      return Refusal.FULL;
     }
     return null;
   }
