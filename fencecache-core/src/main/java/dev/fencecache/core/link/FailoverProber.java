@@ -156,7 +156,7 @@ public final class FailoverProber implements ProbeSource {
     getCandidate(member).sendRequest();
     if (member.role() != Role.RELAY && tiers.get(0).get(0).role() == Role.RELAY) {
       // Detects the recovery of a relay, which then takes this prober's load off the primary.
-      tiers.get(0).forEach(relay -> getCandidate(relay).sendRequestIfIdle());
+      askIdleMembers(tiers.get(0));
     }
     if (roundTimer == null) {
       activeTierCount = 0;
@@ -176,16 +176,26 @@ public final class FailoverProber implements ProbeSource {
   private void askNextTier() {
     context.getMetrics().getCounter("probe_failover_rounds_total").increment();
     if (activeTierCount == 0) {
-      tiers.stream()
-          .flatMap(List::stream)
-          .filter(member -> member.role() == Role.RELAY)
-          .forEach(relay -> getCandidate(relay).link.send(new ControlMessage.Ping(nextCallId++)));
+      for (List<Member> tier : tiers) {
+        for (Member member : tier) {
+          if (member.role() == Role.RELAY) {
+            getCandidate(member).link.send(new ControlMessage.Ping(nextCallId++));
+          }
+        }
+      }
     }
     boolean awaitsRelay =
         relayAnsweredPing && roundCount - callers.getFirst().firstRound() < relayRoundCount;
     activeTierCount = Math.min(tiers.size(), awaitsRelay ? 1 : activeTierCount + 1);
     for (List<Member> tier : tiers.subList(0, activeTierCount)) {
-      tier.forEach(member -> getCandidate(member).sendRequestIfIdle());
+      askIdleMembers(tier);
+    }
+  }
+
+  // Has no lambda, which every process would link at the same instant of its first failover.
+  private void askIdleMembers(List<Member> tier) {
+    for (Member member : tier) {
+      getCandidate(member).sendRequestIfIdle();
     }
   }
 
