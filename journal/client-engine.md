@@ -66,6 +66,14 @@ With both, 5,800 reads were late. They came from groups of CPUs that three times
 
 The first revalidation and the first substitute read each made the JVM discard compiled code of the read path, because a class was not loaded or a lambda not linked. `FailurePaths` loads such classes at start-up. Against scripted nodes, killing 20 of 80 still made 56 to 83 of a client's reads late, against 51 to 125 before.
 
+In the next full run, 0.29% of the reads in the failover's second were late, against 1.6% and 2.4% in two runs before these changes. The store's failover had changed too.
+
+## The second after cache nodes are killed
+
+Wrong guess: that deoptimization made this second late. A timer on the event loop showed one or two iterations of 10 to 20 ms, in which Netty closed the 20 connections with interpreted code. The loop now handles one hang-up per poll. Side by side, a client's late reads went from 156, 88 and 135 to 161, 33 and 43.
+
+The first close still takes about 8 ms, while two Netty classes load and two lambdas link. Each failed reconnection takes about 0.6 ms.
+
 The benchmark had two faults. Its semaphore woke the caller at every reply. And the application had three or four CPUs, although each library is cheapest on one, where its threads wake each other without an interrupt: Lettuce fell from 5.2 to 4.4 µs, and our client from 3.7 to 2.9.
 
 ## Large values

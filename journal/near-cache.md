@@ -101,6 +101,10 @@ The client's own CPU did not fall measurably, since polls and refreshes replace 
 
 In the first run on real nodes, 5.7% of the backlog's first second was late. That was put down to every JVM loading and interpreting the polling code at once, without a profile. Clients therefore also poll every 2 s when there is no lag.
 
+At full scale, one run each, local reads in `backlog` rose from 41% to 74%, the median latency fell from 2.0 to 0.5 ms, and visibility p99 rose from 163 to 173 ms.
+
+Open: if one slot cannot be polled, the client starts a new stream for all slots when the backlog ends. That happened in `all_failures`, and `recovery` then had 68% of local reads instead of 75%. A stream start per slot would avoid it.
+
 ## An overloaded client unsubscribed
 
 Only answered reads earned stream records. A client whose reads failed for a few seconds therefore unsubscribed, and came out of the overload with twice the remote reads for 17 s. A run with a badly sized heap showed it. Failed reads now count.
