@@ -102,3 +102,37 @@ In the next run, the median write took 24 to 34 ms in the phases at 25,000 write
 
 **Wrong guess:** that purging the log on a file system mounted with `discard` stalls commits. A loop of synced 300 KB writes
 took at most 7 to 11 ms during a purge at our pace, and 7 to 13 ms without one.
+
+## Cold code
+
+At 50,000 writes/s from a cold start, the optimizing compiler was still a third of the members' CPU after 15 s. The suspect was
+per-entry code of Ratis, queued ahead of the per-write code. Single runs, first interval (5 s, then 3 s):
+
+| Options | p50, ms | Slowest, ms |
+|---|---|---|
+| Thresholds at 0.3 | 245 | 445 |
+| + less inlining | 84 | 208 |
+| + thresholds that only per-write code reaches soon (kept) | 34 | 105 |
+
+A follower never runs the leader's code, so a new leader drained the failover's backlog cold. Once its store holds 64 MiB, a member
+now commits 80,000 rows to a disposable store (`CommitWarmUp`). The slowest commit of a kill fell from 574 to 447 ms, in one pair
+with 200,000 rows. With 3 million rows it was 849 ms, as before, and 1.6 s once clients spread their waiting commits to protect reads.
+Detection alone takes 0.3 s.
+
+## Cost per entry
+
+Splitting a group commit into entries of 240 KB (store-stalls.md) tripled the entries at 50,000 writes/s. In a profile, thread
+hand-offs and calls were then about 20 of 79 µs per write. Appending a group at once, sending it in one call and letting the next
+append carry the commit index brought that to 70 µs, and moved the median from 17 to 22 ms (one pair). Prefetching request ids took
+their lookup from 0.8 to 0.3 µs per member.
+
+Two alternated pairs against `710d94c`, in intervals of 8 s. A compilation shared the cores during the runs marked *.
+
+| | Refused in the first interval | Its p50 and maximum, ms | CPU per write in the third, µs |
+|---|---|---|---|
+| Before | 0; 25,060* | 146, 349; 215, 728* | 84; 73 |
+| After | 6,046*; 0 | 327, 629*; 35, 137 | 67; 68 |
+
+The roofline stays far away. Per write, the leader's loop takes 11 µs (hashing and signing 3), each member's log thread 4 (page
+cache, sync and the CRC that Ratis computes in Java), and each of the nine copies about 3 to receive and apply it.
+Not tried: huge pages, which ZGC gets only where the host enables them for shared memory.

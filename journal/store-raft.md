@@ -48,6 +48,13 @@ Comparing the code with `model/primary_group.pml` found one gap: the immediate e
 while the member's own append was in progress. It now takes the same lock as the calls.
 
 Ratis also does not sync the directory of a new segment. The state machine's flush callback now does.
+A review held that a segment written whole between two flushes escapes it. That was wrong: Ratis 3.3.1 flushes before any task
+that is not a write, so also before it closes a segment. `SegmentSyncIT` records every sync of such a burst, and fails without the
+callback. The search found two real gaps:
+
+- A process killed between creating a segment and syncing the directory left the name unsynced for its successor.
+- Ratis does not sync a truncation. After a power loss, a closed segment could hold more entries than its name states, and counted
+  as corrupt. Start-up now repeats the truncation.
 
 ## Reproducing the lost write
 
@@ -56,6 +63,9 @@ injection point between the term check and the append, so it could not show the 
 sets a debugger's breakpoint there, in a real process, and cuts the leader off in one direction. With the
 mutant `vote_overtakes_append`, which removes both defenses, the leader acknowledges a write that its
 successor lacks.
+
+The test first raced the leader's step-down, and skipped itself on two cores. Its members now have a failure timeout of 30 s, and it
+starts both elections itself.
 
 ## A resumed leader that could not vote
 
