@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * The near cache's entries, bounded in bytes. The victim is the entry with the fewest reads per
  * byte among the next few of a circular scan. Only keys that were read before make the others'
- * frequencies decay, so a sequential read of the table evicts no popular entry. Confined to the
+ * frequencies decay, so a sequential read of the table evicts few popular entries. Confined to the
  * event loop, except {@link #index}.
  */
 final class NearTable {
