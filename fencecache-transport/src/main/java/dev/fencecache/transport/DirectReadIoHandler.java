@@ -31,8 +31,7 @@ final class DirectReadIoHandler implements IoHandler {
   private final IdentityHashMap<FileDescriptor, Handle> handles = new IdentityHashMap<>();
 
   // Closing a channel runs rarely used code for most of a millisecond, so the hang-ups of peers
-  // that
-  // fail together are spread over several polls. Epoll reports a skipped one again.
+  // that fail together are spread over several polls. Epoll reports a skipped one again.
   private int hangupCount;
   private int maxHangupCount;
 

@@ -4,7 +4,11 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -42,7 +46,7 @@ public final class TlsContexts {
         caFile,
         new ReloadingContext(
             List.of(certificateFile, keyFile),
-            () -> SslContextBuilder.forServer(certificateFile.toFile(), keyFile.toFile())));
+            () -> createServerBuilder(certificateFile, keyFile)));
   }
 
   public SslHandler createClientHandler(ByteBufAllocator allocator, String host, int port) {
@@ -53,6 +57,16 @@ public final class TlsContexts {
     return Objects.requireNonNull(serverContext, "a TLS listener needs a certificate and a key")
         .getContext()
         .newHandler(allocator);
+  }
+
+  /** Netty would read the key with Bouncy Castle, whose loading delays a node's start. */
+  private static SslContextBuilder createServerBuilder(Path certificateFile, Path keyFile) {
+    try {
+      List<X509Certificate> chain = PemReader.readCertificates(certificateFile);
+      return SslContextBuilder.forServer(PemReader.readPrivateKey(keyFile, chain.get(0)), chain);
+    } catch (IOException | UncheckedIOException | GeneralSecurityException e) {
+      throw new IllegalArgumentException(e);
+    }
   }
 
   private static final class ReloadingContext {

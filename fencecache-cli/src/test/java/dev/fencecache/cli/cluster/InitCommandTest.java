@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fencecache.cli.CommandResult;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
-import dev.fencecache.launcher.config.PemFiles;
 import dev.fencecache.launcher.config.Topology;
+import dev.fencecache.transport.PemReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,12 +37,12 @@ class InitCommandTest {
   void issuesACertificateForEachNodesHost() throws GeneralSecurityException {
     Deployment deployment = Deployment.load(directory.resolve("fencecache.json"));
     X509Certificate authority =
-        PemFiles.readCertificates(deployment.secrets().getAuthorityCertificateFile()).getFirst();
+        PemReader.readCertificates(deployment.secrets().getAuthorityCertificateFile()).getFirst();
 
     assertThat(Topology.of(deployment.config())).isEqualTo(new Topology(3, 2, 3, 1, 1));
     for (MemberConfig member : deployment.config().members()) {
       X509Certificate certificate =
-          PemFiles.readCertificates(deployment.secrets().getCertificateFile(member.id()))
+          PemReader.readCertificates(deployment.secrets().getCertificateFile(member.id()))
               .getFirst();
       certificate.verify(authority.getPublicKey());
       assertThat(certificate.getSubjectAlternativeNames())

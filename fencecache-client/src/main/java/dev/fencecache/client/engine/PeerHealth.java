@@ -8,8 +8,8 @@ import java.time.Duration;
 
 /**
  * Detects a paused, cut-off or slow peer. A slow call alone proves little, since it may be waiting
- * for a lease, so it triggers a ping. Only a prompt ping ends a suspicion: callers' reads never
- * test a suspected peer. Confined to the event loop.
+ * for a lease, so it triggers a ping. Only a prompt ping ends a suspicion: callers' reads test only
+ * a starting peer, as far as {@link SlowStart} allows. Confined to the event loop.
  */
 final class PeerHealth extends DeadlineQueue.Entry {
   private static final long MIN_PING_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
@@ -27,7 +27,7 @@ final class PeerHealth extends DeadlineQueue.Entry {
     HEALTHY,
     /** A call was slow, and a ping is in flight. */
     CHECKING,
-    /** Pings are unanswered, or refused by a node that is starting. */
+    /** Pings are unanswered, or the node is starting. */
     UNAVAILABLE,
     /** Pings are answered, but late. */
     SLOW

@@ -1,5 +1,6 @@
 package dev.fencecache.launcher.config;
 
+import dev.fencecache.transport.PemReader;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -75,8 +76,8 @@ record CertificateAuthority(Secrets secrets) {
   private void issueCertificate(MemberConfig member)
       throws GeneralSecurityException, IOException, OperatorCreationException {
     X509Certificate authority =
-        PemFiles.readCertificates(secrets.getAuthorityCertificateFile()).getFirst();
-    PrivateKey authorityKey = PemFiles.readPrivateKey(secrets.getAuthorityKeyFile(), authority);
+        PemReader.readCertificates(secrets.getAuthorityCertificateFile()).getFirst();
+    PrivateKey authorityKey = PemReader.readPrivateKey(secrets.getAuthorityKeyFile(), authority);
     KeyPair keys = generateKeys();
     GeneralName[] names =
         (member.isLoopbackOnly() ? Stream.of(member.host(), "localhost") : Stream.of(member.host()))

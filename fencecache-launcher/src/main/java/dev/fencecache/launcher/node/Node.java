@@ -7,7 +7,6 @@ import dev.fencecache.launcher.SharedHost;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
-import dev.fencecache.launcher.config.PemFiles;
 import dev.fencecache.launcher.process.CpuScheduling;
 import dev.fencecache.launcher.status.ClusterMonitor;
 import dev.fencecache.launcher.status.StatusPage;
@@ -19,6 +18,7 @@ import dev.fencecache.server.admin.PrometheusExporter;
 import dev.fencecache.server.admin.Route;
 import dev.fencecache.store.StoreCodec;
 import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.transport.PemReader;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -132,7 +132,7 @@ final class Node implements AutoCloseable {
     metrics.registerGauge("ready", () -> getState() == NodeState.SERVING ? 1 : 0);
     if (deployment.config().tls()) {
       Instant expiry =
-          PemFiles.readCertificates(deployment.secrets().getCertificateFile(member.id()))
+          PemReader.readCertificates(deployment.secrets().getCertificateFile(member.id()))
               .getFirst()
               .getNotAfter()
               .toInstant();
