@@ -92,6 +92,10 @@ public final class JvmOptions {
                   "-Xmx512m",
                   "-XX:ActiveProcessorCount=1");
         });
+    if (role != Role.CACHE && SharedHost.isCrowded(config)) {
+      // By default, one collection can take a quarter of the machine.
+      options.add("-XX:ConcGCThreads=2");
+    }
     if (role == Role.CACHE) {
       // Each JVM compiles the same code. With many nodes per processor, the optimizing compiler
       // occupies the machine for minutes, and no node receives enough requests to repay it.

@@ -7,7 +7,7 @@ import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Topology;
-import dev.fencecache.launcher.process.CpuScheduling;
+import dev.fencecache.launcher.process.Confinement;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.launcher.process.PortReservation;
 import dev.fencecache.server.admin.NodeState;
@@ -140,7 +140,7 @@ public final class LocalCluster implements AutoCloseable {
     checkNodeIds(nodeIds);
     var pids = new ConcurrentHashMap<String, Long>();
     List<String> cacheIds = getNodeIds(Role.CACHE);
-    CpuScheduling.Confinement confinement = selectConfinement(cacheIds);
+    Confinement confinement = selectConfinement(cacheIds);
     try {
       runConcurrently(
           nodeIds,
@@ -161,13 +161,11 @@ public final class LocalCluster implements AutoCloseable {
    * In a running cluster, the latency of requests matters more than start-up time, and most of all
    * while most cache nodes serve.
    */
-  private CpuScheduling.@Nullable Confinement selectConfinement(List<String> cacheIds) {
+  private @Nullable Confinement selectConfinement(List<String> cacheIds) {
     if (2 * countEstablishedNodes(cacheIds) > cacheIds.size()) {
-      return CpuScheduling.Confinement.QUARTER;
+      return Confinement.QUARTER;
     }
-    return countEstablishedNodes(getNodeIds(Role.RELAY)) > 0
-        ? CpuScheduling.Confinement.HALF
-        : null;
+    return countEstablishedNodes(getNodeIds(Role.RELAY)) > 0 ? Confinement.HALF : null;
   }
 
   private long countEstablishedNodes(List<String> nodeIds) {
@@ -240,7 +238,7 @@ public final class LocalCluster implements AutoCloseable {
   public void killNode(String nodeId) {
     NodeProcess process = getProcess(nodeId);
     if (getNodeIds(Role.CACHE).contains(nodeId)) {
-      process.findHandle().ifPresent(CpuScheduling::confineBeforeKill);
+      process.findHandle().ifPresent(Confinement::confineBeforeKill);
     }
     process.kill();
   }

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.launcher.node.NodeMain;
-import dev.fencecache.launcher.process.CpuScheduling;
+import dev.fencecache.launcher.process.Confinement;
 import dev.fencecache.launcher.process.JavaCommand;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
@@ -66,7 +66,7 @@ final class NodeProcess {
    * @param confinement the CPUs that the node uses until it serves, or null for all
    */
   synchronized long start(
-      List<String> jvmOptions, Lifetime lifetime, CpuScheduling.@Nullable Confinement confinement) {
+      List<String> jvmOptions, Lifetime lifetime, @Nullable Confinement confinement) {
     Optional<ProcessHandle> running = findHandle();
     if (running.isPresent()) {
       return running.get().pid();
@@ -89,7 +89,7 @@ final class NodeProcess {
       handle =
           (confinement == null
                   ? starter.apply(builder)
-                  : CpuScheduling.startConfined(builder, starter, confinement))
+                  : confinement.startProcess(builder, starter))
               .toHandle();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

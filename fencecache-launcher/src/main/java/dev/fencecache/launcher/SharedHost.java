@@ -3,7 +3,10 @@ package dev.fencecache.launcher;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.process.Confinement;
 import dev.fencecache.launcher.process.CpuScheduling;
+import dev.fencecache.launcher.process.CpuSets;
+import dev.fencecache.launcher.process.JvmThreads;
 import dev.fencecache.transport.NettyRuntime;
 import java.time.Duration;
 
@@ -14,6 +17,15 @@ import java.time.Duration;
 public final class SharedHost {
   private static final int MAX_OPTIMIZED_NODES_PER_PROCESSOR = 3;
   private static final long SMALL_NODE_BYTES = 64L << 20;
+
+  private static final Duration CACHE_WARM_UP_COMPILER_TIME = Duration.ofMillis(1500);
+  private static final Duration WARM_UP_COMPILER_TIME = Duration.ofMillis(6500);
+  private static final Duration TIME_SLICE = Duration.ofNanos(300_000);
+
+  /**
+   * Longer than an iteration of a paced event loop, so that such loops do not preempt each other.
+   */
+  private static final Duration PACED_TIME_SLICE = Duration.ofMillis(1);
 
   // A node's own JVM reports only the processors that the node may use.
   private static final String PROCESSOR_COUNT_PROPERTY = "fencecache.host.processors";
@@ -31,24 +43,49 @@ public final class SharedHost {
     return "-D" + PROCESSOR_COUNT_PROPERTY + "=" + PROCESSOR_COUNT;
   }
 
-  /**
-   * Like {@link #prioritizeCurrentThread(ClusterConfig)}, in one of many equally loaded processes.
-   *
-   * @param processIndex the process's index among those of its role
-   */
-  public static void prioritizeCurrentThread(ClusterConfig config, int processIndex) {
-    prioritizeCurrentThread(config);
+  /** Applies the scheduler hints of a node that serves. */
+  public static void tuneNodeScheduling(
+      NettyRuntime runtime, ClusterConfig config, MemberConfig member) {
+    boolean cache = member.role() == Role.CACHE;
+    if (cache) {
+      int index = config.getMembers(Role.CACHE).indexOf(member);
+      runtime.execute(() -> prioritizeCurrentThread(config, index));
+    } else {
+      runtime.execute(() -> requestTimeSlice(config));
+    }
+    if (Confinement.QUARTER.appliesToThisProcess() && cache && isCrowded(config)) {
+      // Clients return to a restarted node gradually, so its compilation is not urgent.
+      JvmThreads.confineOptimizingCompiler();
+    }
     if (isCrowded(config)) {
-      CpuScheduling.pinToCpuGroup(processIndex);
+      JvmThreads.confineBackgroundThreads(
+          cache ? CACHE_WARM_UP_COMPILER_TIME : WARM_UP_COMPILER_TIME);
     }
   }
 
-  /** Applies the scheduler hints of a thread that requests wait for to the current thread. */
-  public static void prioritizeCurrentThread(ClusterConfig config) {
-    CpuScheduling.requestShortSlice();
+  /**
+   * Applies the scheduler hints of a client whose requests the current thread sends. Threads that
+   * it starts afterwards inherit its CPUs.
+   */
+  public static void tuneClientScheduling(
+      NettyRuntime runtime, ClusterConfig config, int clientIndex) {
     if (isCrowded(config)) {
-      CpuScheduling.avoidStartupCpus();
+      JvmThreads.confineBackgroundThreads(WARM_UP_COMPILER_TIME);
     }
+    runtime.execute(() -> prioritizeCurrentThread(config, clientIndex));
+    prioritizeCurrentThread(config, clientIndex);
+  }
+
+  private static void prioritizeCurrentThread(ClusterConfig config, int processIndex) {
+    requestTimeSlice(config);
+    if (isCrowded(config)) {
+      CpuScheduling.pinCurrentThread(
+          CpuSets.selectEventLoopCpus(CpuScheduling.getAllowedCpus(), processIndex));
+    }
+  }
+
+  private static void requestTimeSlice(ClusterConfig config) {
+    CpuScheduling.requestTimeSlice(isCrowded(config) ? PACED_TIME_SLICE : TIME_SLICE);
   }
 
   /**

@@ -4,10 +4,9 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.launcher.SharedHost;
-import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
-import dev.fencecache.launcher.process.CpuScheduling;
+import dev.fencecache.launcher.process.Confinement;
 import dev.fencecache.launcher.status.ClusterMonitor;
 import dev.fencecache.launcher.status.StatusPage;
 import dev.fencecache.server.admin.AdminServer;
@@ -36,7 +35,6 @@ import org.slf4j.LoggerFactory;
 /** A running node of any role, with its event loop and admin port. */
 final class Node implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
-  private static final Duration WARM_UP_DURATION = Duration.ofMinutes(2);
   private static final long READINESS_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
   private final long startNanos = System.nanoTime();
@@ -79,14 +77,15 @@ final class Node implements AutoCloseable {
     adminServer = deployment.startAdminServer(member, member.adminPort(), createRoutes());
   }
 
-  /** Applies the scheduler hints of a node that has its own process. Blocks until it is warm. */
+  /** Applies the scheduler hints of a node that has its own process. Blocks until it serves. */
   void tuneScheduling() throws InterruptedException {
+    if (member.role() != Role.CACHE) {
+      // A member's catch-up is urgent, because its group tolerates no further failure meanwhile.
+      Confinement.endIdlePriority();
+    }
     servingLatch.await();
-    Thread.sleep(CpuScheduling.getConfinedServingDuration());
-    CpuScheduling.endConfinementExceptForCompiler();
-    runtime.execute(this::prioritizeEventLoop);
-    Thread.sleep(WARM_UP_DURATION);
-    CpuScheduling.endCompilerConfinement();
+    Confinement.recordServing();
+    SharedHost.tuneNodeScheduling(runtime, deployment.config(), member);
   }
 
   NodeState getState() {
@@ -104,15 +103,6 @@ final class Node implements AutoCloseable {
     }
     monitor.close();
     LOGGER.info("node_id={} has stopped", member.id());
-  }
-
-  private void prioritizeEventLoop() {
-    ClusterConfig config = deployment.config();
-    if (member.role() == Role.CACHE) {
-      SharedHost.prioritizeCurrentThread(config, config.getMembers(Role.CACHE).indexOf(member));
-    } else {
-      SharedHost.prioritizeCurrentThread(config);
-    }
   }
 
   // Readiness is never withdrawn for lag or an outage of the primary, which affect all nodes at

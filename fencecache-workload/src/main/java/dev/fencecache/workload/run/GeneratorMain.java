@@ -86,10 +86,7 @@ public final class GeneratorMain {
     TransactionWriter sqlWriter =
         plan.options().database().createSqlWriter(workload, deployment).orElse(client);
     // A thread inherits its creator's CPUs, so this follows the start of all other threads.
-    Runnable prioritizer =
-        () -> SharedHost.prioritizeCurrentThread(deployment.config(), clientIndex);
-    runtime.execute(prioritizer);
-    prioritizer.run();
+    SharedHost.tuneClientScheduling(runtime, deployment.config(), clientIndex);
     GeneratorProtocol.writeLine(System.out, GeneratorProtocol.READY, "");
     var generator =
         new LoadGenerator(

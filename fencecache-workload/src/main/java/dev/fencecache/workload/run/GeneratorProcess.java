@@ -159,6 +159,8 @@ final class GeneratorProcess implements ManagedProcess {
   }
 
   private synchronized void launchProcess(boolean restarted) {
+    long liveBytes = 2 * memory.clientBytes();
+    long allocationBytes = (128L << 20) + Math.min(512L << 20, 4 * memory.clientBytes());
     var jvmOptions =
         new ArrayList<>(
             List.of(
@@ -170,13 +172,11 @@ final class GeneratorProcess implements ManagedProcess {
                 "-XX:PerMethodTrapLimit=0",
                 "-XX:PerBytecodeTrapLimit=0",
                 "-XX:-ProfileExceptionHandlers",
+                "-XX:-UseTypeSpeculation",
                 "-XX:+AlwaysPreTouch",
-                "-Xms"
-                    + ((128L << 20)
-                        + Math.min(256L << 20, 2 * memory.clientBytes())
-                        + 2 * memory.clientBytes()),
-                "-XX:SoftMaxHeapSize=" + ((384L << 20) + 2 * memory.clientBytes()),
-                "-Xmx" + ((2L << 30) + 2 * memory.clientBytes()),
+                "-Xms" + (liveBytes + allocationBytes),
+                "-XX:SoftMaxHeapSize=" + (liveBytes + Math.max(384L << 20, allocationBytes)),
+                "-Xmx" + (liveBytes + (2L << 30)),
                 "-XX:+DisplayVMOutputToStderr"));
     jvmOptions.addAll(JvmOptions.COMMON);
     Stream.of(System.getenv().getOrDefault(JVM_OPTIONS_VARIABLE, "").split(" ", -1))
