@@ -58,6 +58,10 @@ final class CommitService {
     this.committedCounter = metrics.getCounter("commits_total", "outcome", "committed");
   }
 
+  boolean hasPendingCommits() {
+    return pendingBytes > 0;
+  }
+
   void commitTransaction(Connection connection, CommitRequest request) {
     RequestError refusal = gate.checkPrimary();
     long byteCount = 0;

@@ -63,7 +63,13 @@ public final class Origin implements ConnectionHandler {
     this.subscriptions = new SubscriptionTable(context);
     this.feed =
         new OutboxFeed(
-            context, database, gate, subscriptions, viewPublisher::loadViewIfWritten, settings);
+            context,
+            database,
+            gate,
+            subscriptions,
+            viewPublisher::loadViewIfWritten,
+            commits::hasPendingCommits,
+            settings);
     this.heartbeats = new HeartbeatSource(context, database, gate, subscriptions);
     Metrics metrics = context.getMetrics();
     metrics.registerGauge("applied_position", () -> (double) state.position());

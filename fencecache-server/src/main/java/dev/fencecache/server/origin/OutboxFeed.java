@@ -16,6 +16,7 @@ import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.server.stream.Subscription;
 import dev.fencecache.server.stream.SubscriptionTable;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ final class OutboxFeed {
   private final SubscriptionTable table;
   private final OutboxThrottle throttle;
   private final Consumer<OutboxBatch> batchListener;
+  private final BooleanSupplier commitsPending;
   private final int maxBatchRecordCount;
 
   OutboxFeed(
@@ -42,6 +44,7 @@ final class OutboxFeed {
       RequestGate gate,
       SubscriptionTable table,
       Consumer<OutboxBatch> batchListener,
+      BooleanSupplier commitsPending,
       OriginSettings settings) {
     this.context = context;
     this.database = database;
@@ -49,6 +52,7 @@ final class OutboxFeed {
     this.table = table;
     this.throttle = new OutboxThrottle(context);
     this.batchListener = batchListener;
+    this.commitsPending = commitsPending;
     this.maxBatchRecordCount = settings.maxBatchRecordCount();
   }
 
@@ -144,7 +148,10 @@ final class OutboxFeed {
         context.schedule(RETRY_INTERVAL_NANOS, this::readBatch);
       } else {
         boolean hasBacklog = advanced && cursor.position() < head;
-        context.schedule(hasBacklog ? 0 : POLL_INTERVAL_NANOS, this::readBatch);
+        // At full speed, a large backlog would occupy the event loop that commits wait for.
+        context.schedule(
+            hasBacklog && !commitsPending.getAsBoolean() ? 0 : POLL_INTERVAL_NANOS,
+            this::readBatch);
       }
       recordLimit = Math.min(maxBatchRecordCount, 2 * recordLimit);
     }

@@ -229,6 +229,29 @@ class OriginTest {
     assertThat(cluster.group.getHead().position()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pausesBetweenBacklogBatchesOnlyWhileCommitIsPending(boolean commitPending) {
+    int recordCount = 3 * OriginSettings.DEFAULTS.maxBatchRecordCount();
+    var start = cluster.group.getHead();
+    IntStream.range(0, recordCount).forEach(index -> cluster.commitRow("product:" + index));
+    if (commitPending) {
+      cluster.databases.get("primary-1").setLatency(() -> 1_000_000_000);
+      primary.send(createCommit(new Write(KEY, new byte[] {7}, Write.ANY_VERSION)));
+      cluster.runMillis(5);
+      cluster.databases.get("primary-1").setLatency(() -> 0);
+    }
+
+    primary.send(new StreamMessage.Subscribe(nextCallId++, SlotSet.ALL, start, false));
+    cluster.runMillis(8);
+    assertThat(primary.getRecords().size())
+        .isEqualTo(commitPending ? recordCount / 3 : recordCount);
+
+    cluster.runMillis(40);
+    assertThat(primary.getRecords().size())
+        .isEqualTo(commitPending ? recordCount + 1 : recordCount);
+  }
+
   @Test
   void publishesValidMemberListToRelayWatchersAndOtherOrigins() {
     cluster.startRelays();
