@@ -74,7 +74,7 @@ A C program with the same shape gave the floor: 16 clients, 80 servers, 170,000 
 
 So at such times no program meets 99.9% here. Six whole runs that compared settings one after another showed little but the hypervisor: it took 1 to 737 processor-seconds from them, and `sale` ranged from 99.97% to 56% in nearly that order.
 
-Shared memory was not built. Socket calls were about 3 of 18 cores, and only clusters on one machine would gain.
+Shared memory was not built at that time. Socket calls were about 3 of 18 cores, and only clusters on one machine would gain.
 
 ## Pinning and polling intervals
 
@@ -118,7 +118,7 @@ The first run had a slower machine and a longer election (1.2 s against 0.95 s),
 
 ## What is still late
 
-In the last run every phase met its on-time target, three of them by under 0.02 points, and `sale` by 0.007. Most late reads fall in the second of a kill, or the second in which the invalidation throttle ends (1.4% to 1.7% each). One commit stall of 178 ms failed the write condition in `hot_keys`, with no build on the disk. Its cause is unknown.
+In the last run every phase met its on-time target, three of them by under 0.02 points, and `sale` by 0.007. Most late reads fall in the second of a kill, or the second in which the invalidation throttle ends (1.4% to 1.7% each). One commit stall of 178 ms failed the write condition in `hot_keys`, with no build on the disk. late-reads.md continues from there.
 
 Other layouts, alternated within one run at twice the read rate on 600,000 rows (medians of 8 seconds):
 

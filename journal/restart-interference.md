@@ -26,7 +26,8 @@ Four CPUs made the restart too slow. Eight alone gave 95.4% in the worst second 
 client socket pacing on); eight with `SCHED_IDLE` and no pacing gave 99.86%. The launcher uses both.
 Leaving `SCHED_IDLE` needs a privilege, so an unprivileged launcher only restricts the CPUs.
 Keeping it until the node was ready was a mistake: on a busy machine, restarted nodes were still not
-serving after 28 s (`gray_failures.json`, rolling restart: 3.2% refused). It now ends after 3 s.
+serving after 28 s (`gray_failures.json`, rolling restart: 3.2% refused). It then ended after 3 s, and
+now ends when the node starves (late-reads.md).
 
 Two more changes have no figure of their own. A refill pauses after each call for as long as the
 call took. And a starting node fails pings, so clients send it no reads: a cold JVM took tens of
