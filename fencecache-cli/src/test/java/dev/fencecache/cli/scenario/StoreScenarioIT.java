@@ -5,52 +5,32 @@ import static dev.fencecache.cli.scenario.CheckedClient.STALENESS_BOUND;
 import static dev.fencecache.cli.scenario.OpenLoopLoad.startReads;
 import static dev.fencecache.cli.scenario.ScenarioCluster.waitUntil;
 import static dev.fencecache.cli.scenario.TrackedRow.ABSENT;
-import static dev.fencecache.cli.scenario.TrackedRow.decodeState;
 import static dev.fencecache.core.runtime.InjectedFaults.UNTHROTTLED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Answer;
-import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.SignedAnswer;
-import dev.fencecache.core.data.Write;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.runtime.InjectedFaults;
-import dev.fencecache.launcher.Lifetime;
-import dev.fencecache.launcher.LocalCluster;
-import dev.fencecache.launcher.Membership;
-import dev.fencecache.launcher.config.ByteSize;
-import dev.fencecache.launcher.config.ClusterConfig;
-import dev.fencecache.launcher.config.Deployment;
-import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.process.Polling;
-import dev.fencecache.server.admin.NodeStatus;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Failures that have caused stale reads or outages in other caches, on one cluster of real
- * processes under load. Each key has one copy, so no second node can hide a defect of the first.
+ * processes under load.
  */
-class StoreScenarioIT {
-  private static final String CACHE_ID = "cache-1";
-  private static final String OTHER_CACHE_ID = "cache-2";
-  private static final String RELAY_ID = "relay-1";
-  private static final int READ_CAPACITY = 100;
+class StoreScenarioIT extends StoreScenarioFixture {
   private static final int ROW_READS_PER_SECOND = 200;
   private static final Duration BEYOND_BOUND = STALENESS_BOUND.plusMillis(500);
   private static final InjectedFaults REPLICA_LAG =
@@ -68,41 +48,6 @@ class StoreScenarioIT {
     SILENT,
     CLOSED,
     LONGER_THAN_RETENTION
-  }
-
-  private static LocalCluster nodes;
-  private static ScenarioCluster cluster;
-  private static ProtocolClient protocol;
-
-  @BeforeAll
-  static void startCluster(@TempDir Path directory) {
-    ClusterConfig.Builder settings =
-        ClusterConfig.builder()
-            .faultInjection(true)
-            .copyCount(1)
-            .primaryReadsPerS(READ_CAPACITY)
-            .replicaReadsPerS(READ_CAPACITY)
-            // These limit a node to a few thousand fences, and the outbox to 32 MiB.
-            .cacheMemory(ByteSize.ofMebibytes(4))
-            .storeHeap(ByteSize.ofMebibytes(512));
-    nodes = LocalCluster.create(directory, new Topology(3, 1, 1, 4, 0), settings, Lifetime.OWNED);
-    cluster = new ScenarioCluster(nodes);
-    protocol = cluster.protocol;
-  }
-
-  @AfterEach
-  void assertRecovery() {
-    nodes.getNodeIds().forEach(nodeId -> nodes.setFaults(nodeId, InjectedFaults.NONE));
-    nodes.startAll(ScenarioCluster.TIMEOUT);
-    cluster.assertRecovery();
-  }
-
-  @AfterAll
-  static void stopCluster() {
-    try (var _ = nodes;
-        var _ = cluster) {
-      // Closes whichever of the two exist.
-    }
   }
 
   @ParameterizedTest
@@ -341,85 +286,5 @@ class StoreScenarioIT {
 
     assertThat(versions.get(1)).isEqualTo(Answer.NO_VERSION);
     assertThat(versions.get(2)).isGreaterThan(versions.get(0));
-  }
-
-  private static TrackedRow createUncachedRow(String nodeId) {
-    TrackedRow row = cluster.createRow(nodeId);
-    cluster.waitUntilStreamReaches(nodeId, protocol.commitState(row, "v1"));
-    return row;
-  }
-
-  private static TrackedRow createCachedRow(String nodeId) {
-    TrackedRow row = createUncachedRow(nodeId);
-    cluster.waitUntilCached(row, "v1");
-    return row;
-  }
-
-  /** Adds outbox records of rows that nobody reads, and returns the last position. */
-  private static long commitOtherRows(int transactionCount, int rowCount, int keyBytes) {
-    List<Write> writes =
-        IntStream.range(0, rowCount)
-            .mapToObj(index -> Key.of(("%0" + keyBytes + "d").formatted(index)))
-            .map(key -> new Write(key, new byte[0], Write.ANY_VERSION))
-            .toList();
-    return IntStream.range(0, transactionCount)
-        .mapToLong(_ -> protocol.commitWrites(writes))
-        .max()
-        .orElseThrow();
-  }
-
-  private static void evictFences() {
-    NodeStatus before = cluster.fetchStatus(CACHE_ID);
-    cluster.waitUntilStreamReaches(
-        CACHE_ID, commitOtherRows(1, Limits.MAX_TRANSACTION_ROW_COUNT, 8));
-    // The oldest fences are forgotten first.
-    assertThat(readCacheMetric("forgotten_fences_total"))
-        .isGreaterThan(before.getMetric("forgotten_fences_total") + before.getMetric("fences"));
-  }
-
-  /** Returns the action that starts it again. */
-  private static Runnable killCacheNode() {
-    nodes.killNode(CACHE_ID);
-    return () -> cluster.restartNode(CACHE_ID);
-  }
-
-  /** Returns the action that lists it again. */
-  private static Runnable unlistCacheNode() {
-    Deployment unlisted =
-        Membership.publishConfig(nodes.getDeployment(), nodes.getConfig().withoutMember(CACHE_ID));
-    return () ->
-        Membership.publishConfig(
-            unlisted, unlisted.config().withMember(nodes.getConfig().getMember(CACHE_ID)));
-  }
-
-  /** Asserts that the node claims no state but {@code expectedState} through {@code position}. */
-  private static void assertProvenEntryHasState(
-      TrackedRow row, long position, String expectedState) {
-    protocol
-        .findEntry(row)
-        .filter(entry -> entry.validThrough() >= position)
-        .ifPresent(
-            entry ->
-                assertThat(decodeState(entry.value()))
-                    .as("the entry that is proven through position=%d", position)
-                    .isEqualTo(expectedState));
-  }
-
-  private static void waitUntilRead(CheckedClient client, TrackedRow row, String expectedState) {
-    waitUntil(
-        "a read of state=" + expectedState,
-        () -> client.readState(row).join().equals(expectedState));
-  }
-
-  private static double readCacheMetric(String name, String... labels) {
-    return cluster.fetchStatus(CACHE_ID).getMetric(name, labels);
-  }
-
-  private static double countOverloadRefusals() {
-    return cluster.sumOriginMetric("refusals_total", "reason", "overloaded");
-  }
-
-  private static String decodeAnswer(SignedAnswer signed) {
-    return decodeState(signed.answer().value());
   }
 }
