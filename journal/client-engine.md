@@ -49,6 +49,8 @@ A second series used shared memory, and 35 to 60 alternating runs of 250 ms. The
 | A second array with each bucket's key and value, to load them beside the entry (1939588) | Near cache | 0.94, 0.95, 0.98 | no: it takes 2% to 3% of the near cache's memory |
 | Poll for commits every 3 ms instead of 1 | Near cache | 0.94 | at a quarter of their latency |
 
+The whole client at 80d0f70 against that of ec01445, on the same transport and servers, had a ratio of 0.92 for remote reads, and **1.07 with a near cache** in both of two pairs. The rows above start after the new eviction policy, the background queue and the fence polls, which were not timed on this load. The likeliest cause is the eviction policy: with equal sizes it gains no hits, and it admits nine entries per 100 reads. That is not tested.
+
 Wrong guess: that sharing requests would save the 15% of reads that repeat in a batch. They are the cheapest reads, since their entries are in the node's CPU cache.
 
 What remains of a remote read's 3.7 µs is 2.2 in the client, 1.4 in the node and 0.1 in the relay. Wake-ups were about a third of the client's samples and a quarter of the node's, and waiting for memory two fifths of the node's. A third of Lettuce's cost, about 1.8 µs, is little more than the node alone takes. With a near cache, the caller's thread alone takes 0.7 of 2.0 µs, half of it waiting for the entry, and a quarter of Lettuce's cost is 1.0.
