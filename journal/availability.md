@@ -38,7 +38,7 @@ the memory. One run each and two of the full system; on-time shares above 99.8% 
 - **Refill from peers, not on demand.** In a separate run, on a host so contended that only its
   database figures are usable, refilling on demand cost 87 reads per 1,000 keys in `all_failures`
   instead of 17, saturated the primary, and had 1.15% of reads refused. The price of the peer
-  refill is that a restarted node takes several seconds, not one, to serve.
+  refill is that a restarted node takes several seconds to serve all its slots ([restart-time](restart-time.md)).
 - **Fences on two more ranks.** They cost two deferred messages per write and cut the primary's peak
   by about four fifths.
 

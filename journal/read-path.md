@@ -65,4 +65,4 @@ Twice Valkey's rate is out of reach over TCP here. The kernel takes 41% of Valke
 | Load every line, one of each record at a time | 132, 137 |
 | Prefetch instructions, which Java lacks | 130, 137 |
 
-Wrong guess: that the hardware would fetch the rest of a value after its first lines. Not tried: io_uring. Entering system calls is a few percent of the samples, and most of the kernel's time is TCP.
+Wrong guess: that the hardware would fetch the rest of a value after its first lines. [Shared memory](shared-memory.md) continues from here.
