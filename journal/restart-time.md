@@ -1,0 +1,54 @@
+# From a cache node's start to its first hit
+
+## Problem
+
+A restarted node should serve within 1 s. The published 1.3 to 1.6 s was the time to copy every slot of an empty cluster, and understated the gap: after the copy, each client returned at a random time within 90 s.
+
+`bench restart` now times the first hit that answers a real client's read, under load. All figures are from six cores of a 32-vCPU AMD EPYC VM, which the whole cluster shared while the other cores were busy.
+
+## What to serve before the copy ends
+
+| Option | Decision |
+|---|---|
+| Fill on demand | Five times the database reads (availability.md) |
+| Forward reads of missing slots to the other copy | Not built. It serves every key at once, but through two more hops and a cold JVM, when the client could ask that copy itself. |
+| Let clients try, and refuse missing slots | Not built. Every refusal delays a read. |
+| Report the copied slots in each reply to a ping | Kept |
+
+A client sends 1/32 of the reads of those slots, and fewer after each slow one, which bounds the reads that a slow node can make late.
+
+In the full flash sale, `cache_restart` had 99.902% and 99.898% on time before, with 12.7 and 13.1 database reads per 1,000 keys. Afterwards it had 99.893%, 99.763% and 99.986%, with 12.6, 12.3 and 12.5. Scheduling and clients changed between all these runs, so they show no rise in database reads, and say little about the share.
+
+## Steps
+
+| Version | First reply, s | First hit, s | Restarts |
+|---|---|---|---|
+| Slot by slot | 1.03 to 1.69 | 1.38 to 2.66 | 7 |
+| + the five changes below | 0.48 to 0.77 | 0.70 to 2.05 | 6 |
+| + reads despite pings of up to 10 ms, and a hit that loses to its hedge no longer counts | 0.57 to 0.88 | 0.81 to 1.63 | 9 |
+
+The five were measured together. Their shares come from profiles:
+
+- Jackson (175 ms), the logger with Netty (200 ms) and native linking (50 ms) initialize in parallel.
+- A slot's sources are found when its copy starts, and native functions are linked once (20 to 50 ms each).
+- The start-up cache is trained on a refill.
+- A client that has lost few nodes retries every 75 to 150 ms instead of 250 to 500.
+- The 60 s replay, about 250 ms of cold code, yields every 8 KiB, and relays end a batch at 512 records instead of 4,096.
+
+With TLS, Netty parsed the key with Bouncy Castle. Reading it with the JDK saved 0.35 to 0.4 s of CPU in a JVM without the start-up cache. The first hit went from 1.85 to 1.64 s (medians of five). The rest of TLS's start was not profiled.
+
+## What remains
+
+For its first second the event loop is saturated with interpreted and profiled code, so early reads lose to their hedges. Compilers took 60% of the node's CPU in its first four seconds.
+
+| JVM options, one series each | First hit, median (range), s |
+|---|---|
+| C1 only | 0.53 (0.46-0.87) |
+| Default | 0.73 (0.69-1.47) |
+| Default, a few minutes earlier | 2.47 (1.52-8.81); two processes first replied after over 5 s, for an unknown reason |
+| Short scheduler slice from the start | 1.05 (0.85-2.53) |
+| No full profiling while C2 has a queue | 0.93 (0.81-1.39) |
+| C2 thresholds ten or more times higher | 1.05 (0.70-1.25) |
+| The same with the short slice | 0.68 (0.53-1.19) |
+
+Only C1 alone was always within 1 s, and it nearly doubles the cost of every later read (jvm-options.md). The other options are within the noise, so none was adopted. Skipping the replay for slots whose fences are copied would save a quarter of the loop's work, but changes the stream protocol, and was not tried.
