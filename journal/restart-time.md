@@ -23,6 +23,7 @@ In the full flash sale, `cache_restart` had 99.902% and 99.898% on time before, 
 
 | Version | First reply, s | First hit, s | Restarts |
 |---|---|---|---|
+| Before; the hit can be a hedge to the node | 0.89, 1.12 | 2.72, 4.86 | 2 |
 | Slot by slot | 1.03 to 1.69 | 1.38 to 2.66 | 7 |
 | + the five changes below | 0.48 to 0.77 | 0.70 to 2.05 | 6 |
 | + reads despite pings of up to 10 ms, and a hit that loses to its hedge no longer counts | 0.57 to 0.88 | 0.81 to 1.63 | 9 |
