@@ -71,3 +71,8 @@ On an idle machine the flash sale still missed narrowly: `cache_restart` had 99.
 writes. Commits stalled for 80 ms about every 2.7 s, and the load generators for 20 ms at the same moments. That period fits one 16 MB
 WAL segment, which all seven new servers zero-filled at once. With 2 MB segments, and no zero fill on the standbys, the stalls ended
 and every target phase reached 99.99%. This changed the runner's servers, not the cache.
+
+With 2 MB segments, the verification after each commit and the new grouping (80d0f70), two runs on 14 cores of a shared machine no longer held
+25,000 rows a second on time: 97.9% with skewed keys in both, and 89.7% and 87.0% with uniform keys. Both were late at seconds 30 to 32, 64 to 68, 73 and 97,
+and the p50 stayed under 31 ms, so the cause is periodic work and not only other jobs. Checkpoints and the creation of WAL segments are the guess; neither
+was confirmed. On 6 saturated cores, the verification alone did not lower the rate (160,162 of 750,000 commits refused, against 197,460 without it; one run each).
