@@ -56,7 +56,7 @@ In that run the clients read too few keys to follow the stream, so only 17% of k
 | Three appends in flight, paced snapshots (5087d2e) | 9.8%, 14.8% | 642,000 |
 | Eight larger appends, one replica tree (2383799) | 99.997%, 94.3% | 0 |
 
-Each run had different machines, so the links explain part of the differences. In the second, raw streams from the leader to its followers ran at 160 and 43 MB/s. The slow follower fell behind, so the other fed both trees while every commit depended on it. The sockets were limited by BBR's window, but CUBIC was worse in one comparison (55% to 94% on time against 99%). The bulk load still takes 3 minutes, at 18 MB/s, for an unknown reason.
+Each run had different machines, so the links explain part of the differences. In the second, raw streams from the leader to its followers ran at 160 and 43 MB/s. The slow follower fell behind, so the other fed both trees while every commit depended on it. The sockets were limited by BBR's window, but CUBIC was worse in one comparison (55% to 94% on time against 99%). The bulk load took 3 minutes, at 18 MB/s. After [forwarding](store-forwarding.md), 1.1 GiB took 56 and 66 s, the start of the cluster included. It was not profiled.
 
 ## A power loss that the group did not return from
 
@@ -71,3 +71,27 @@ A UDP time exchange then measured the load machines' offsets at -18 to +174 ms. 
 A ramp at 80 nodes, just before, had reported 338,782 P1 violations on nine of the same machines. Its logs were already deleted, so it could not be checked again. It had at least 99.9% within 50 ms up to 6,000 reads/s per node. Its repetition on new machines passed with 100 ms, and was slower.
 
 The runner now sets each machine's clock from one node's uptime, never ahead of it. A machine's own round trip then bounds its lag behind all others, so the check needs nothing from them. It also starts at a barrier, because two of the 200 load machines had missed a start time that was set more than a minute ahead.
+
+## Successive partitions
+
+`machine_faults.json` ran twice on 19 machines at 25,000 writes/s, with the same plan and no violation or lost write.
+
+| Store | `sale` writes on time | Partitions: failed writes, reads | Commits stop after the power loss |
+|---|---|---|---|
+| ecf0c9a | 94.0% | 318,000, 4,220 | 29 s |
+| f593005 | 98.4% | 184,000, 0 | 20 s |
+
+The first run showed that followers rejected hedged appends, and that the leader took each such rejection for lost entries. Its logs of the partitions went with the power loss. In the second, the remaining follower was 506 and 373 entries behind when the leader was cut off, and commits resumed 2.8 and 1.5 s after the elections began. With 12 s between partitions, a smaller table and two replicas, ecf0c9a had no failed write and at most 1.3 s of delay. The machines differed between runs.
+
+## The read ramp
+
+At 2383799, with 3 cores of load machine per cache node and no batch delay:
+
+| Reads/s per node, % within 50 ms | 4,000 | 6,000 | 8,000 | 16,000 | 34,000 |
+|---|---|---|---|---|---|
+| 20 nodes | 100 | 99.99 | 99.91 | 99.86 | 99.03 |
+| 80 nodes | 99.62 | 99.26 | 98.95 | 89.9 | 50.8 |
+
+The [current runs](../docs/benchmarks.md#read-rate-by-cluster-size) have half as many load cores, so that all three sizes could have the same proportions. They are worse at 20 nodes, where one of ten load machines had most of the late reads, and much better at 80.
+
+At 256 nodes and 6,000 reads/s each, a connection has 16 reads a second, and even a 20 ms delay saves only a quarter of the packets. The median rose from 5 to 25 ms at that step. The delay may cost more there than it gains. The next design to try is zones: each holds a copy of every slot, and a client reads from its own, which divides the connections by the copy count.
