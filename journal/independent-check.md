@@ -52,7 +52,7 @@ Mutants from `mutants/mutants.toml` were compiled into a copy of the jars and ru
   corrected rule still fails the three records in which the history defects above were found.
 - It was once loosened to pass. It assumes that the old history takes no commit once a promotion has ended. A replaced primary that keeps
   running acknowledged commits for another 0.72 s, which the checker put in the new history, and it reported 295
-  violations. Allowing the documented 1 s removed them all, and the runs below had that allowance. It made the
+  violations. Allowing the documented 1 s removed them all, and the runs at `2383799` and `91c013e` had that allowance. It made the
   check less strict, so it was withdrawn. The strict rule was right, and the product has been fixed.
 - It checked no condition once a table's versions had been raised, which every bulk write now does.
 - It aborted when `DB.TOKEN` was refused, which a gateway may do as for any read.
@@ -71,5 +71,9 @@ Mutants from `mutants/mutants.toml` were compiled into a copy of the jars and ru
 | `91c013e` | Built-in store | All | 185,899 | 11,669 | 4.44 s | 0 |
 | `91c013e` | PostgreSQL | All | 179,568 | 14,065 | 4.20 s | 0 |
 | `91c013e` | PostgreSQL | `promotion` | 7,115 | 584 | 0.17 s | 0 |
+| `50046b2` | Built-in store | All | 221,960 | 13,691 | 4.07 s | 0 |
+| `50046b2` | PostgreSQL | All | 208,410 | 15,855 | 4.36 s | 0 |
+| `50046b2` | PostgreSQL | `promotion` | 7,887 | 586 | 0.15 s | 0 |
 
-In Chromium, at `91c013e`, none of 72 attempts from three page origins read or changed a row.
+At `50046b2` all 27 checks of single requests passed, and in Chromium none of 72 attempts from three page origins read
+or changed a row.

@@ -47,7 +47,26 @@ was misread silently or caused a crash.
 | The delay that lets reads share packets took lease waits for congestion, and delayed hits on idle nodes. | `HotKeyTest` failed, and passed at the change's parent. | It also requires queued pings. |
 | An unpaired surrogate became `?` in the key of an HTTP batch read, an imported key or value, a `Codec.UTF_8` value and a request id. A batch read also replaced invalid bytes. | Bad input through HTTP, then a search for `getBytes` | All are refused. `HttpApiTest`, `ImportCommandTest`, `TextEncodingTest` |
 | In `commit` mode, `DEL` counted the keys named, so each of several callers was told that it had consumed a key. | Comparison with Redis | [Below](#counting-deleted-rows). `DeleteCountTest` |
+| The leader reported that a running follower had lost acknowledged entries, when one append had overtaken another. | The members' logs of the independent check | Only the reply to an empty call counts. |
+| Ratis rejected a hedged append that repeated a committed entry, and empty appends stepped back without end from a follower's snapshot. | Reading `RaftServerImpl.checkInconsistentAppendEntries` | The follower drops those entries, and a rejected empty call is followed by one with entries. |
+| Undecodable bytes in `--key-prefix` or `--uncached-prefix` were replaced silently. | A bad command line | Every text argument is checked. `UsageErrorTest` |
 | A truncated JSON file and a bad `--set`, `--cache-memory` or `--encoding` printed Java class names. | 73 variants of a configuration and a workload file, none of which was misread, and 18 bad command lines | `UsageErrorTest` |
+
+The scenarios on real processes caught each of four mutants tried: `fill_without_fence`,
+`write_raises_no_session_floor`, `no_deadline` and `heartbeat_ignores_missing_delete`.
+
+### Staleness while a node starts
+
+Once restarted nodes served each slot as soon as it was copied, the stalest read of a full-scale run rose from under
+300 ms to 1,748 ms. A slot that is copied before the writers reconnect lacks their deletes until its fences are copied
+again. In one simulated restart, with deletes lost for 500 ms and no near cache:
+
+| Reads of a starting node | Stalest read | First hit |
+|---|---|---|
+| With the usual floor | 342 ms | 128 ms |
+| None | 39 ms | 1,679 ms |
+| Only after the slot's second copy | 39 ms | 796 ms |
+| Hits only, with a floor of 250 ms | 83 ms | 128 ms |
 
 ### Counting deleted rows
 
@@ -70,6 +89,10 @@ was misread silently or caused a crash.
 
 ## Open
 
+- `scripts/check-limits` failed one of its 22 scenarios at `50046b2`. In `resp_unread_small_replies`, 1,000 flooding
+  connections put the gateway's client 250 ms behind, and the well-behaved connection got `OVERLOADED` too. Five
+  further runs of that scenario passed, as did five at `710d94c`, with worst latencies of 328 and 491 ms. The
+  suspected cause: the client starts 256 reads per event loop iteration, while each connection may have 8 waiting.
 - `OperationsIT` once found no reachable origin on a saturated machine, and this review put that down to CPU
   starvation. That was a wrong guess: replicas never learned a new member list, which has since been fixed.
   Other failures on a saturated machine deserve the same suspicion.
