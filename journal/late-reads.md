@@ -73,4 +73,13 @@ Variants side by side at full scale, in ms of event loop time per second and pro
 | Shenandoah and huge pages | 275 | 263, with twice the collector time | No |
 | A heap of 1.3 GiB instead of 0.6 | 275 | 271, with half the collector time | 0.9 GiB |
 
-A cache node's wake-up still costs about 100 µs with a flat profile. Half as many reads again raised the total from 19.9 to 20.5 cores, so wake-ups and writes set the cost, and reads hardly do.
+A cache node's wake-up still costs about 100 µs with a flat profile. Half as many reads again, in the next run, raised the total from 19.9 to 20.5 cores, so wake-ups and writes set the cost, and reads hardly do.
+
+## What is still late
+
+Of four consecutive runs at 8f76c21, only the last, at read scale 1.5, met every condition (docs/benchmarks.md). It also had the least steal.
+
+- Two missed read targets while the hypervisor took up to 9 and 12 cores.
+- One had a commit stall of 274 ms. The disk was fast, page faults rose from 1,000 to 45,000 a second, and the members' resident memory grew by 50 MiB. The likely cause is a collection that ran long, so that the heap passed its previous peak and touched fresh memory. Not tried: committing some 300 MiB beyond the collector's trigger in advance.
+
+The stall at the end of the invalidation throttle stayed under 100 ms in all four.
