@@ -14,12 +14,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class OperationScheduler {
   private static final int MIN_POLLING_OPERATION_COUNT = 16;
-  private static final int MIN_CHUNK_SIZE = 256;
-  private static final int MAX_CHUNK_SIZE = 2048;
-
-  /** A gateway's iteration visits every connection, so a long backlog needs larger chunks. */
-  private static final int CHUNKS_PER_BACKLOG = 8;
-
+  private static final int CHUNK_SIZE = 256;
   private static final int POLLS_PER_ROUND_TRIP = 4;
   private static final int MAX_POLL_INTERVAL_FACTOR = 3;
   private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
@@ -118,10 +113,8 @@ final class OperationScheduler {
   }
 
   private void startOperations() {
-    int chunkSize =
-        Math.max(MIN_CHUNK_SIZE, Math.min(MAX_CHUNK_SIZE, backlog.size() / CHUNKS_PER_BACKLOG));
-    coalescer.startBatch(Math.min(chunkSize, backlog.size()));
-    for (int count = 0; count < chunkSize && !backlog.isEmpty(); count++) {
+    coalescer.startBatch(Math.min(CHUNK_SIZE, backlog.size()));
+    for (int count = 0; count < CHUNK_SIZE && !backlog.isEmpty(); count++) {
       backlog.remove().start();
     }
     coalescer.endBatch();
