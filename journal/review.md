@@ -93,6 +93,8 @@ again. In one simulated restart, with deletes lost for 500 ms and no near cache:
   connections put the gateway's client 250 ms behind, and the well-behaved connection got `OVERLOADED` too. Five
   further runs of that scenario passed, as did five at `710d94c`, with worst latencies of 328 and 491 ms. The
   suspected cause: the client starts 256 reads per event loop iteration, while each connection may have 8 waiting.
+  Chunks of up to 2,048 (f6c8852) were reverted: on two cores neither version failed in six runs, and the worst latencies
+  were 833 ms before and 856 ms after.
 - `OperationsIT` once found no reachable origin on a saturated machine, and this review put that down to CPU
   starvation. That was a wrong guess: replicas never learned a new member list, which has since been fixed.
   Other failures on a saturated machine deserve the same suspicion.
