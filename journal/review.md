@@ -68,6 +68,9 @@ again. In one simulated restart, with deletes lost for 500 ms and no near cache:
 | Only after the slot's second copy | 39 ms | 796 ms |
 | Hits only, with a floor of 250 ms | 83 ms | 128 ms |
 
+The code keeps the first row. The last was never run on real processes, and in the three later runs at read scale 1 the stalest
+read of a restart phase was 299 ms. That this caused the 1,748 ms is inferred.
+
 ### Counting deleted rows
 
 | Option | Result |
