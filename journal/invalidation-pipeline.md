@@ -27,3 +27,7 @@ The scan ranged from 0.86 to 1.56 at 80 subscribers in other runs, so the gain i
 ## Known limit of the injected throttle
 
 A new primary learns the throttle's position from the relays that resume. If all relays restart during the same failover, the replayed minute is charged again, which is stricter than the fault's definition.
+
+## Smaller batches
+
+A relay's batches went from 4,096 to 512 records during the work on restart time. With 80 subscribers, `bench relay` then drained 0.74 to 0.95 million records a second, against 1.08 to 1.55 at 710d94c just before it on the same cores. The batch size is the suspected cause, and was not varied by itself.
