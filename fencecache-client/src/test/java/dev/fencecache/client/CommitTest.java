@@ -195,6 +195,20 @@ class CommitTest {
   }
 
   @Test
+  void resendsSmallBacklogAtOnceAfterFailover() {
+    cluster.getPrimary().process.kill();
+    cluster.advanceMillis(10);
+    var futures = Stream.generate(() -> client.commitValueAsync("a", VALUE)).limit(64).toList();
+    cluster.advanceMillis(1000);
+
+    cluster.primaryId = "primary-2";
+    cluster.network.runUntil(() -> !cluster.database.outbox.isEmpty(), Duration.ofSeconds(1));
+    cluster.advanceMillis(7);
+
+    assertThat(futures).allSatisfy(future -> assertThat(future).isCompleted());
+  }
+
+  @Test
   void refusesCommitsBeyondPendingByteLimitUntilOthersFinish() {
     byte[] largeValue = new byte[Limits.MAX_VALUE_BYTES];
     var futures =

@@ -68,6 +68,18 @@ class FencePollingTest {
   }
 
   @Test
+  void keepsPolledEntryAfterBacklogInWhichOtherSlotsWereDeclined() {
+    startBacklog(4000);
+    cluster.getOwner("a", 4).answersPolls = false;
+    cluster.advanceMillis(8000);
+
+    relay.maxPosition = Long.MAX_VALUE;
+    cluster.advanceMillis(6000);
+
+    assertThat(client.getAsync("a")).isCompleted();
+  }
+
+  @Test
   void doesNotPollWhenPollsWouldCostMoreThanItsReads() {
     startBacklog(1000);
 

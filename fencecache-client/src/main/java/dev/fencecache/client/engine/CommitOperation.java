@@ -31,6 +31,9 @@ final class CommitOperation extends Operation {
   /** Well within the time for which a database remembers a request id. */
   private static final long MAX_RESEND_AGE_NANOS = Duration.ofSeconds(30).toNanos();
 
+  /** This many waiting commits are resent without being spread. */
+  private static final int MAX_UNSPREAD_COMMIT_COUNT = 64;
+
   private static final int OVERHEAD_BYTES = 1024;
 
   /** The cost of a resend or a reply, in the unit of {@link BackgroundQueue}. */
@@ -146,10 +149,9 @@ final class CommitOperation extends Operation {
    * invalidations would otherwise delay reads in the whole cluster.
    */
   private long drawFailoverDelayNanos() {
+    int excessCount = engine.commitScheduler.getUnfinishedCount() - MAX_UNSPREAD_COMMIT_COUNT;
     long spreadNanos =
-        Math.min(
-            MAX_FAILOVER_SPREAD_NANOS,
-            FAILOVER_SPREAD_PER_COMMIT_NANOS * engine.commitScheduler.getUnfinishedCount());
+        Math.min(MAX_FAILOVER_SPREAD_NANOS, FAILOVER_SPREAD_PER_COMMIT_NANOS * excessCount);
     long maxDelayNanos = Math.min(spreadNanos, (getDeadlineNanos() - engine.clock.readNanos()) / 2);
     return MIN_FAILOVER_DELAY_NANOS
         + engine.context.getRandom().nextLong(Math.max(1, maxDelayNanos));

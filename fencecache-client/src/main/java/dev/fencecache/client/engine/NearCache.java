@@ -27,6 +27,11 @@ final class NearCache {
   private static final int BYTES_PER_FENCE_CELL = 2048;
   private static final int MAX_FENCE_CELL_COUNT = 16_384;
   private static final int EXTENSIONS_PER_REUSE = 4;
+  private static final int BUCKETS_PER_TASK = 4096;
+  private static final int BUCKETS_PER_UNIT_COST = 32;
+
+  /** A smaller cache does not reserve the poll table, which would leave it few entries. */
+  private static final long MIN_RESERVING_BYTES = 16L * NearStream.POLL_TABLE_BYTES;
 
   /** Beyond this lag the cache nodes, which also get the writers' deletes, are likely fresher. */
   private static final long MAX_STREAM_LAG_NANOS = Duration.ofMillis(125).toNanos();
@@ -57,8 +62,9 @@ final class NearCache {
         new NearFences(
             Integer.highestOneBit(
                 (int) Math.min(MAX_FENCE_CELL_COUNT, 1 + maxBytes / BYTES_PER_FENCE_CELL)));
-    long fenceBytes = fences.getByteCount();
-    table = new NearTable(maxBytes - fenceBytes);
+    long fixedBytes =
+        fences.getByteCount() + (maxBytes < MIN_RESERVING_BYTES ? 0 : NearStream.POLL_TABLE_BYTES);
+    table = new NearTable(maxBytes - fixedBytes);
     entries = table.index;
     prefetcher = new NearCachePrefetcher(entries);
     reuseNanos = settings.reuseDuration().toNanos();
@@ -68,7 +74,7 @@ final class NearCache {
         .getMetrics()
         .registerGauge(
             "near_cache_bytes",
-            () -> maxBytes == 0 ? 0 : (double) (fenceBytes + table.getUsedBytes()));
+            () -> maxBytes == 0 ? 0 : (double) (fixedBytes + table.getUsedBytes()));
   }
 
   /** Returns the key's answer if it is recent enough to be preferred to a cache node's. */
@@ -152,6 +158,20 @@ final class NearCache {
     stream = new NearStream(start.position());
   }
 
+  /**
+   * Continues the stream at {@code position} without the records before it, as if every key had
+   * been written there. Entries that polls have proven that far stay attached.
+   */
+  void skipRecords(NearStream skippingStream, long position) {
+    fenceFloor = Math.max(fenceFloor, position);
+    for (int index = 0; index < entries.getBucketCount(); index += BUCKETS_PER_TASK) {
+      int firstIndex = index;
+      backgroundQueue.addTask(
+          BUCKETS_PER_TASK / BUCKETS_PER_UNIT_COST, () -> detachEntries(firstIndex, position));
+    }
+    backgroundQueue.addTask(1, () -> skippingStream.advanceAllSlots(position));
+  }
+
   void endStream() {
     if (stream != null) {
       stream.end();
@@ -218,6 +238,20 @@ final class NearCache {
 
   void clear() {
     table.clear();
+  }
+
+  /** Detaches the entries of one task's buckets that are not proven through {@code position}. */
+  private void detachEntries(int firstIndex, long position) {
+    int endIndex = Math.min(entries.getBucketCount(), firstIndex + BUCKETS_PER_TASK);
+    for (int index = firstIndex; index < endIndex; index++) {
+      for (NearEntry entry = entries.getFirstInBucket(index);
+          entry != null;
+          entry = entry.nextInBucket) {
+        if (entry.computeValidThrough() < position) {
+          entry.detach();
+        }
+      }
+    }
   }
 
   private void enterHistory(long newHistoryId) {

@@ -2,6 +2,7 @@ package dev.fencecache.client.engine;
 
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.SlotSet;
@@ -9,6 +10,8 @@ import dev.fencecache.core.link.StreamListener;
 import dev.fencecache.core.link.StreamSubscriber;
 import dev.fencecache.core.runtime.Timer;
 import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -136,12 +139,19 @@ final class NearCacheFeed {
   /** Continues the stream where the polls have brought it, or else starts a new one. */
   private void resumeStream(ProbeWindow window) {
     NearStream stream = engine.nearCache.getStream();
-    long position = stream == null ? 0 : stream.findLowestPosition();
-    if (stream == null
-        || window.estimateLagNanos(position, engine.clock.readNanos()) > MAX_BACKLOG_NANOS) {
+    long nowNanos = engine.clock.readNanos();
+    OptionalLong position =
+        stream == null
+            ? OptionalLong.empty()
+            : IntStream.range(0, Key.SLOT_COUNT)
+                .mapToLong(stream::getPosition)
+                .filter(reached -> window.estimateLagNanos(reached, nowNanos) <= MAX_BACKLOG_NANOS)
+                .min();
+    if (stream == null || position.isEmpty()) {
       startStream(window);
     } else {
-      subscribe(new LogPosition(subscribedHistoryId, position), SlotSet.ALL);
+      engine.nearCache.skipRecords(stream, position.getAsLong());
+      subscribe(new LogPosition(subscribedHistoryId, position.getAsLong()), SlotSet.ALL);
     }
   }
 

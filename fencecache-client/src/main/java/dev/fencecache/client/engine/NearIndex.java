@@ -21,6 +21,10 @@ final class NearIndex {
     buckets = new NearEntry[bucketCount];
   }
 
+  int getBucketCount() {
+    return buckets.length;
+  }
+
   @Nullable NearEntry getFirstInBucket(int keyHashCode) {
     return (NearEntry) BUCKET.getVolatile(buckets, getBucketIndex(keyHashCode));
   }

@@ -1,7 +1,7 @@
 package dev.fencecache.client.engine;
 
 import dev.fencecache.core.data.Key;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,10 +13,13 @@ import org.jspecify.annotations.Nullable;
  * been detached.
  */
 final class NearStream {
-  private record SlotProgress(long position, long polledAtNanos) {}
+  /** The heap that a stream takes from its first poll until it ends. */
+  static final int POLL_TABLE_BYTES = 2 * Key.SLOT_COUNT * Long.BYTES;
 
-  private final AtomicReferenceArray<@Nullable SlotProgress> slots =
-      new AtomicReferenceArray<>(Key.SLOT_COUNT);
+  /** The position and send time of each slot's latest poll. */
+  private record PollTable(AtomicLongArray positions, AtomicLongArray sentAtNanos) {}
+
+  private volatile @Nullable PollTable polls;
   private volatile long commonPosition;
   private volatile long highestSlotPosition;
   private volatile boolean ended;
@@ -32,23 +35,16 @@ final class NearStream {
 
   long getPosition(int slot) {
     long position = commonPosition;
-    SlotProgress progress = position < highestSlotPosition ? slots.get(slot) : null;
-    return progress == null ? position : Math.max(position, progress.position());
-  }
-
-  /** Returns the highest position that every slot has reached. */
-  long findLowestPosition() {
-    long lowestPosition = Long.MAX_VALUE;
-    for (int slot = 0; slot < Key.SLOT_COUNT; slot++) {
-      lowestPosition = Math.min(lowestPosition, getPosition(slot));
-    }
-    return lowestPosition;
+    PollTable table = position < highestSlotPosition ? polls : null;
+    return table == null ? position : Math.max(position, table.positions().get(slot));
   }
 
   /** Returns whether the fences that a node had for the slot at {@code timeNanos} are applied. */
   boolean isPolledSince(int slot, long timeNanos) {
-    SlotProgress progress = slots.get(slot);
-    return progress != null && progress.polledAtNanos() - timeNanos > 0;
+    PollTable table = polls;
+    return table != null
+        && table.positions().get(slot) > 0
+        && table.sentAtNanos().get(slot) - timeNanos > 0;
   }
 
   boolean hasEnded() {
@@ -62,17 +58,25 @@ final class NearStream {
   }
 
   void advanceSlot(int slot, long position, long polledAtNanos) {
-    if (!ended) {
-      slots.setRelease(
-          slot, new SlotProgress(Math.max(getPosition(slot), position), polledAtNanos));
-      if (position > highestSlotPosition) {
-        highestSlotPosition = position;
-      }
+    if (ended) {
+      return;
+    }
+    PollTable table = polls;
+    if (table == null) {
+      table =
+          new PollTable(new AtomicLongArray(Key.SLOT_COUNT), new AtomicLongArray(Key.SLOT_COUNT));
+      polls = table;
+    }
+    table.sentAtNanos().setRelease(slot, polledAtNanos);
+    table.positions().setRelease(slot, Math.max(getPosition(slot), position));
+    if (position > highestSlotPosition) {
+      highestSlotPosition = position;
     }
   }
 
-  /** Freezes every position. */
+  /** Freezes every slot at the common position. Entries can refer to the stream long afterwards. */
   void end() {
     ended = true;
+    polls = null;
   }
 }

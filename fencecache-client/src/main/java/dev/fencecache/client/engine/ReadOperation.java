@@ -130,7 +130,7 @@ final class ReadOperation extends RoutedOperation {
   void deliverFailure(FenceCacheException error) {
     engine.counters.failedReads.increment();
     callback.onFailure(error);
-    releaseFollowers(null, null);
+    resumeFollowers();
   }
 
   boolean tryAddFollower(ReadOperation read) {
@@ -142,16 +142,19 @@ final class ReadOperation extends RoutedOperation {
     return true;
   }
 
-  /** Each follower checks {@code answer} for itself, or without one makes its own attempts. */
-  private void releaseFollowers(@Nullable Answer answer, @Nullable Peer cacheNode) {
-    while (followers instanceof ReadOperation follower) {
+  private @Nullable ReadOperation takeFollower() {
+    var follower = (ReadOperation) followers;
+    if (follower != null) {
       followers = follower.next;
       follower.next = null;
-      if (answer == null) {
-        follower.resume();
-      } else {
-        follower.offerAnswer(answer, cacheNode);
-      }
+    }
+    return follower;
+  }
+
+  /** Lets each follower make its own attempts. */
+  private void resumeFollowers() {
+    for (ReadOperation follower; (follower = takeFollower()) != null; ) {
+      follower.resume();
     }
   }
 
@@ -182,7 +185,9 @@ final class ReadOperation extends RoutedOperation {
    * @param cacheNode the node that had the answer, or null if it came from an origin
    */
   private void offerAnswer(Answer answer, @Nullable Peer cacheNode) {
-    releaseFollowers(answer, cacheNode);
+    for (ReadOperation follower; (follower = takeFollower()) != null; ) {
+      follower.offerAnswer(answer, cacheNode);
+    }
     if (isFinished()) {
       return;
     }
@@ -224,7 +229,7 @@ final class ReadOperation extends RoutedOperation {
     engine.counters.nearCacheHits.increment();
     engine.counters.nearCacheFallbacks.increment();
     callback.onAnswer(answer, ageNanos);
-    releaseFollowers(null, null);
+    resumeFollowers();
     return true;
   }
 
