@@ -30,4 +30,11 @@ A new primary learns the throttle's position from the relays that resume. If all
 
 ## Smaller batches
 
-A relay's batches went from 4,096 to 512 records during the work on restart time. With 80 subscribers, `bench relay` then drained 0.74 to 0.95 million records a second, against 1.08 to 1.55 at 710d94c just before it on the same cores. The batch size is the suspected cause, and was not varied by itself.
+A relay's batches went from 4,096 to 512 records during the work on restart time. With 80 subscribers, `bench relay` then drained 0.74 to 0.95 million records a second, against 1.08 to 1.55 at 710d94c just before it on the same cores.
+
+Varied by itself, alternately on four cores, the batch size explains most of that. First touches of heap memory explain much of the noise. Million records a second, as the median and range of six runs:
+
+| Batch | Default heap | Heap touched in advance |
+|---|---|---|
+| 512 | 1.08 (0.95-1.43) | 1.66 (1.33-2.13) |
+| **4,096**, restored | 1.45 (1.30-2.99) | 2.18 (2.07-2.47) |

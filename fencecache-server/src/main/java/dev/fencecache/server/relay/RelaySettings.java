@@ -15,7 +15,7 @@ import java.time.Duration;
 public record RelaySettings(
     Duration retention, long maxRetainedBytes, Duration batchInterval, int maxBatchRecordCount) {
   public static final RelaySettings DEFAULTS =
-      new RelaySettings(Duration.ofSeconds(75), 128L << 20, Duration.ofMillis(25), 512);
+      new RelaySettings(Duration.ofSeconds(75), 128L << 20, Duration.ofMillis(25), 4096);
 
   public RelaySettings {
     Limits.checkRange("max_retained_bytes", maxRetainedBytes, 1, Long.MAX_VALUE);
