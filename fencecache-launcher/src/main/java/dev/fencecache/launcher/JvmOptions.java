@@ -69,6 +69,8 @@ public final class JvmOptions {
                   "-XX:+UseZGC",
                   "-Xms128m",
                   "-Xmx" + config.storeHeap().byteCount(),
+                  // Returned memory would have to be faulted in again under load.
+                  "-XX:-ZUncommit",
                   "-XX:CICompilerCount=2");
           case GATEWAY ->
               List.of(

@@ -6,6 +6,7 @@ import dev.fencecache.store.instance.StoreInstance;
 import dev.fencecache.store.instance.StoreSettings;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.Optional;
 
 /** Divides the maximum heap of a store process between its rows and its buffers. */
 record HeapBudget(long heapBytes) {
@@ -13,6 +14,13 @@ record HeapBudget(long heapBytes) {
   private static final long MAX_BUFFER_BYTES = 1024 * MIB;
   private static final long COLLECTOR_HEADROOM_BYTES = 800 * MIB;
   private static final long MIN_HEADROOM_BYTES = 450 * MIB;
+
+  /** Covers what is allocated beyond the target while a collection runs long. */
+  private static final long OVERSHOOT_BYTES = 256 * MIB;
+
+  /** Keeps a small store from taking its whole target. */
+  private static final int MAX_PREFAULT_BYTES_PER_DATA_BYTE = 6;
+
   private static final Duration TARGET_UPDATE_INTERVAL = Duration.ofMillis(250);
 
   static HeapBudget ofThisProcess() {
@@ -47,13 +55,17 @@ record HeapBudget(long heapBytes) {
    */
   void startTracking(NodeContext context, StoreInstance instance, double reserveShare) {
     var virtualMachine = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    Optional<HeapPrefaulter> prefaulter =
+        HeapPrefaulter.findHeapFile(virtualMachine).map(HeapPrefaulter::new);
     context.scheduleRepeating(
         TARGET_UPDATE_INTERVAL.toNanos(),
         () -> {
+          long steadyBytes = instance.estimateSteadyBytes();
           long targetBytes =
-              computeTargetBytes(
-                  instance.estimateSteadyBytes(), instance.estimateMemoryBytes(), reserveShare);
+              computeTargetBytes(steadyBytes, instance.estimateMemoryBytes(), reserveShare);
           virtualMachine.setVMOption("SoftMaxHeapSize", Long.toString(targetBytes));
+          prefaulter.ifPresent(
+              heap -> heap.prefaultBytes(computePrefaultBytes(steadyBytes, targetBytes)));
         });
   }
 
@@ -65,5 +77,12 @@ record HeapBudget(long heapBytes) {
     long reservedBytes =
         (long) ((1 + reserveShare) * (double) steadyBytes) + COLLECTOR_HEADROOM_BYTES;
     return Math.min(heapBytes, Math.max(reservedBytes, totalBytes * 17 / 16 + MIN_HEADROOM_BYTES));
+  }
+
+  /** Returns how much of the heap should be resident before it is used. */
+  long computePrefaultBytes(long steadyBytes, long targetBytes) {
+    return Math.min(
+        Math.min(heapBytes, targetBytes + OVERSHOOT_BYTES),
+        MAX_PREFAULT_BYTES_PER_DATA_BYTE * steadyBytes);
   }
 }

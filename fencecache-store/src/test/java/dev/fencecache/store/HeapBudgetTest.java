@@ -16,6 +16,17 @@ class HeapBudgetTest {
   }
 
   @Test
+  void prefaultsBeyondTargetUpToMaximumHeap() {
+    assertThat(budget.computePrefaultBytes(4 * GIB, 6 * GIB)).isStrictlyBetween(6 * GIB, 7 * GIB);
+    assertThat(budget.computePrefaultBytes(6 * GIB, 8 * GIB)).isEqualTo(8 * GIB);
+  }
+
+  @Test
+  void prefaultsLittleForSmallStore() {
+    assertThat(budget.computePrefaultBytes(GIB / 100, GIB)).isLessThan(GIB / 10);
+  }
+
+  @Test
   void raisesTargetBeyondReserveUpToMaximumHeap() {
     assertThat(budget.computeTargetBytes(4 * GIB, 6 * GIB, 0.25))
         .isStrictlyBetween(6 * GIB, 7 * GIB);
