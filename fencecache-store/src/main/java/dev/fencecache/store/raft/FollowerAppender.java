@@ -80,7 +80,8 @@ final class FollowerAppender extends LogAppenderBase {
       AppendEntriesRequestProto request,
       Route route,
       CompletableFuture<byte[]> reply,
-      long nextIndex) {}
+      long nextIndex,
+      long acknowledgedIndexAtSend) {}
 
   private final PeerChannel channel;
   private final PeerChannel otherFollowerChannel;
@@ -100,8 +101,8 @@ final class FollowerAppender extends LogAppenderBase {
   /** Whether the last call succeeded. Until one does, calls are empty and do not overlap. */
   private boolean synchronizedWithFollower = true;
 
-  /** A follower reports that its snapshot is ahead only in reply to a call with entries. */
-  private boolean emptyCallRejected;
+  /** Unlike the match index of Ratis, this falls when the follower has lost entries. */
+  private long acknowledgedIndex = RaftLog.INVALID_LOG_INDEX;
 
   FollowerAppender(
       RaftServer.Division server,
@@ -250,7 +251,6 @@ final class FollowerAppender extends LogAppenderBase {
   private void abandonCalls() {
     calls.clear();
     synchronizedWithFollower = false;
-    emptyCallRejected = false;
   }
 
   /** Sends the next entries before {@code endIndex}, or a snapshot if they have been purged. */
@@ -272,9 +272,7 @@ final class FollowerAppender extends LogAppenderBase {
           route,
           nextIndex,
           previous,
-          synchronizedWithFollower || emptyCallRejected
-              ? readEntries(nextIndex, endIndex)
-              : List.of());
+          synchronizedWithFollower ? readEntries(nextIndex, endIndex) : List.of());
     }
   }
 
@@ -323,7 +321,7 @@ final class FollowerAppender extends LogAppenderBase {
     if (request.getSerializedSize() >= LARGE_REQUEST_BYTES) {
       announceAtNanos = clock.readNanos() + ANNOUNCEMENT_DELAY.toNanos();
     }
-    calls.addLast(new Call(request, route, reply, startIndex + entries.size()));
+    calls.addLast(new Call(request, route, reply, startIndex + entries.size(), acknowledgedIndex));
     stallLog.recordStage(StallLog.Stage.SENT, startIndex + entries.size() - 1);
     var _ = reply.whenComplete((payload, error) -> sendSignal());
   }
@@ -343,18 +341,26 @@ final class FollowerAppender extends LogAppenderBase {
           recordMatch(call.nextIndex - 1);
         }
       }
-      case INCONSISTENCY -> {
-        abandonCalls();
-        emptyCallRejected = call.request.getEntriesCount() == 0;
-        // The reply to a call with entries can predate the success of an earlier call.
-        if (emptyCallRejected && reply.getNextIndex() <= follower.getMatchIndex()) {
-          LOGGER.warn("{} lost acknowledged entries; refilling it", getFollowerId());
-          metrics.getCounter("raft_follower_refills_total").increment();
-        }
-        follower.setNextIndex(Math.min(reply.getNextIndex(), getRaftLog().getNextIndex()));
-      }
+      case INCONSISTENCY -> handleInconsistency(call, reply);
       default -> throw handleRejection(reply.getTerm(), reply.getResult());
     }
+  }
+
+  private void handleInconsistency(Call call, AppendEntriesReplyProto reply) {
+    abandonCalls();
+    // A follower that has purged the call's previous entry names that entry as its next one.
+    long nextIndex = Math.max(reply.getNextIndex(), reply.getFollowerCommit() + 1);
+    // A call can overtake an earlier one, so the reply can predate any later acknowledgement.
+    if (nextIndex <= call.acknowledgedIndexAtSend) {
+      LOGGER.warn(
+          "{} acknowledged entries through index={}, but now lacks index={}; refilling it",
+          getFollowerId(),
+          call.acknowledgedIndexAtSend,
+          nextIndex);
+      metrics.getCounter("raft_follower_refills_total").increment();
+      acknowledgedIndex = RaftLog.INVALID_LOG_INDEX;
+    }
+    getFollower().setNextIndex(Math.min(nextIndex, getRaftLog().getNextIndex()));
   }
 
   private void sendSnapshot(SnapshotInfo snapshot) throws IOException, InterruptedException {
@@ -382,6 +388,7 @@ final class FollowerAppender extends LogAppenderBase {
   private void recordMatch(long index) {
     stallLog.recordStage(StallLog.Stage.ACKNOWLEDGED, index);
     chain.recordMatch(channel.getPeerId(), index);
+    acknowledgedIndex = index;
     getFollower().updateMatchIndex(index);
     getFollower().updateNextIndex(index + 1);
     getLeaderState().onFollowerSuccessAppendEntries(getFollower());

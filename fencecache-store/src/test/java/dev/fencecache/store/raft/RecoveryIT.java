@@ -1,14 +1,23 @@
 package dev.fencecache.store.raft;
 
+import static dev.fencecache.store.Transactions.createPut;
+import static dev.fencecache.store.Transactions.createTransaction;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.store.disk.TestFiles;
+import dev.fencecache.store.state.LogEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,13 +72,82 @@ class RecoveryIT {
     Path backup = backUpMember(followerId);
     Receipt receipt = group.commitValue("key", "acknowledged");
     assertEveryMemberHas(receipt, "acknowledged");
-
+    long term = getTerm();
+    long acknowledgedIndex = getLeader().getLog().getLastCommittedIndex();
+    group.waitUntil(
+        () ->
+            Arrays.stream(getLeader().getInfo().getFollowerMatchIndices())
+                .allMatch(index -> index >= acknowledgedIndex));
     group.stopMember(followerId);
     FileUtils.deleteFully(group.getDirectory(followerId));
     Files.move(backup, group.getDirectory(followerId));
     group.startMember(followerId);
 
     assertEveryMemberHas(receipt, "acknowledged");
+    // A leader of a later term does not know what the follower had acknowledged.
+    assertThat(countRefills()).isBetween(getTerm() == term ? 1L : 0L, 1L);
+  }
+
+  @Test
+  void followerThatPurgedUnacknowledgedEntriesResumesWithoutReportOfLoss() {
+
+    group.waitUntil(
+        () -> {
+          String followerId = TestGroup.listOthers(group.waitForLeader()).getFirst();
+          RaftLog log = group.getRatis(followerId).getLog();
+          group.blockPeers(followerId, Set.copyOf(TestGroup.IDS));
+          long unacknowledgedIndex = log.getNextIndex();
+          // The follower receives these entries until the leader takes it for unreachable.
+          for (int count = 0; count < 8; count++) {
+            group.commitValue("padding", "x".repeat(TestGroup.MIN_LOG_BYTES / 2));
+          }
+          boolean purged =
+              TestGroup.pollCondition(
+                  () -> log.getStartIndex() > unacknowledgedIndex, OBSERVATION_PERIOD);
+          // The leader must abandon its calls before their replies arrive.
+          LockSupport.parkNanos(OBSERVATION_PERIOD.toNanos() / 2);
+          group.healNetwork();
+          assertEveryMemberHas(group.commitValue("key", "resumed"), "resumed");
+          return purged;
+        });
+
+    assertThat(countRefills()).isZero();
+  }
+
+  @Test
+  void truncationThatPowerLossUndidNeitherDamagesLogNorRestoresEntry() throws IOException {
+    assertEveryMemberHas(group.commitValue("key", "acknowledged"), "acknowledged");
+    String oldLeaderId = group.waitForLeader();
+    Path memberDirectory = group.getDirectory(oldLeaderId);
+    RaftLog log = group.getRatis(oldLeaderId).getLog();
+    long uncommittedIndex = log.getNextIndex();
+    group.isolateMember(oldLeaderId);
+    LogEntry entry =
+        LogEntry.encode(
+            1,
+            group.getState(oldLeaderId).historyId(),
+            0,
+            List.of(createTransaction(createPut("key", "uncommitted"))));
+    var _ = group.getRatis(oldLeaderId).submitEntry(entry);
+    group.waitUntil(() -> log.getFlushIndex() >= uncommittedIndex);
+    Path openSegment = TestFiles.findFile(memberDirectory, "log_inprogress_");
+    byte[] untruncatedBytes = Files.readAllBytes(openSegment);
+    group.waitUntil(() -> !group.findPrimaries().contains(oldLeaderId));
+    Receipt receipt = group.commitValue("other", "value");
+    group.healNetwork();
+    assertEveryMemberHas(receipt, "acknowledged");
+    group.stopAll();
+    String closedPrefix = openSegment.getFileName().toString().replace("inprogress_", "") + "-";
+    Path segment = TestFiles.findFile(memberDirectory, closedPrefix);
+    byte[] truncatedBytes = Files.readAllBytes(segment);
+    Files.write(segment, untruncatedBytes);
+    assertThat(segment).content(ISO_8859_1).contains("uncommitted");
+
+    group.startAll();
+
+    assertEveryMemberHas(group.commitValue("other", "value"), "acknowledged");
+    assertThat(memberDirectory.resolve("damaged")).doesNotExist();
+    assertThat(segment).hasBinaryContent(truncatedBytes);
   }
 
   @Test
@@ -129,6 +207,20 @@ class RecoveryIT {
               .allMatch(id -> group.getCount(id, "raft_snapshots_total") > 0);
         });
     return receipt;
+  }
+
+  private RatisMember getLeader() {
+    return group.getRatis(group.waitForLeader());
+  }
+
+  private long getTerm() {
+    return getLeader().getInfo().getCurrentTerm();
+  }
+
+  private long countRefills() {
+    return TestGroup.IDS.stream()
+        .mapToLong(id -> group.getCount(id, "raft_follower_refills_total"))
+        .sum();
   }
 
   private Path backUpMember(String id) throws IOException {
