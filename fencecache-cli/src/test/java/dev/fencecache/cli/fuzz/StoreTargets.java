@@ -9,6 +9,7 @@ import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.store.disk.DamagedDataException;
+import dev.fencecache.store.disk.IoMode;
 import dev.fencecache.store.disk.SnapshotFile;
 import dev.fencecache.store.state.LogEntry;
 import dev.fencecache.store.state.Snapshot;
@@ -91,7 +92,7 @@ final class StoreTargets {
     private final SnapshotFile file;
 
     SnapshotFileTarget(Path directory) {
-      file = new SnapshotFile(directory.resolve("snapshot-1-1"), 1, 1);
+      file = new SnapshotFile(directory.resolve("snapshot-1-1"), 1, 1, IoMode.BUFFERED);
     }
 
     @Override

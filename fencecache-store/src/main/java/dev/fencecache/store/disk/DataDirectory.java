@@ -2,6 +2,7 @@ package dev.fencecache.store.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,10 +34,12 @@ public final class DataDirectory implements Closeable {
 
   private final Path root;
   private final Path groupDirectory;
+  private final IoMode snapshotIoMode;
   private final FileChannel lockFile;
 
   /** Creates the directory if needed, and locks it. */
-  public DataDirectory(Path path) throws IOException {
+  public DataDirectory(Path path, IoMode snapshotIoMode) throws IOException {
+    this.snapshotIoMode = snapshotIoMode;
     root = path.toAbsolutePath().normalize();
     groupDirectory = Files.createDirectories(getRaftDirectory()).resolve(GROUP_ID.toString());
     lockFile =
@@ -60,12 +63,12 @@ public final class DataDirectory implements Closeable {
   }
 
   public SnapshotFile resolveSnapshot(long term, long index) {
-    return SnapshotFile.resolve(getSnapshotDirectory(), term, index);
+    return SnapshotFile.resolve(getSnapshotDirectory(), term, index, snapshotIoMode);
   }
 
   public Optional<SnapshotFile> findLatestSnapshot() throws IOException {
     return listFiles(getSnapshotDirectory()).stream()
-        .flatMap(path -> SnapshotFile.parsePath(path).stream())
+        .flatMap(path -> SnapshotFile.parsePath(path, snapshotIoMode).stream())
         .max(Comparator.comparingLong(SnapshotFile::index));
   }
 
@@ -126,7 +129,7 @@ public final class DataDirectory implements Closeable {
    */
   public void retireOtherSnapshots(SnapshotFile latest) throws IOException {
     for (Path path : listFiles(getSnapshotDirectory())) {
-      if (SnapshotFile.parsePath(path).isEmpty()) {
+      if (SnapshotFile.parsePath(path, snapshotIoMode).isEmpty()) {
         Files.delete(path);
       } else if (!path.equals(latest.path())) {
         Files.move(path, getRetiredSnapshotPath(), StandardCopyOption.ATOMIC_MOVE);
@@ -154,9 +157,17 @@ public final class DataDirectory implements Closeable {
     syncPath(getLogDirectory());
   }
 
-  /** Makes the name of a segment that starts at {@code index} durable, which Ratis does not. */
-  public void syncNewSegment(long index) throws IOException {
-    if (Files.exists(getLogDirectory().resolve("log_inprogress_" + index))) {
+  /**
+   * If the open segment starts at {@code index}, makes its name durable, which Ratis does not. Also
+   * extends it with a hole to {@code segmentBytes}: Ratis writes zeroes ahead of every entry that
+   * would lengthen the file. Must be called on the thread that writes the log.
+   */
+  public void prepareNewSegment(long index, long segmentBytes) throws IOException {
+    Path segment = getLogDirectory().resolve("log_inprogress_" + index);
+    if (Files.exists(segment)) {
+      try (var file = new RandomAccessFile(segment.toFile(), "rw")) {
+        file.setLength(Math.max(file.length(), segmentBytes));
+      }
       syncLogDirectory();
     }
   }

@@ -4,15 +4,10 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.store.state.Snapshot;
 import dev.fencecache.store.state.SnapshotLoader;
 import dev.fencecache.store.state.StoreState;
-import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -28,10 +23,8 @@ import org.jspecify.annotations.Nullable;
  * all blocks so far, so a missing or reordered frame is detected too. The first block is the file's
  * name, and the others are those of a {@link Snapshot}.
  */
-public record SnapshotFile(Path path, long term, long index) {
+public record SnapshotFile(Path path, long term, long index, IoMode ioMode) {
   private static final Pattern NAME_PATTERN = Pattern.compile("snapshot-(\\d{1,18})-(\\d{1,18})");
-
-  private static final int SYNC_INTERVAL_BYTES = 512 * 1024;
 
   /** Supplies the blocks of a {@link Snapshot}, and can pace or abort the writing. */
   public interface BlockSource {
@@ -39,54 +32,40 @@ public record SnapshotFile(Path path, long term, long index) {
     byte @Nullable [] readBlock(long writtenBytes) throws IOException, InterruptedException;
   }
 
-  static SnapshotFile resolve(Path directory, long term, long index) {
-    return new SnapshotFile(directory.resolve("snapshot-" + term + "-" + index), term, index);
+  static SnapshotFile resolve(Path directory, long term, long index, IoMode ioMode) {
+    return new SnapshotFile(
+        directory.resolve("snapshot-" + term + "-" + index), term, index, ioMode);
   }
 
-  static Optional<SnapshotFile> parsePath(Path path) {
+  static Optional<SnapshotFile> parsePath(Path path, IoMode ioMode) {
     Matcher matcher = NAME_PATTERN.matcher(path.getFileName().toString());
     return matcher.matches()
         ? Optional.of(
             new SnapshotFile(
-                path, Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2))))
+                path, Long.parseLong(matcher.group(1)), Long.parseLong(matcher.group(2)), ioMode))
         : Optional.empty();
   }
 
-  /**
-   * Writes this file's content to {@code temporaryPath}. It syncs often, because one large sync at
-   * the end would delay the log's syncs.
-   */
+  /** Durably writes this file's content to {@code temporaryPath}. */
   public void writeTo(Path temporaryPath, BlockSource source)
       throws IOException, InterruptedException {
-    try (FileChannel channel =
-        FileChannel.open(
-            temporaryPath,
-            StandardOpenOption.CREATE,
-            StandardOpenOption.TRUNCATE_EXISTING,
-            StandardOpenOption.WRITE)) {
+    try (var output = new AlignedFileWriter(temporaryPath, ioMode)) {
       var checksum = new CRC32C();
-      long syncedBytes = 0;
       for (byte[] block = encodeName();
           block != null;
-          block = source.readBlock(channel.position())) {
+          block = source.readBlock(output.getByteCount())) {
         checksum.update(block);
-        ByteBuffer trailer = encodeInt((int) checksum.getValue());
-        ByteBuffer[] frame = {encodeInt(block.length), ByteBuffer.wrap(block), trailer};
-        while (trailer.hasRemaining()) {
-          channel.write(frame);
-        }
-        if (channel.position() - syncedBytes >= SYNC_INTERVAL_BYTES) {
-          channel.force(false);
-          syncedBytes = channel.position();
-        }
+        output.writeInt(block.length);
+        output.writeBytes(block);
+        output.writeInt((int) checksum.getValue());
       }
-      channel.force(false);
+      output.finishFile();
     }
   }
 
   /** Loads the state, verifying every checksum and reporting the growing heap space. */
   public StoreState readState(LongConsumer memoryListener) throws IOException {
-    try (var input = new DataInputStream(Files.newInputStream(path))) {
+    try (var input = new AlignedFileReader(path, ioMode)) {
       var checksum = new CRC32C();
       if (!Arrays.equals(readBlock(input, checksum), encodeName())) {
         throw new DamagedDataException(path, "it was written under another name");
@@ -101,13 +80,12 @@ public record SnapshotFile(Path path, long term, long index) {
     }
   }
 
-  private byte[] readBlock(DataInputStream input, CRC32C checksum) throws IOException {
+  private byte[] readBlock(AlignedFileReader input, CRC32C checksum) throws IOException {
     int length = input.readInt();
     if (length <= 0 || length > Limits.MAX_TRANSACTION_BYTES) {
       throw new DamagedDataException(path, "block_bytes=" + length + " is out of range");
     }
-    byte[] block = new byte[length];
-    input.readFully(block);
+    byte[] block = input.readBytes(length);
     checksum.update(block);
     if (input.readInt() != (int) checksum.getValue()) {
       throw new DamagedDataException(path, "a block fails its checksum");
@@ -117,9 +95,5 @@ public record SnapshotFile(Path path, long term, long index) {
 
   private byte[] encodeName() {
     return path.getFileName().toString().getBytes(StandardCharsets.US_ASCII);
-  }
-
-  private static ByteBuffer encodeInt(int value) {
-    return ByteBuffer.allocate(Integer.BYTES).putInt(0, value);
   }
 }

@@ -42,8 +42,12 @@ final class LogCompactor {
   private static final Duration PURGE_TIMEOUT = Duration.ofSeconds(5);
 
   // Freeing gigabytes at once stalls every sync on the file system.
-  private static final long DELETE_STEP_BYTES = 16 * 1024 * 1024;
-  private static final Duration DELETE_INTERVAL = Duration.ofMillis(40);
+  private static final long DELETE_STEP_BYTES = 8 * 1024 * 1024;
+  private static final Duration MIN_DELETE_DELAY = Duration.ofMillis(20);
+  private static final Duration MAX_DELETE_DELAY = Duration.ofMillis(500);
+
+  /** Limits deletion to about 6% of the time of a disk that discards synchronously. */
+  private static final int DELETE_DELAY_PER_STEP_DURATION = 16;
 
   /** A snapshot keeps this pace even on a busy disk, which bounds the log's growth meanwhile. */
   private static final double MIN_SNAPSHOT_BYTES_PER_LOG_BYTE = 2.0 / 3;
@@ -170,7 +174,7 @@ final class LogCompactor {
       for (LogSegment segment : directory.listSegments()) {
         if (segment.endIndex() <= file.index()) {
           while (!snapshotDue && isNeededByFollower(segment, division.getInfo())) {
-            Thread.sleep(DELETE_INTERVAL);
+            Thread.sleep(MIN_DELETE_DELAY);
           }
           purgeSegment(segment, division.getRaftLog());
         }
@@ -191,10 +195,12 @@ final class LogCompactor {
    * Ratis deletes files on the thread that syncs commits. Holding the file open moves the slow
    * part, freeing its blocks, to this thread.
    */
-  private static void purgeSegment(LogSegment segment, RaftLog log)
+  private void purgeSegment(LogSegment segment, RaftLog log)
       throws IOException, InterruptedException {
+    long startedAtNanos;
     try (var _ = FileChannel.open(segment.path())) {
       log.purge(segment.endIndex()).get(PURGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      startedAtNanos = context.getClock().readNanos();
     } catch (NoSuchFileException | TimeoutException e) {
       // Installing a snapshot deletes the segments, and drops a pending purge without completing
       // it.
@@ -202,20 +208,31 @@ final class LogCompactor {
     } catch (ExecutionException e) {
       throw new IOException("cannot purge file=" + segment.path(), e);
     }
-    Thread.sleep(DELETE_INTERVAL);
+    waitAfterDeletion(startedAtNanos);
   }
 
-  private static void deleteGradually(Path file) throws IOException, InterruptedException {
+  private void deleteGradually(Path file) throws IOException, InterruptedException {
     if (Files.notExists(file)) {
       return;
     }
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       while (channel.size() > DELETE_STEP_BYTES) {
+        long startedAtNanos = context.getClock().readNanos();
         channel.truncate(channel.size() - DELETE_STEP_BYTES);
-        Thread.sleep(DELETE_INTERVAL);
+        waitAfterDeletion(startedAtNanos);
       }
     }
     Files.delete(file);
+  }
+
+  /** Backs off after a slow step, unless the next snapshot is waiting for the deletion to end. */
+  private void waitAfterDeletion(long startedAtNanos) throws InterruptedException {
+    long delayNanos =
+        snapshotDue
+            ? 0
+            : DELETE_DELAY_PER_STEP_DURATION * (context.getClock().readNanos() - startedAtNanos);
+    TimeUnit.NANOSECONDS.sleep(
+        Math.clamp(delayNanos, MIN_DELETE_DELAY.toNanos(), MAX_DELETE_DELAY.toNanos()));
   }
 
   /** While the log has entries to sync, the snapshot only keeps its minimum pace. */

@@ -42,6 +42,7 @@ final class MemberStateMachine extends BaseStateMachine {
   private final NodeContext context;
   private final GroupMember member;
   private final DataDirectory directory;
+  private final long segmentBytes;
   private final SnapshotStorage storage;
   private final LogCompactor compactor;
   private final BackgroundTasks tasks;
@@ -62,6 +63,7 @@ final class MemberStateMachine extends BaseStateMachine {
     this.context = context;
     this.member = member;
     this.directory = directory;
+    this.segmentBytes = settings.getSegmentBytes();
     this.storage = new SnapshotStorage(directory);
     this.compactor = new LogCompactor(context, settings, directory, storage, tasks, replayedBytes);
     this.tasks = tasks;
@@ -116,7 +118,7 @@ final class MemberStateMachine extends BaseStateMachine {
       for (long index = getDivision().getRaftLog().getFlushIndex() + 1;
           index <= lastIndex;
           index++) {
-        directory.syncNewSegment(index);
+        directory.prepareNewSegment(index, segmentBytes);
       }
       return CompletableFuture.completedFuture(null);
     } catch (IOException e) {

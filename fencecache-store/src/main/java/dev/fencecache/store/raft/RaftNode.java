@@ -10,6 +10,7 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
 import dev.fencecache.store.disk.DamagedDataException;
 import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.IoMode;
 import dev.fencecache.store.disk.RecoveryPlan;
 import dev.fencecache.store.group.GroupMember;
 import dev.fencecache.store.instance.StoreSettings;
@@ -70,7 +71,7 @@ public final class RaftNode implements AutoCloseable {
     this.context = context;
     this.settings = settings;
     try {
-      directory = new DataDirectory(settings.directory());
+      directory = new DataDirectory(settings.directory(), selectSnapshotIoMode(view));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -147,6 +148,13 @@ public final class RaftNode implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /** Members that share a host would fill its page cache with three copies of the data. */
+  private static IoMode selectSnapshotIoMode(ClusterView view) {
+    long hostCount =
+        view.getMembers(Role.PRIMARY_GROUP).stream().map(Member::host).distinct().count();
+    return hostCount == 1 ? IoMode.DIRECT : IoMode.BUFFERED;
   }
 
   private void startServing(RatisMember ratis) throws IOException {

@@ -43,6 +43,10 @@ public record RaftSettings(
         24 * MIB);
   }
 
+  long getSegmentBytes() {
+    return Math.min(16 * MIB, minLogBytes / 4);
+  }
+
   Duration getCallTimeout() {
     return failureTimeout.multipliedBy(8);
   }

@@ -50,13 +50,12 @@ final class RatisProperties {
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(maxEntryBytes));
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf(maxEntryBytes + 1024));
     Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(MIB));
-    long segmentBytes = Math.min(16L * MIB, settings.minLogBytes() / 4);
-    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(segmentBytes));
+    Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(settings.getSegmentBytes()));
     Log.setSegmentCacheNumMax(properties, 1);
     Log.setPurgeGap(properties, 1);
     RaftServerConfigKeys.Write.setByteLimit(
         properties, SizeInBytes.valueOf(RecoveryPlan.MAX_UNCOMMITTED_BYTES));
-    // Ratis preallocates by writing zeroes, which would double the bytes written to the disk.
+    // Ratis preallocates by writing zeroes, until DataDirectory has extended the new segment.
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf(64 * 1024));
     // Commit records would double the syncs. The start-up gate replaces the check that needs them.
     Log.setLogMetadataEnabled(properties, false);

@@ -85,8 +85,23 @@ class DataDirectoryTest {
     assertThat(segment).hasBinaryContent(expectedBytes);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 1_000_000})
+  void extendsNewSegmentWithoutChangingItsEntries(int segmentBytes) throws IOException {
+    Path segment = TestFiles.findFile(root, "log_inprogress_6");
+    byte[] original = Files.readAllBytes(segment);
+
+    try (var directory = new DataDirectory(root, IoMode.BUFFERED)) {
+      directory.prepareNewSegment(6, segmentBytes);
+    }
+
+    assertThat(recoverState().getPosition()).isEqualTo(4);
+    assertThat(segment)
+        .hasBinaryContent(Arrays.copyOf(original, Math.max(original.length, segmentBytes)));
+  }
+
   private StoreState recoverState() throws IOException {
-    try (var directory = new DataDirectory(root)) {
+    try (var directory = new DataDirectory(root, IoMode.DIRECT)) {
       StoreState state = directory.planRecovery(0).loadState(byteCount -> {});
       directory.deleteTemporaryFiles();
       return state;

@@ -8,6 +8,7 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.store.RecordingCallback;
+import dev.fencecache.store.disk.TestFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -28,12 +29,15 @@ class SegmentSyncIT {
 
   @Test
   void syncsNameOfEachSegmentBeforeItsEntries() throws IOException {
-    List<Path> syncedPaths = recordSyncs();
+    List<Path> syncedPaths;
+    try (var group = new TestGroup(directory)) {
+      syncedPaths = recordSyncs(() -> startAndCommitBurst(group));
+    }
 
     var createdSegments = new HashSet<Path>();
     var segmentsWithUnsyncedName = new HashSet<Path>();
     for (Path path : syncedPaths) {
-      if (!path.getFileName().toString().startsWith("log_inprogress_")) {
+      if (!isOpenSegment(path)) {
         segmentsWithUnsyncedName.removeIf(segment -> segment.getParent().equals(path));
       } else if (createdSegments.add(path)) {
         // The first sync of a segment covers only its header.
@@ -45,25 +49,60 @@ class SegmentSyncIT {
     assertThat(createdSegments).hasSizeGreaterThanOrEqualTo(2 * ENTRY_COUNT - 2);
   }
 
+  @Test
+  void restartedMemberSyncsNameOfOpenSegmentBeforeNewEntries() throws IOException {
+    try (var group = new TestGroup(directory)) {
+      group.startAll();
+      String followerId = TestGroup.listOthers(group.waitForLeader()).getFirst();
+      group.readAt(followerId, group.commitValue("key", "old").position(), "key");
+      group.stopMember(followerId);
+      Path segment = TestFiles.findFile(group.getDirectory(followerId), "log_inprogress_");
+      Path logDirectory = segment.getParent();
+
+      List<Path> syncedPaths =
+          recordSyncs(
+              () -> {
+                group.startMember(followerId);
+                group.readAt(followerId, group.commitValue("key", "new").position(), "key");
+              });
+
+      // The first sync covers the entries of the previous process.
+      assertThat(syncedPaths)
+          .filteredOn(
+              path ->
+                  path.equals(logDirectory)
+                      || (path.startsWith(logDirectory) && isOpenSegment(path)))
+          .startsWith(segment, logDirectory)
+          .hasSizeGreaterThan(2);
+    }
+  }
+
   /** Commits a burst of entries that each fill a segment, so that whole segments are queued. */
-  private List<Path> recordSyncs() throws IOException {
+  private static void startAndCommitBurst(TestGroup group) {
     List<Transaction> transactions =
         Stream.generate(
                 () -> createTransaction(createPut("key", "x".repeat(Limits.MAX_VALUE_BYTES))))
             .limit(ENTRY_COUNT)
             .toList();
+    group.startAll();
+    group.<Receipt>startCall(
+        group.waitForLeader(),
+        (database, _) ->
+            transactions.forEach(
+                transaction -> database.commit(transaction, new RecordingCallback<>())));
+    transactions.forEach(group::commitTransaction);
+  }
+
+  private static boolean isOpenSegment(Path path) {
+    return path.getFileName().toString().startsWith("log_inprogress_");
+  }
+
+  private List<Path> recordSyncs(Runnable action) throws IOException {
     Path recordingFile = directory.resolve("syncs.jfr");
-    try (var recording = new Recording();
-        var group = new TestGroup(directory)) {
+    try (var recording = new Recording()) {
       recording.enable("jdk.FileForce").withoutThreshold().withoutStackTrace();
       recording.start();
-      group.startAll();
-      group.<Receipt>startCall(
-          group.waitForLeader(),
-          (database, _) ->
-              transactions.forEach(
-                  transaction -> database.commit(transaction, new RecordingCallback<>())));
-      transactions.forEach(group::commitTransaction);
+      action.run();
       recording.dump(recordingFile);
     }
     return RecordingFile.readAllEvents(recordingFile).stream()
