@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** The fencecache Java client. */
 final class FenceCacheRowClient implements RowClient<ReadResult> {
   /** What the near cache charges per entry beyond its key and value, with its tables. */
-  private static final int NEAR_ENTRY_OVERHEAD_BYTES = 160;
+  private static final int NEAR_ENTRY_OVERHEAD_BYTES = 195;
 
   private final FenceCacheClient reader;
   private final FenceCacheClient writer;

@@ -283,7 +283,7 @@ final class NearCache {
       return;
     }
     fences.raiseFence(keyHash, position);
-    for (NearEntry entry = entries.getFirstInBucket((int) keyHash);
+    for (NearEntry entry = entries.findFirstCandidate((int) keyHash);
         entry != null;
         entry = entry.nextInBucket) {
       if (entry.keyHashCode == (int) keyHash

@@ -35,10 +35,10 @@ final class NearEntry {
   private byte refreshCredit;
 
   // The answer's fields are inlined to save a cache miss per hit.
-  private final byte[] keyBytes;
+  final byte[] keyBytes;
   private final short slot;
   private final long historyId;
-  private final byte @Nullable [] value;
+  final byte @Nullable [] value;
   private final long version;
   private final long validFrom;
   private volatile long validThrough;
@@ -98,6 +98,10 @@ final class NearEntry {
 
   /** Loads the start of the value into the processor's cache; the result is arbitrary. */
   int loadValueStart() {
+    return loadStart(value);
+  }
+
+  static int loadStart(byte @Nullable [] value) {
     int sum = 0;
     if (value != null) {
       for (int index = 0;

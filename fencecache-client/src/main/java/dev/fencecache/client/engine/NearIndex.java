@@ -9,37 +9,72 @@ import org.jspecify.annotations.Nullable;
  * A chained hash table of near entries. Only the event loop changes it. Any thread may search it,
  * which takes no lock and writes nothing; journal/near-cache.md compares it with Caffeine.
  *
+ * <p>A search mostly waits for memory. So a bucket also has a tag that rules out most absent keys,
+ * and the arrays of its first entry, which can then be loaded in parallel with that entry. A search
+ * that overlaps a change can miss an entry, but never finds a wrong one.
+ *
  * <p>It has no mutable field, whose writes would remove it from the readers' CPU caches.
  */
 final class NearIndex {
-  private static final VarHandle BUCKET = MethodHandles.arrayElementVarHandle(NearEntry[].class);
+  private static final VarHandle REFERENCE = MethodHandles.arrayElementVarHandle(Object[].class);
 
-  private final @Nullable NearEntry[] buckets;
+  // The references of a bucket.
+  private static final int FIRST_KEY = 1;
+  private static final int FIRST_VALUE = 2;
+  private static final int REFERENCES_PER_BUCKET = 3;
+
+  // A tag is the fingerprint of the first entry, and this bit if there are further entries.
+  private static final int CHAINED = 1;
+
+  private final @Nullable Object[] references;
+  private final byte[] tags;
 
   /** {@code bucketCount} must be a power of two. */
   NearIndex(int bucketCount) {
-    buckets = new NearEntry[bucketCount];
+    references = new Object[bucketCount * REFERENCES_PER_BUCKET];
+    tags = new byte[bucketCount];
   }
 
   int getBucketCount() {
-    return buckets.length;
+    return tags.length;
+  }
+
+  long getByteCount() {
+    return (long) Integer.BYTES * references.length + tags.length;
   }
 
   @Nullable NearEntry getFirstInBucket(int keyHashCode) {
-    return (NearEntry) BUCKET.getVolatile(buckets, getBucketIndex(keyHashCode));
+    return (NearEntry) REFERENCE.getAcquire(references, getOffset(keyHashCode));
+  }
+
+  /** Like {@link #getFirstInBucket}, but usually null if no entry has {@code keyHashCode}. */
+  @Nullable NearEntry findFirstCandidate(int keyHashCode) {
+    Object first = REFERENCE.getAcquire(references, getOffset(keyHashCode));
+    int tag = tags[getBucketIndex(keyHashCode)];
+    return (tag & CHAINED) != 0 || tag == computeFingerprint(keyHashCode)
+        ? (NearEntry) first
+        : null;
   }
 
   /** Loads the key's entry with its arrays into the processor's cache; the result is arbitrary. */
   int prefetchEntry(Key key) {
-    NearEntry entry = getFirstInBucket(key.hashCode());
-    while (entry != null && entry.keyHashCode != key.hashCode()) {
-      entry = entry.nextInBucket;
+    int offset = getOffset(key.hashCode());
+    Object keyBytes = references[offset + FIRST_KEY];
+    Object value = references[offset + FIRST_VALUE];
+    NearEntry entry = findFirstCandidate(key.hashCode());
+    if ((tags[getBucketIndex(key.hashCode())] & ~CHAINED) != computeFingerprint(key.hashCode())) {
+      while (entry != null && entry.keyHashCode != key.hashCode()) {
+        entry = entry.nextInBucket;
+      }
+      return entry == null ? 0 : entry.loadArrayHeaders() + entry.loadValueStart();
     }
-    return entry == null ? 0 : entry.loadArrayHeaders() + entry.loadValueStart();
+    return (entry == null ? 0 : entry.loadFields())
+        + (keyBytes == null ? 0 : ((byte[]) keyBytes).length)
+        + NearEntry.loadStart((byte[]) value);
   }
 
   @Nullable NearEntry findEntry(Key key) {
-    NearEntry entry = getFirstInBucket(key.hashCode());
+    NearEntry entry = findFirstCandidate(key.hashCode());
     while (entry != null && !entry.hasKey(key)) {
       entry = entry.nextInBucket;
     }
@@ -69,13 +104,34 @@ final class NearIndex {
       predecessor = entry;
     }
     if (predecessor == null) {
-      BUCKET.setVolatile(buckets, getBucketIndex(keyHashCode), newTarget);
+      REFERENCE.setRelease(references, getOffset(keyHashCode), newTarget);
     } else {
       predecessor.nextInBucket = newTarget;
     }
+    updateHints(keyHashCode);
+  }
+
+  private void updateHints(int keyHashCode) {
+    NearEntry first = getFirstInBucket(keyHashCode);
+    references[getOffset(keyHashCode) + FIRST_KEY] = first == null ? null : first.keyBytes;
+    references[getOffset(keyHashCode) + FIRST_VALUE] = first == null ? null : first.value;
+    tags[getBucketIndex(keyHashCode)] =
+        (byte)
+            (first == null
+                ? 0
+                : computeFingerprint(first.keyHashCode)
+                    | (first.nextInBucket == null ? 0 : CHAINED));
+  }
+
+  private static int computeFingerprint(int keyHashCode) {
+    return (keyHashCode >> (Integer.SIZE - Byte.SIZE)) & ~CHAINED;
+  }
+
+  private int getOffset(int keyHashCode) {
+    return getBucketIndex(keyHashCode) * REFERENCES_PER_BUCKET;
   }
 
   private int getBucketIndex(int keyHashCode) {
-    return keyHashCode & (buckets.length - 1);
+    return keyHashCode & (tags.length - 1);
   }
 }

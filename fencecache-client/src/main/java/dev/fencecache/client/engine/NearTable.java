@@ -1,5 +1,6 @@
 package dev.fencecache.client.engine;
 
+import dev.fencecache.client.engine.AdmissionSampler.Sample;
 import dev.fencecache.core.data.Key;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,6 +18,7 @@ final class NearTable {
 
   private static final int BYTES_PER_BUCKET = 256;
   private static final int HISTORY_CELLS_PER_BUCKET = 2;
+  private static final int BUCKETS_PER_SAMPLE_CELL = 128;
   private static final int MIN_ENTRY_COUNT = 8;
   private static final int CANDIDATE_COUNT = 16;
   private static final int MAX_RETAINED_VICTIM_COUNT = 64;
@@ -28,9 +30,13 @@ final class NearTable {
   /** Among entries of similar value, the newer one is preferred. */
   private static final float NEW_KEY_BIAS = 1.25f;
 
+  /** A key with this multiple of a victim's priority is always admitted. */
+  private static final float DECISIVE_PRIORITY_RATIO = 2;
+
   final NearIndex index;
 
   private final FrequencyHistory history;
+  private final AdmissionSampler sampler;
   private final List<NearEntry> evictionList = new ArrayList<>();
   private final long maxBytes;
 
@@ -46,7 +52,8 @@ final class NearTable {
     this.maxBytes = maxBytes;
     index = new NearIndex(bucketCount);
     history = new FrequencyHistory(bucketCount * HISTORY_CELLS_PER_BUCKET);
-    usedBytes = (long) Integer.BYTES * bucketCount + history.getByteCount();
+    sampler = new AdmissionSampler(Math.max(1, bucketCount / BUCKETS_PER_SAMPLE_CELL));
+    usedBytes = index.getByteCount() + sampler.getByteCount() + history.getByteCount();
   }
 
   long getUsedBytes() {
@@ -68,15 +75,29 @@ final class NearTable {
       return NOT_ADMITTED;
     }
     float pastFrequency = history.takeFrequency(key.hashCode());
+    sampler.recordMiss(key.hashCode(), byteCount);
     boolean readBefore = pastFrequency > 0;
     float frequency = readBefore ? pastFrequency + 1 : FIRST_READ_FREQUENCY;
+    float priority = frequency / byteCount;
+    // Null until a victim has about the key's priority.
+    Sample sample = null;
     while (usedBytes + byteCount > maxBytes && !evictionList.isEmpty()) {
       int victimIndex = selectVictim(readBefore);
-      if (!readBefore && priorities[victimIndex] > NEW_KEY_BIAS * frequency / byteCount) {
+      if (!readBefore && priorities[victimIndex] > NEW_KEY_BIAS * priority) {
         history.putFrequency(key.hashCode(), frequency);
         return NOT_ADMITTED;
       }
-      evictUnlessRead(victimIndex);
+      if (sample == null && priorities[victimIndex] * DECISIVE_PRIORITY_RATIO > priority) {
+        sample = sampler.takeSample();
+        if (!sampler.isAdmitted(sample)) {
+          history.putFrequency(key.hashCode(), frequency);
+          sampler.addKey(key.hashCode(), sample);
+          return NOT_ADMITTED;
+        }
+      }
+      if (tryEvict(victimIndex, sample == null ? Sample.NONE : sample) && sample != null) {
+        sample = Sample.NONE;
+      }
     }
     return frequency;
   }
@@ -103,7 +124,7 @@ final class NearTable {
     retireEntry(previous);
     index.replaceEntry(previous, entry);
     while (usedBytes > maxBytes && !evictionList.isEmpty()) {
-      evictUnlessRead(selectVictim(/* decay= */ false));
+      tryEvict(selectVictim(/* decay= */ false), Sample.NONE);
     }
   }
 
@@ -139,8 +160,8 @@ final class NearTable {
     return victimIndex;
   }
 
-  /** Evicts the entry, or raises its priority if that omitted some reads. */
-  private void evictUnlessRead(int evictionIndex) {
+  /** Evicts the entry, or raises its priority and returns false if that omitted some reads. */
+  private boolean tryEvict(int evictionIndex, Sample sample) {
     NearEntry entry = evictionList.get(evictionIndex);
     int readCount = entry.takeReadCount();
     priorities[evictionIndex] += (float) readCount / entry.byteCount;
@@ -148,7 +169,10 @@ final class NearTable {
     if (readCount == 0 || ++retainedVictimCount == MAX_RETAINED_VICTIM_COUNT) {
       retainedVictimCount = 0;
       removeEntry(entry);
+      sampler.addKey(entry.keyHashCode, sample);
+      return true;
     }
+    return false;
   }
 
   private void unlinkEntry(NearEntry entry) {
