@@ -8,6 +8,9 @@ import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
 import java.lang.invoke.MethodHandles;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.locks.StampedLock;
 
 /**
  * Loads the classes that only failures need. Loading one later stalls the event loop, and can make
@@ -34,24 +37,10 @@ final class FailurePaths {
           SubmissionQueue.class,
           UnavailableException.class);
 
-  /** Mostly those that the JDK loads when threads first contend for a session or a counter. */
-  private static final List<String> JDK_CLASS_NAMES =
-      List.of(
-          "java.util.IdentityHashMap$KeyIterator",
-          "java.util.concurrent.atomic.Striped64$Cell",
-          "java.util.concurrent.locks.StampedLock$ReaderNode",
-          "java.util.concurrent.locks.StampedLock$WriterNode");
-
   private FailurePaths() {}
 
   static void initializeClasses() {
-    for (String name : JDK_CLASS_NAMES) {
-      try {
-        Class.forName(name);
-      } catch (ClassNotFoundException e) {
-        // This JDK lacks the class, and so never loads it.
-      }
-    }
+    runContentionPaths();
     for (Class<?> host : NEST_HOSTS) {
       for (Class<?> member : host.getNestMembers()) {
         try {
@@ -60,6 +49,34 @@ final class FailurePaths {
           throw new IllegalStateException("class=" + member.getName() + " is not accessible", e);
         }
       }
+    }
+  }
+
+  /** The JDK loads classes when threads first contend for a session's lock or for a counter. */
+  private static void runContentionPaths() {
+    var lock = new StampedLock();
+    long stamp = lock.writeLock();
+    try {
+      // The lock is not reentrant, so both calls queue and time out.
+      lock.tryReadLock(1, TimeUnit.NANOSECONDS);
+      lock.tryWriteLock(1, TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+    new ContendedCounter().accumulator.accumulate(2);
+  }
+
+  /** Makes an update conflict with a nested one. A {@code LongAdder} resolves conflicts alike. */
+  private static final class ContendedCounter {
+    private final LongAccumulator accumulator = new LongAccumulator(this::addAmount, 0);
+
+    private long addAmount(long count, long amount) {
+      if (amount > 1) {
+        accumulator.accumulate(1);
+      }
+      return count + amount;
     }
   }
 }
