@@ -68,8 +68,12 @@ again. In one simulated restart, with deletes lost for 500 ms and no near cache:
 | Only after the slot's second copy | 39 ms | 796 ms |
 | Hits only, with a floor of 250 ms | 83 ms | 128 ms |
 
-The code keeps the first row. The last was never run on real processes, and in the three later runs at read scale 1 the stalest
-read of a restart phase was 299 ms. That this caused the 1,748 ms is inferred.
+The code has the last row. A node that lacks the key or misses that floor refuses at once, and the client asks the other
+copy. The first version ended this with the refill, but a small refill ends before its fences are copied again, so it now
+also covers the first 2 s of the connection. `StartingNodeTest` reads outdated values without it.
+
+That this caused the 1,748 ms is inferred: in three further runs with the first row, the stalest read of a restart phase
+was 299 ms.
 
 ### Counting deleted rows
 

@@ -6,6 +6,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -75,12 +76,32 @@ class SlowStartTest {
   }
 
   @Test
+  void asksOnlyForHitsWhileTheNodeMayLackDeletes() {
+    servedSlots = SlotSet.ALL;
+    cluster.advanceMillis(300);
+    assertThat(receiveRead().hitOnly()).isTrue();
+
+    restarted.replyFilter = reply -> reply;
+    cluster.advanceMillis(300);
+    assertThat(receiveRead().hitOnly()).isTrue();
+
+    cluster.advanceMillis(2000);
+    assertThat(receiveRead().hitOnly()).isFalse();
+  }
+
+  @Test
   void findsTheOnlyRestartedNodeBeforeItsUsualBackoffEnds() {
     restarted.process.kill();
     var successor = new FakeNode(cluster, restarted.process.getNodeId());
     cluster.advanceMillis(200);
 
     assertThat(successor.listReceived(ControlMessage.Ping.class)).isNotEmpty();
+  }
+
+  private CacheMessage.Get receiveRead() {
+    assertThat(countReceivedReads(32)).isPositive();
+    List<CacheMessage.Get> reads = restarted.listReceived(CacheMessage.Get.class);
+    return reads.get(reads.size() - 1);
   }
 
   private int countReceivedReads(int readCount) {

@@ -81,6 +81,11 @@ final class Peer implements ConnectionHandler {
     return isResponsive() && !health.isInSlowStart();
   }
 
+  /** Returns whether the peer started so recently that some writers may not have reconnected. */
+  boolean mayLackDeletes() {
+    return health.mayLackDeletes();
+  }
+
   /** Returns whether a recently started peer gets this read of a slot that prefers it. */
   boolean tryAdmitSlowStartRead(int slot) {
     return isConnected() && health.tryAdmitSlowStartRead(slot);

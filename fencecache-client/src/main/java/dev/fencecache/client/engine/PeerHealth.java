@@ -23,6 +23,9 @@ final class PeerHealth extends DeadlineQueue.Entry {
   /** A starting node gets a few reads despite pings this slow, since each can be hedged. */
   private static final long MAX_STARTING_LATENCY_NANOS = Duration.ofMillis(10).toNanos();
 
+  /** By this time after its start, a node has fences for the deletes that could not reach it. */
+  private static final long DELETE_REPAIR_NANOS = Duration.ofSeconds(2).toNanos();
+
   private enum State {
     HEALTHY,
     /** A call was slow, and a ping is in flight. */
@@ -64,6 +67,10 @@ final class PeerHealth extends DeadlineQueue.Entry {
 
   boolean hasLastingSuspicion() {
     return starting || (isSuspected() && readNanos() - suspectedAtNanos > LASTING_SUSPICION_NANOS);
+  }
+
+  boolean mayLackDeletes() {
+    return starting || (isInSlowStart() && readNanos() - reconnectedAtNanos < DELETE_REPAIR_NANOS);
   }
 
   boolean isInSlowStart() {
@@ -151,7 +158,8 @@ final class PeerHealth extends DeadlineQueue.Entry {
           slowStart.admitCopiedSlots(progress.servedSlots());
         }
         // The first slots are copied soon after the node starts to listen.
-        long delayNanos = Math.max(MIN_PING_INTERVAL_NANOS, (pongAtNanos - reconnectedAtNanos) / 4);
+        long delayNanos =
+            Math.max(MIN_PING_INTERVAL_NANOS, (pongAtNanos - reconnectedAtNanos) / 16);
         deadlines.schedule(
             PeerHealth.this, pongAtNanos + Math.min(MAX_PING_INTERVAL_NANOS, delayNanos));
       } else if (!slow) {

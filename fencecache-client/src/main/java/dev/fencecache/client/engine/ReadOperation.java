@@ -277,8 +277,9 @@ final class ReadOperation extends RoutedOperation {
     @Override
     Message createRequest() {
       int maxValueBytes = large ? Limits.MAX_VALUE_BYTES : LargeValueLink.MAX_SMALL_VALUE_BYTES;
-      return new CacheMessage.Get(
-          callId, key, floor.historyId(), floor.position(), maxValueBytes, /* hitOnly= */ false);
+      boolean hitOnly = isWarmUpRead(peer);
+      long position = hitOnly ? Math.max(floor.position(), findWarmUpFloor()) : floor.position();
+      return new CacheMessage.Get(callId, key, floor.historyId(), position, maxValueBytes, hitOnly);
     }
 
     @Override

@@ -12,6 +12,8 @@ abstract class RoutedOperation extends Operation {
   /** After this long and two nodes, an origin is asked, so that a refusal still comes promptly. */
   private static final long MAX_CACHE_TIER_NANOS = Duration.ofMillis(100).toNanos();
 
+  private static final long MAX_WARM_UP_LAG_NANOS = Duration.ofMillis(250).toNanos();
+
   final Key key;
 
   // Bit i is set once the node at rank i of the preference list has been asked.
@@ -37,6 +39,20 @@ abstract class RoutedOperation extends Operation {
     return cacheNode;
   }
 
+  /** Returns whether {@code peer} may lack deletes, and an untried copy could answer instead. */
+  final boolean isWarmUpRead(Peer peer) {
+    return peer.mayLackDeletes() && hasUntriedCopy();
+  }
+
+  /** Returns the recent position through which a warm-up read's answer must be proven. */
+  final long findWarmUpFloor() {
+    ProbeWindow window = engine.prober.getWindow();
+    long floor =
+        window.findFloor(
+            MAX_WARM_UP_LAG_NANOS, engine.clock.readNanos(), engine.clock.readWallMillis());
+    return floor == ProbeWindow.NO_FLOOR ? window.getNewestPosition() : floor;
+  }
+
   final void forgetTriedNodes() {
     triedRanks = 0;
   }
@@ -49,11 +65,15 @@ abstract class RoutedOperation extends Operation {
       return true;
     }
     // A hedge to a cold node costs a database read, so it needs more evidence than one slow call.
-    boolean hasOtherCopy =
-        engine.router.findResponsiveCopy(engine.router.getPreferenceList(key), triedRanks)
-            != Router.NO_RANK;
-    return (hasOtherCopy || sentAttemptCount == 2 || (sentAttemptCount == 1 && !peer.isReachable()))
+    return (hasUntriedCopy()
+            || sentAttemptCount == 2
+            || (sentAttemptCount == 1 && !peer.isReachable()))
         && engine.hedgeBudget.tryAcquire();
+  }
+
+  private boolean hasUntriedCopy() {
+    return engine.router.findResponsiveCopy(engine.router.getPreferenceList(key), triedRanks)
+        != Router.NO_RANK;
   }
 
   private @Nullable Peer selectCacheNode() {
