@@ -1,9 +1,7 @@
 package dev.fencecache.transport;
 
 import dev.fencecache.core.codec.MalformedMessageException;
-import dev.fencecache.core.codec.MessageCodec;
 import dev.fencecache.core.data.ErrorCode;
-import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.message.ControlMessage;
@@ -13,7 +11,6 @@ import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Permission;
-import dev.fencecache.core.runtime.Timer;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -22,11 +19,10 @@ import io.netty.channel.epoll.AbstractEpollStreamChannel;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslHandler;
 import java.util.Locale;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One socket connection. Its state moves from HANDSHAKE to OPEN, and from either to CLOSED.
+ * One socket connection. It opens when its {@link Handshake} completes, and can close at any time.
  *
  * <p>The accepting side stops reading requests while it cannot write replies. The connecting side
  * always reads, so the two cannot deadlock. Confined to the event loop.
@@ -37,26 +33,16 @@ final class NettyConnection implements Connection {
   private static final WriteBufferWaterMark WATERMARK =
       new WriteBufferWaterMark(256 * 1024, 1024 * 1024);
 
-  /** Fits a fill of the largest value or a read of the most keys. */
-  private static final int MAX_READER_FRAME_BYTES = 2 * Limits.MAX_VALUE_BYTES;
-
   /**
-   * Replies of this size are written before other connections are served, while they are still in
-   * the CPU's cache, so that all connections reuse one buffer.
+   * Like hits, replies of this size are written before other connections are served, while they are
+   * still in the CPU's cache, so that all connections reuse one buffer.
    */
   private static final int EARLY_WRITE_BYTES = 8192;
 
   /** After this many bytes of replies, the event loop's other connections get a turn. */
   private static final int MAX_TURN_REPLY_BYTES = 256 * 1024;
 
-  private enum State {
-    HANDSHAKE,
-    OPEN,
-    CLOSED
-  }
-
   private final NodeContext context;
-  private final AccessPolicy accessPolicy;
   private final ConnectionSet connections;
   private final ConnectionHandler handler;
   private final boolean accepted;
@@ -65,16 +51,16 @@ final class NettyConnection implements Connection {
   private final ChannelEvents channelEvents;
   private final SendQueue sendQueue;
   private final ConnectionInput input;
-  private final Timer handshakeTimer;
+  private final Handshake handshake;
   private @Nullable Channel channel;
   private @Nullable DirectSocket socket;
   private @Nullable SharedMemoryUpgrade upgrade;
 
-  private State state = State.HANDSHAKE;
+  private boolean closed;
   private volatile String peerId;
-  private Set<Permission> permissions = Set.of();
   private long measuredBytes;
   private long turnStartByteCount;
+  private boolean turnHasHit;
   private boolean flushRequested;
   private boolean delayedFlushScheduled;
 
@@ -89,7 +75,6 @@ final class NettyConnection implements Connection {
       String peerId,
       ConnectionHandler handler) {
     this.context = context;
-    this.accessPolicy = settings.accessPolicy();
     this.connections = connections;
     this.handler = handler;
     this.accepted = accepted;
@@ -101,11 +86,9 @@ final class NettyConnection implements Connection {
         new SendQueue(
             context, settings.codec(), connections.getBuffers(), connections.getSlicePolicy());
     input = new ConnectionInput(this, connections);
-    handshakeTimer = context.schedule(Handshake.TIMEOUT.toNanos(), this::close);
+    handshake = new Handshake(context, settings, this, connections);
     if (!accepted) {
-      sendQueue.addMessage(
-          new HandshakeMessage.Hello(
-              HandshakeMessage.PROTOCOL_VERSION, context.getNodeId(), settings.credential()));
+      sendQueue.addMessage(handshake.createHello());
     }
     connections.addConnection(this);
   }
@@ -125,6 +108,7 @@ final class NettyConnection implements Connection {
       return;
     }
     sendQueue.addHit(hit);
+    turnHasHit = true;
     if (upgrade != null) {
       upgrade.recordHit(hit.valueBytes());
     }
@@ -164,8 +148,8 @@ final class NettyConnection implements Connection {
     if (isClosed()) {
       return;
     }
-    state = State.CLOSED;
-    handshakeTimer.cancel();
+    closed = true;
+    handshake.cancelTimeout();
     if (channel != null) {
       writeDueFrames();
       // Closing from the head of the pipeline skips the TLS shutdown, which would keep the buffers
@@ -191,11 +175,11 @@ final class NettyConnection implements Connection {
 
   @Override
   public boolean hasPermission(Permission permission) {
-    return permissions.contains(permission);
+    return handshake.hasPermission(permission);
   }
 
   boolean isClosed() {
-    return state == State.CLOSED;
+    return closed;
   }
 
   boolean isAccepted() {
@@ -318,7 +302,7 @@ final class NettyConnection implements Connection {
     backpressured = false;
     try {
       input.resumeDispatch();
-      if (state == State.OPEN && !backpressured) {
+      if (handshake.isComplete() && isWritable()) {
         handler.onWritable(this);
       }
     } catch (RuntimeException | Error e) {
@@ -328,11 +312,12 @@ final class NettyConnection implements Connection {
 
   void startTurn() {
     turnStartByteCount = sendQueue.getTotalByteCount();
+    turnHasHit = false;
   }
 
   void handleMessage(Message message) {
-    if (state == State.HANDSHAKE) {
-      completeHandshake(message);
+    if (!handshake.isComplete()) {
+      handshake.handleMessage(message);
     } else if (message instanceof HandshakeMessage.Wakeup) {
       if (upgrade == null || !upgrade.tryStartReading()) {
         throw new MalformedMessageException("a wake-up requires shared memory");
@@ -354,7 +339,7 @@ final class NettyConnection implements Connection {
   }
 
   void endTurn() {
-    if (accepted && !isClosed() && sendQueue.getByteCount() >= EARLY_WRITE_BYTES) {
+    if (accepted && !isClosed() && (turnHasHit || sendQueue.getByteCount() >= EARLY_WRITE_BYTES)) {
       writeDueFrames();
     }
     if (!isClosed()) {
@@ -362,38 +347,12 @@ final class NettyConnection implements Connection {
     }
   }
 
-  private void completeHandshake(Message message) {
-    if (accepted && message instanceof HandshakeMessage.Hello hello) {
-      permissions = accessPolicy.findPermissions(hello.credential());
-      RequestError refusal = Handshake.findRefusal(hello, permissions);
-      if (refusal != null) {
-        refuse(refusal);
-        return;
-      }
-      send(new HandshakeMessage.HelloReply(context.getNodeId()));
-      markOpen(hello.senderId());
-    } else if (!accepted && message instanceof HandshakeMessage.HelloReply reply) {
-      markOpen(reply.senderId());
-    } else if (!accepted && message instanceof ControlMessage.Failure failure) {
-      connections.setLastHandshakeError(failure.error());
-      abort("refused_by_peer", failure.error().detail());
-    } else {
-      throw new MalformedMessageException("the first message must be a handshake");
-    }
-  }
-
-  private void markOpen(String announcedPeerId) {
+  void markOpen(String announcedPeerId, int maxFrameBytes) {
     peerId = announcedPeerId;
-    state = State.OPEN;
-    int maxFrameBytes =
-        permissions.equals(Set.of(Permission.READ))
-            ? MAX_READER_FRAME_BYTES
-            : MessageCodec.MAX_MESSAGE_BYTES;
     input.admitPeer(maxFrameBytes, hasPermission(Permission.READ) ? handler : null);
     if (channel instanceof AbstractEpollStreamChannel epollChannel) {
       bypassPipeline(epollChannel);
     }
-    handshakeTimer.cancel();
     handler.onOpen(this);
   }
 

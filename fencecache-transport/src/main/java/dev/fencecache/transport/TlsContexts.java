@@ -46,7 +46,8 @@ public final class TlsContexts {
         caFile,
         new ReloadingContext(
             List.of(certificateFile, keyFile),
-            () -> createServerBuilder(certificateFile, keyFile)));
+            // A server verifies no peer, but would otherwise load the JDK's hundred authorities.
+            () -> createServerBuilder(certificateFile, keyFile).trustManager(caFile.toFile())));
   }
 
   public SslHandler createClientHandler(ByteBufAllocator allocator, String host, int port) {
@@ -102,7 +103,8 @@ public final class TlsContexts {
 
     private SslContext buildContext() {
       try {
-        return builderFactory.get().protocols("TLSv1.3").build();
+        // The key store stays in memory, and JKS avoids the slow key derivation of PKCS #12.
+        return builderFactory.get().protocols("TLSv1.3").keyStoreType("JKS").build();
       } catch (SSLException | IllegalArgumentException e) {
         throw new IllegalArgumentException(
             "cannot load TLS files=" + files + ": " + e.getMessage(), e);
