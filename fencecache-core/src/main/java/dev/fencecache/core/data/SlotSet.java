@@ -2,7 +2,6 @@ package dev.fencecache.core.data;
 
 import java.util.BitSet;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable set of slots. */
@@ -17,7 +16,13 @@ public final class SlotSet {
 
   /** Returns the slots that {@code predicate} accepts. */
   public static SlotSet select(IntPredicate predicate) {
-    return of(IntStream.range(0, Key.SLOT_COUNT).filter(predicate).toArray());
+    var bits = new BitSet();
+    for (int slot = 0; slot < Key.SLOT_COUNT; slot++) {
+      if (predicate.test(slot)) {
+        bits.set(slot);
+      }
+    }
+    return new SlotSet(bits);
   }
 
   public static SlotSet of(int... slots) {

@@ -10,6 +10,7 @@ import dev.fencecache.core.link.StreamListener;
 import dev.fencecache.core.link.StreamSubscriber;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** Applies the relays' invalidation stream to the slots that this node tracks. */
 final class StreamFollower implements StreamListener {
   // A new JVM needs hundreds of milliseconds for the replay, and must serve reads in between.
-  private static final int REPLAY_TURN_BYTES = 8192;
+  private static final int REPLAY_TURN_BYTES = 2048;
+  private static final int REPLAY_TURN_RECORD_COUNT = 128;
   private static final long REPLAY_NANOS = Duration.ofSeconds(3).toNanos();
 
   private final NodeContext context;
@@ -27,6 +29,9 @@ final class StreamFollower implements StreamListener {
   private final Consumer<ClusterView> viewListener;
   private final long replayEndNanos;
   private @Nullable StreamSubscriber subscriber;
+  private @Nullable OutboxBatch pendingBatch;
+  private int nextRecordIndex;
+  private @Nullable Timer turnTimer;
   private SlotSet slotSet = SlotSet.of();
   private int[] slots = {};
   private long relayedHeartbeatPosition = CacheState.NO_STREAM;
@@ -67,6 +72,7 @@ final class StreamFollower implements StreamListener {
       subscriber.setSources(view.getMembers(Role.RELAY));
       return;
     }
+    finishBatch();
     for (int slot : slots) {
       if (!newSlots.contains(slot)) {
         state.dropSlot(slot);
@@ -82,6 +88,7 @@ final class StreamFollower implements StreamListener {
   }
 
   void close() {
+    finishBatch();
     if (subscriber != null) {
       subscriber.close();
     }
@@ -98,6 +105,7 @@ final class StreamFollower implements StreamListener {
 
   @Override
   public void onStreamStart(long position) {
+    finishBatch();
     for (int slot : slots) {
       state.ensureStreamReaches(slot, position);
     }
@@ -105,6 +113,7 @@ final class StreamFollower implements StreamListener {
 
   @Override
   public void onBatch(OutboxBatch batch) {
+    finishBatch();
     long completeThrough = batch.completeThrough();
     if (batch.everyKey()) {
       context.getMetrics().getCounter("every_key_batches_total").increment();
@@ -115,9 +124,40 @@ final class StreamFollower implements StreamListener {
         }
       }
     }
-    for (OutboxRecord record : batch.records()) {
-      state.applyRecord(record);
+    pendingBatch = batch;
+    nextRecordIndex = 0;
+    continueBatch(batch);
+  }
+
+  private void continueBatch(OutboxBatch batch) {
+    int endIndex = nextRecordIndex + REPLAY_TURN_RECORD_COUNT;
+    if (endIndex < batch.records().size() && context.getClock().readNanos() - replayEndNanos < 0) {
+      applyRecords(batch, endIndex);
+      turnTimer = context.schedule(0, () -> continueBatch(batch));
+    } else {
+      finishBatch();
     }
+  }
+
+  private void applyRecords(OutboxBatch batch, int endIndex) {
+    while (nextRecordIndex < endIndex) {
+      state.applyRecord(batch.records().get(nextRecordIndex++));
+    }
+  }
+
+  /** Applies the rest of the pending batch, if any. Only then do the streams advance. */
+  private void finishBatch() {
+    OutboxBatch batch = pendingBatch;
+    if (batch == null) {
+      return;
+    }
+    pendingBatch = null;
+    if (turnTimer != null) {
+      turnTimer.cancel();
+      turnTimer = null;
+    }
+    applyRecords(batch, batch.records().size());
+    long completeThrough = batch.completeThrough();
     for (int slot : slots) {
       state.advanceStream(slot, completeThrough);
     }
