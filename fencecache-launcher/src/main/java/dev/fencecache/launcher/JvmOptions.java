@@ -5,6 +5,7 @@ import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.node.AotCache;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The JVM options of each role. journal/jvm-options.md has the measurements behind them. */
 public final class JvmOptions {
@@ -24,6 +25,13 @@ public final class JvmOptions {
 
   /** The event loop count of a cache node, whose own JVM is told that it has one processor. */
   public static final String CACHE_THREADS_PROPERTY = "fencecache.cache.threads";
+
+  /** The start-up cache depends on the collector and the object layout, but not on the tuning. */
+  private static final List<String> TRAINING_OPTIONS =
+      Stream.concat(
+              COMMON.stream(),
+              Stream.of("-XX:+UseSerialGC", "-Xmx512m", "-XX:ActiveProcessorCount=1"))
+          .toList();
 
   /** Thresholds of the optimizing compiler that only the request path reaches. */
   private static final List<String> LATE_OPTIMIZATION_OPTIONS =
@@ -106,7 +114,7 @@ public final class JvmOptions {
       } else if (SharedHost.isCrowded(config)) {
         options.addAll(LATE_OPTIMIZATION_OPTIONS);
       }
-      options.addAll(AotCache.getOptions(List.copyOf(options), config.tls()));
+      options.addAll(AotCache.getOptions(TRAINING_OPTIONS, config.tls()));
       options.add(
           "-D"
               + CACHE_THREADS_PROPERTY

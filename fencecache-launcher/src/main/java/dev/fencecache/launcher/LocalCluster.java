@@ -162,7 +162,12 @@ public final class LocalCluster implements AutoCloseable {
    * while most cache nodes serve.
    */
   private @Nullable Confinement selectConfinement(List<String> cacheIds) {
-    if (2 * countEstablishedNodes(cacheIds) > cacheIds.size()) {
+    long establishedCount = countEstablishedNodes(cacheIds);
+    // Callers can start nodes one by one, so every node that is down counts as starting.
+    if (SharedHost.hasCapacityToStart(getConfig(), cacheIds.size() - establishedCount)) {
+      return null;
+    }
+    if (2 * establishedCount > cacheIds.size()) {
       return Confinement.QUARTER;
     }
     return countEstablishedNodes(getNodeIds(Role.RELAY)) > 0 ? Confinement.HALF : null;

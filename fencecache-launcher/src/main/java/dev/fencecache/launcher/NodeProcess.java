@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.launcher.node.NodeMain;
 import dev.fencecache.launcher.process.Confinement;
-import dev.fencecache.launcher.process.JavaCommand;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.launcher.process.Signals;
@@ -73,7 +72,7 @@ final class NodeProcess {
     }
     Path logFile = directory.getLogFile(nodeId);
     ProcessBuilder builder =
-        JavaCommand.create(jvmOptions, NodeMain.class, listArguments())
+        NodeMain.createCommand(jvmOptions, listArguments())
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
     if (!faults.equals(InjectedFaults.NONE)) {

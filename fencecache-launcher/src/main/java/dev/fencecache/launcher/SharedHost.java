@@ -18,6 +18,9 @@ public final class SharedHost {
   private static final int MAX_OPTIMIZED_NODES_PER_PROCESSOR = 3;
   private static final long SMALL_NODE_BYTES = 64L << 20;
 
+  /** A starting node occupies about two processors, and should leave three quarters free. */
+  private static final int PROCESSORS_PER_STARTING_NODE = 8;
+
   private static final Duration CACHE_WARM_UP_COMPILER_TIME = Duration.ofMillis(1500);
   private static final Duration WARM_UP_COMPILER_TIME = Duration.ofMillis(6500);
   private static final Duration TIME_SLICE = Duration.ofNanos(300_000);
@@ -37,6 +40,12 @@ public final class SharedHost {
   /** Returns whether the cache nodes on this machine outnumber its processors. */
   static boolean isCrowded(ClusterConfig config) {
     return countCacheNodesPerProcessor(config) > 1;
+  }
+
+  /** Returns whether {@code nodeCount} nodes can start without delaying the others. */
+  static boolean hasCapacityToStart(ClusterConfig config, long nodeCount) {
+    return !isCrowded(config)
+        && nodeCount <= Math.max(1, PROCESSOR_COUNT / PROCESSORS_PER_STARTING_NODE);
   }
 
   static String formatProcessorCountOption() {

@@ -7,7 +7,6 @@ import dev.fencecache.launcher.JvmOptions;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.node.NodeMain;
-import dev.fencecache.launcher.process.JavaCommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -64,8 +63,7 @@ public final class NodeCommand implements Callable<Integer> {
     if (commandFile == null) {
       NodeMain.main(arguments.toArray(String[]::new));
     } else {
-      ProcessBuilder builder =
-          JavaCommand.create(JvmOptions.create(config, role), NodeMain.class, arguments);
+      ProcessBuilder builder = NodeMain.createCommand(JvmOptions.create(config, role), arguments);
       builder
           .command()
           .addAll(0, List.of("env", "CLASSPATH=" + builder.environment().get("CLASSPATH")));

@@ -26,7 +26,11 @@ public final class ConfigFile {
    * Throws {@link IllegalArgumentException}, naming the line and the key, if the file is invalid.
    */
   public static ClusterConfig read(Path file) {
-    ClusterConfig.Builder builder = readBuilder(file);
+    return buildConfig(file, readBuilder(file));
+  }
+
+  /** Validates the result of {@link #readBuilder}. */
+  public static ClusterConfig buildConfig(Path file, ClusterConfig.Builder builder) {
     try {
       return builder.build();
     } catch (IllegalArgumentException e) {

@@ -4,11 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.launcher.config.ClusterConfig;
-import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.process.JavaCommand;
 import dev.fencecache.server.admin.Json;
-import dev.fencecache.server.memory.NativeMemory;
-import io.netty.channel.epoll.Epoll;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,10 +26,20 @@ public final class NodeMain {
     return List.of(configFile.toString(), nodeId, dataDirectory.toString());
   }
 
+  /** Returns the command of a node process, whose arguments are {@link #createArguments}'s. */
+  public static ProcessBuilder createCommand(List<String> jvmOptions, List<String> arguments) {
+    // A node issues no certificates, and would spend 35 ms on opening Bouncy Castle's signed jars.
+    return JavaCommand.create(
+        jvmOptions,
+        NodeMain.class,
+        arguments,
+        fileName -> !fileName.matches("bc(prov|pkix|util)-.*"));
+  }
+
   /** Runs the node until SIGTERM or SIGINT, and then exits with 0. */
   public static void main(String[] arguments) {
     try {
-      Deployment deployment = loadDeployment(Path.of(arguments[0]));
+      Deployment deployment = ParallelStartup.loadDeployment(Path.of(arguments[0]), arguments[1]);
       var node =
           new Node(
               deployment,
@@ -59,20 +67,6 @@ public final class NodeMain {
       haltProcess(e);
     }
     new CompletableFuture<Void>().join();
-  }
-
-  /** Initializes the slowest libraries in parallel; journal/restart-time.md has their times. */
-  private static Deployment loadDeployment(Path configFile) {
-    Thread.ofPlatform().daemon().name("link-functions").start(NativeMemory::linkFunctions);
-    var firstParse =
-        CompletableFuture.runAsync(
-            () -> ConfigFile.readBuilder(configFile),
-            Thread.ofPlatform().daemon().name("load-parser")::start);
-    // Validation uses the logger, which warns if it is used while another thread initializes it.
-    Epoll.isAvailable();
-    // The second parse reports any error.
-    firstParse.exceptionally(_ -> null).join();
-    return Deployment.load(configFile);
   }
 
   private static Logger getLogger() {

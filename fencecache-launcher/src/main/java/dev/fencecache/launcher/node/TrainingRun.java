@@ -10,7 +10,6 @@ import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Topology;
-import dev.fencecache.launcher.process.JavaCommand;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.launcher.process.PortReservation;
@@ -68,7 +67,7 @@ final class TrainingRun {
             deployment.configFile().resolveSibling(member.id()));
     Process process =
         OwnedProcesses.start(
-            JavaCommand.create(jvmOptions, NodeMain.class, nodeArguments)
+            NodeMain.createCommand(jvmOptions, nodeArguments)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.INHERIT));
     try (var adminClient = new AdminClient(deployment)) {

@@ -22,7 +22,6 @@ public enum Confinement {
   private static final String NAME_VARIABLE = "FENCECACHE_CONFINEMENT";
   private static final Duration STARTUP_CHECK_INTERVAL = Duration.ofSeconds(3);
   private static final Duration EXIT_CHECK_INTERVAL = Duration.ofMillis(400);
-  private static final Duration MIN_CPU_TIME_PER_CHECK = Duration.ofMillis(300);
 
   private final int servingSeconds;
 
@@ -97,24 +96,12 @@ public enum Confinement {
     CpuScheduling.forEachThread(process, threadId -> CpuScheduling.setIdlePriority(threadId, idle));
   }
 
-  /** Restores the priority of a process that a busy machine leaves too little processor time. */
   private static void scheduleStarvationCheck(ProcessHandle process, Duration interval) {
-    Duration requiredCpuTime = readCpuTime(process).plus(MIN_CPU_TIME_PER_CHECK);
-    CompletableFuture.delayedExecutor(interval.toMillis(), TimeUnit.MILLISECONDS)
-        .execute(
-            () -> {
-              if (!process.isAlive() || !CpuScheduling.hasIdlePriority((int) process.pid())) {
-                return;
-              }
-              if (readCpuTime(process).compareTo(requiredCpuTime) < 0) {
-                setIdlePriority(process, false);
-              } else {
-                scheduleStarvationCheck(process, interval);
-              }
-            });
-  }
-
-  private static Duration readCpuTime(ProcessHandle process) {
-    return process.info().totalCpuDuration().orElse(Duration.ZERO);
+    new StarvationCheck(
+            CompletableFuture.delayedExecutor(interval.toMillis(), TimeUnit.MILLISECONDS),
+            () -> process.isAlive() && CpuScheduling.hasIdlePriority((int) process.pid()),
+            () -> process.info().totalCpuDuration().orElse(Duration.ZERO),
+            () -> setIdlePriority(process, false))
+        .scheduleCheck();
   }
 }
