@@ -61,13 +61,14 @@ final class CatchUpPacer {
     double elapsedSeconds =
         (double) Math.min(nowNanos - refilledAtNanos, LIMIT_DURATION_NANOS) / 1e9;
     refilledAtNanos = nowNanos;
-    if (nowNanos - limitedUntilNanos >= 0) {
+boolean wasLimiting = allowanceBytes < 0;
+ if (nowNanos - limitedUntilNanos >= 0) {
       allowanceBytes = 0;
     } else if (allowanceBytes < computeBurstBytes()) {
       allowanceBytes =
           Math.min(computeBurstBytes(), allowanceBytes + elapsedSeconds * extraBytesPerSecond);
     }
-    if (allowanceBytes < 0 && !slow) {
+    if (wasLimiting && !slow) {
       extraBytesPerSecond =
           Math.min(
               MAX_EXTRA_BYTES_PER_SECOND,

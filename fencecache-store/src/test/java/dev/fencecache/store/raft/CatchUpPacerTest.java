@@ -21,7 +21,20 @@ class CatchUpPacerTest {
   }
 
   @Test
-  void limitsToSlightlyMoreThanLogGrowthWhileCommitsAreSlow() {
+  void keepsDoublingWhenEachPollRestoresAllowance() {
+    long sentBytes = 0;
+    for (int step = 0; step < 600; step++) {
+      network.runFor(Duration.ofMillis(5));
+      pacer.recordCommit(1000, Duration.ofMillis(5).toNanos());
+      for (; pacer.canSend(); sentBytes += 100_000) {
+        pacer.recordSend(100_000);
+      }
+    }
+
+    assertThat(sentBytes).isBetween(500_000_000L, 700_000_000L);
+  }
+
+  @Test void limitsToSlightlyMoreThanLogGrowthWhileCommitsAreSlow() {
     countSentRequests(Duration.ofMillis(5));
     double sentBytes = (double) countSentRequests(Duration.ofMillis(80)) * REQUEST_BYTES;
 
