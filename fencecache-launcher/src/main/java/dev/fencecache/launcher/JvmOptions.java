@@ -53,9 +53,9 @@ public final class JvmOptions {
   /** Thresholds that put the store's code for each write ahead of Ratis's code for each entry. */
   private static final List<String> STORE_OPTIMIZATION_OPTIONS =
       List.of(
-          "-XX:Tier4InvocationThreshold=100000",
+          "-XX:Tier4InvocationThreshold=25000",
           "-XX:Tier4MinInvocationThreshold=1000",
-          "-XX:Tier4CompileThreshold=150000",
+          "-XX:Tier4CompileThreshold=50000",
           "-XX:Tier4BackEdgeThreshold=500000");
 
   private JvmOptions() {}
