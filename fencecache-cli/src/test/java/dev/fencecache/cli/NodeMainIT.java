@@ -1,8 +1,9 @@
-package dev.fencecache.launcher.node;
+package dev.fencecache.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.launcher.node.NodeMain;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
