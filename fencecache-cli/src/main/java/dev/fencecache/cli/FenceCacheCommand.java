@@ -77,7 +77,9 @@ public final class FenceCacheCommand {
 
   /** The end of a JSON syntax error that names the parser's Java options. */
   private static final Pattern PARSER_DETAIL =
-      Pattern.compile("\\s*\\((start marker|for \\w+ starting) at .*|: enable `.*", Pattern.DOTALL);
+      Pattern.compile(
+          "\\s*\\((start marker|for \\w+ starting) at .*|: enable `.*| \\(not recognized as one .*",
+          Pattern.DOTALL);
 
   private FenceCacheCommand() {}
 
@@ -144,9 +146,15 @@ public final class FenceCacheCommand {
       case NoSuchFileException missing -> "path=" + missing.getFile() + " does not exist";
       case AccessDeniedException denied -> "path=" + denied.getFile() + ": permission denied";
       case FileAlreadyExistsException existing -> "path=" + existing.getFile() + " already exists";
-      case Throwable _ when error.getCause() instanceof JsonProcessingException ->
+      case Throwable _ when isCausedByJsonParser(error) ->
           PARSER_DETAIL.matcher(String.valueOf(error.getMessage())).replaceFirst("");
       default -> Objects.requireNonNullElse(error.getMessage(), error.toString());
     };
+  }
+
+  private static boolean isCausedByJsonParser(Throwable error) {
+    Throwable cause = error.getCause();
+    return cause instanceof JsonProcessingException
+        || (cause != null && isCausedByJsonParser(cause));
   }
 }

@@ -106,6 +106,15 @@ class ImportCommandTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"{\"id\":1,\"price\":NaN}", "{\"id\":1", "{\"id\":1} // comment"})
+  void namesNoParserOptionInSyntaxError(String text) throws IOException {
+    CommandResult result = importText(text, UTF_8);
+
+    result.assertError(2, "line 1: invalid JSON");
+    assertThat(result.errorOutput()).doesNotContain("Feature");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"windows-1252", "UTF-16"})
   void readsAnotherEncodingOnlyIfItIsNamed(String encoding) throws IOException {
     importText(CLEAN_CSV, Charset.forName(encoding))
