@@ -10,6 +10,11 @@
   <artifactId>fencecache-cli</artifactId>
   <description>Commands</description>
 
+  <properties>
+    <!-- How many integration test classes run at once. scripts/test derives it from the machine. -->
+    <cluster.test.fork.count>1</cluster.test.fork.count>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.fencecache</groupId>
@@ -73,6 +78,12 @@
   </dependencies>
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <forkCount>${cluster.test.fork.count}</forkCount>
+        </configuration>
+      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
