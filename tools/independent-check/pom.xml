@@ -11,6 +11,10 @@
   <artifactId>fencecache-independent-check</artifactId>
   <description>Lets the independent check call the public client API</description>
 
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.fencecache</groupId>

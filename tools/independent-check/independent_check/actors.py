@@ -6,8 +6,9 @@ import threading
 import time
 from abc import ABC, abstractmethod
 from collections import deque
+from contextlib import suppress
 
-from .cluster import DRIVERS, GATEWAYS, Cluster
+from .cluster import BUSY_GATEWAY, DRIVERS, GATEWAYS, Cluster
 from .connections import Connection, JavaConnection, expand_body
 from .postgres import Postgres
 from .record import UNCACHED_PREFIX, Call, Record, Write
@@ -16,6 +17,7 @@ HOT_KEYS = [f"product:{index}" for index in range(8)]
 COLD_KEYS = [f"product:{index}" for index in range(8, 250)]
 UNCACHED_KEYS = [f"{UNCACHED_PREFIX}{index}" for index in range(6)]
 ALL_KEYS = HOT_KEYS + COLD_KEYS + UNCACHED_KEYS
+UNWRITTEN_KEYS = [f"product:{index}" for index in range(500, 650)]
 # The built-in store remembers a request id for 75 s, and PostgreSQL for 2 minutes.
 MAX_RESEND_AGE_S = 30
 
@@ -24,6 +26,8 @@ JAVA_ENDPOINTS = [("java", driver) for driver in DRIVERS]
 RESP_ENDPOINTS = [("resp", gateway) for gateway in GATEWAYS]
 HTTP_ENDPOINTS = [("http", gateway) for gateway in GATEWAYS]
 ALL_ENDPOINTS = JAVA_ENDPOINTS + RESP_ENDPOINTS + HTTP_ENDPOINTS
+# The other gateway keeps the behavior of a client with few reads.
+BUSY_ENDPOINTS = JAVA_ENDPOINTS + [("resp", BUSY_GATEWAY)]
 
 
 class Actor(ABC):
@@ -147,6 +151,20 @@ class CachedReadActor(ClientActor):
 
     def create_call(self, connection: Connection) -> Call:
         return Call(keys=[self.random.choice(HOT_KEYS + COLD_KEYS[:24])])
+
+
+class BackgroundLoadActor(ClientActor):
+    """Reads enough that its client follows the stream, polls fences and uses shared memory.
+
+    Nobody writes its keys, so its calls are checked here and not recorded.
+    """
+
+    def run_step(self) -> None:
+        call = Call(keys=UNWRITTEN_KEYS)
+        with suppress(OSError):
+            self.select_connection().execute_calls([call])
+        if rows := [answer for answer in call.answers if answer.body is not None]:
+            raise RuntimeError(f"answers={rows} have rows that were never written")
 
 
 class DefaultSessionActor(ClientActor):
@@ -285,6 +303,7 @@ def create_actors(record: Record, cluster: Cluster, postgres: Postgres | None) -
     kinds: list[tuple[type[ClientActor], list[Endpoint]]] = [
         *((ClientActor, [endpoint]) for endpoint in ALL_ENDPOINTS),
         *((CachedReadActor, [endpoint]) for endpoint in ALL_ENDPOINTS),
+        *((BackgroundLoadActor, [endpoint]) for endpoint in BUSY_ENDPOINTS),
         *((DefaultSessionActor, [endpoint]) for endpoint in JAVA_ENDPOINTS * 2),
         (ReconnectingActor, RESP_ENDPOINTS),
         (ReconnectingActor, HTTP_ENDPOINTS),

@@ -21,6 +21,7 @@ DRIVER_SOURCE = TOOL_DIRECTORY / "src/main/java/dev/fencecache/independentcheck/
 NEAR_CACHE_BYTES = {"client-1": 32 << 20, "client-2": 0}
 DRIVERS = list(NEAR_CACHE_BYTES)
 GATEWAYS = ["gateway-1", "gateway-2"]
+BUSY_GATEWAY = GATEWAYS[0]
 DEFAULT_SETTINGS = {"cache_threads": 2}
 
 
@@ -73,7 +74,8 @@ class Cluster:
     def start_driver(self, name: str) -> None:
         self.driver_ports[name] = find_free_port()
         seeds = [f"{HOST}:{self.nodes[node_id]['port']}" for node_id in self.list_nodes("cache")]
-        java = [f"{os.environ['JAVA_HOME']}/bin/java", "-Xmx256m", "-XX:+UseSerialGC"]
+        java_home = os.environ.get("CLIENT_JAVA_HOME", os.environ["JAVA_HOME"])
+        java = [f"{java_home}/bin/java", "-Xmx256m", "-XX:+UseSerialGC"]
         arguments = [str(self.driver_ports[name]), name, str(NEAR_CACHE_BYTES[name]), *seeds]
         with (self.data_directory / "logs" / f"{name}.log").open("ab") as log:
             self.drivers[name] = subprocess.Popen(

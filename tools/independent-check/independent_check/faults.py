@@ -7,7 +7,7 @@ import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
-from .cluster import DRIVERS, GATEWAYS, Cluster, wait_until
+from .cluster import BUSY_GATEWAY, DRIVERS, GATEWAYS, Cluster, wait_until
 from .postgres import Postgres
 from .record import HistoryChange, Interval, Record
 
@@ -34,7 +34,7 @@ class FaultInjector:
     def list_phases(self, postgres: Postgres | None) -> Phases:
         find_primary = self.cluster.find_primary
         phases: Phases = {
-            "no_fault": lambda: time.sleep(3),
+            "no_fault": self.wait_for_busy_clients,
             "kill_each_role": lambda: self.kill_processes(self.choose_one_per_role()),
             "pause_each_role": lambda: self.pause_processes(self.choose_one_per_role()),
             "pause_relays": lambda: self.pause_processes(self.relays),
@@ -76,6 +76,18 @@ class FaultInjector:
             "no_fault": lambda: time.sleep(3),
             "promote_and_stop": lambda: self.promote_and_stop_standby(postgres),
         }
+
+    def wait_for_busy_clients(self) -> None:
+        """Fails unless the load reaches the mechanisms that only a busy client uses."""
+        time.sleep(3)
+        self.wait_for_metric([BUSY_GATEWAY], "near_cache_polls_total")
+        self.wait_for_metric(self.caches, "shared_memory_connections_total")
+
+    def wait_for_metric(self, node_ids: list[str], name: str) -> None:
+        wait_until(
+            lambda: any(self.cluster.read_metric(node_id, name) for node_id in node_ids),
+            f"metric={name}",
+        )
 
     def choose_one_per_role(self) -> list[str]:
         roles = [self.replicas, self.relays, self.caches, GATEWAYS, DRIVERS]
@@ -146,11 +158,7 @@ class FaultInjector:
         """Gives each member an address of its own. Only then do followers forward log entries."""
         for node_id, host in zip(self.members[1:], ["127.0.0.2", "127.0.0.3"], strict=True):
             self.cluster.run_command("member", "replace", node_id, "--host", host)
-        metric = "raft_forwarded_bytes_total"
-        wait_until(
-            lambda: any(self.cluster.read_metric(node_id, metric) for node_id in self.members),
-            metric,
-        )
+        self.wait_for_metric(self.members, "raft_forwarded_bytes_total")
 
     def change_members(self) -> None:
         """Moves slots to a new cache node, and then back to nodes that had given them up."""

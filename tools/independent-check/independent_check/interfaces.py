@@ -166,6 +166,10 @@ class PostgresChecks(CommonChecks):
             self.assert_resp_error(self.resp.execute_command("DB.DELETE", key), "^REJECTED")
         self.assert_body(self.key, "v1")
 
+    def test_key_of_no_installed_table_is_an_error_and_not_absent(self) -> None:
+        self.assert_resp_error(self.resp.execute_command("GET", "seller:1"), "^REJECTED.*product:")
+        self.assert_http_error(self.request_http("GET", format_path("seller:1")), 400, "product:")
+
 
 def check_interfaces(directory: Path) -> bool:
     passed = True

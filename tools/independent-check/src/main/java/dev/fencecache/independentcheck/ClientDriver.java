@@ -50,7 +50,7 @@ public final class ClientDriver {
             new ServerSocket(Integer.parseInt(arguments[0]), 0, InetAddress.getLoopbackAddress())) {
       while (true) {
         Socket socket = listener.accept();
-        Thread.ofPlatform().daemon().start(() -> new ClientDriver(client).serveRequests(socket));
+        new Thread(() -> new ClientDriver(client).serveRequests(socket)).start();
       }
     }
   }
@@ -70,7 +70,7 @@ public final class ClientDriver {
 
   private String executeRequest(List<String> words) {
     try {
-      return switch (words.getFirst()) {
+      return switch (words.get(0)) {
         case "READ" -> readKeys(parseOptions(words.get(1)), words.subList(2, words.size()));
         case "COMMIT" -> commitWrites(words.get(1), words.subList(2, words.size()));
         case "EXPORT_TOKEN" -> session.exportToken();
@@ -91,7 +91,7 @@ public final class ClientDriver {
 
   private String readKeys(ReadOptions options, List<String> keys) {
     return keys.size() == 1
-        ? formatResult(session.get(keys.getFirst(), options))
+        ? formatResult(session.get(keys.get(0), options))
         : session.getAll(keys, options).stream()
             .map(ClientDriver::formatKeyResult)
             .collect(joining("\t"));
