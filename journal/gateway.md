@@ -22,6 +22,21 @@ The unit tests passed with all of these present. `scripts/check-limits` found th
 
 Jazzer ran five minutes on each of eight targets, 48 million inputs in all, and found nothing. That was before the `GET` fast path and the header count limit.
 
+## Thousands of deep pipelines
+
+`resp_unread_small_replies` in `scripts/check-limits` once gave its well-behaved connection `OVERLOADED`, and then passed eleven times. With 5,000 flooding connections instead of 1,000, it failed or waited 4 to 5 s in each of three runs. On four cores, each change on top of the previous ones unless dropped:
+
+| Change | With 5,000 connections |
+|---|---|
+| Equal shares of 2,048 reads in flight; equal shares of 4,096 requests per iteration (dropped) | The gateway crashed |
+| Yielding connections wait in one queue, and eight resume per iteration | The heap ran out: closed connections' commands stayed reachable from their pending opening probes |
+| Those are released, and a command's own objects are counted | Four of six runs failed. The first input of all connections was parsed in one iteration, which took about 3 s |
+| After 8,192 requests in an iteration, a connection yields after four | Six of six passed; the slowest request took 0.1 to 1.6 s |
+
+The last two rows had 1 GiB of direct memory, because up to 64 KiB of unsent output per connection was not counted. It now is, and the scenario passes under the usual 256 MiB as `resp_many_deep_pipelines`. With 1,000 connections, the median fell from 40-62 ms to 12-16 ms.
+
+Wrong guess: that the client started too few reads per iteration. The iterations were too long. Netty handles every ready socket before it gives tasks their 1 ms.
+
 ## Speed
 
 CPU per near-cache hit, in microseconds, with redis-benchmark: 50 connections, depth 16, 100,000 keys of 1 KiB, alternating with Valkey 9.1. The machine was heavily shared, so only the ratios mean much.

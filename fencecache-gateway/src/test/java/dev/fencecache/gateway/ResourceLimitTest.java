@@ -9,6 +9,9 @@ import dev.fencecache.gateway.command.KeyRead;
 import dev.fencecache.gateway.resp.RedisWriteMode;
 import dev.fencecache.gateway.resp.RespConnection;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.util.List;
 import java.util.stream.Stream;
@@ -141,6 +144,44 @@ class ResourceLimitTest {
     assertThat(caller.sendCommands("GET b")).isEqualTo(joinLines("$-1"));
     client.resume();
     assertThat(largeReaders).extracting(Caller::receiveText).containsOnly(joinLines(":1"));
+  }
+
+  @Test
+  void dividesReadsInFlightAmongDeepPipelines() {
+    List<Caller> readers =
+        Stream.generate(() -> gateway.openResp(RedisWriteMode.REJECT)).limit(1024).toList();
+    readers.forEach(reader -> reader.exchange("EXISTS a\r\n".repeat(20)));
+    client.paused = true;
+    readers.forEach(reader -> reader.sendCommands("EXISTS" + " a".repeat(100)));
+
+    for (int count = 0; count < 20_000; count++) {
+      client.pendingCalls.removeFirst().run();
+    }
+
+    assertThat(client.pendingCalls).hasSizeBetween(2048, 3072);
+    client.paused = false;
+    assertThat(caller.sendCommands("GET b")).isEqualTo(joinLines("$-1"));
+    client.resume();
+    assertThat(readers).extracting(Caller::receiveText).containsOnly(joinLines(":0"));
+  }
+
+  @Test
+  void countsUnsentOutputBelowWatermarkUntilItDrains() {
+    ChannelPipeline pipeline = caller.channel().pipeline();
+    pipeline.addFirst(
+        new ChannelOutboundHandlerAdapter() {
+          @Override
+          public void flush(ChannelHandlerContext context) {}
+        });
+    client.putRow("a", "v".repeat(10_000));
+
+    caller.sendCommands("GET a");
+    assertThat(gateway.getBufferedBytes()).isBetween(10_000.0, 11_000.0);
+    pipeline.removeFirst();
+    pipeline.flush();
+
+    assertThat(caller.receiveText()).startsWith("$10000");
+    assertThat(gateway.getBufferedBytes()).isZero();
   }
 
   @Test

@@ -118,6 +118,7 @@ public final class CommandQueue {
     started.forEach(Command::cancel);
     started.clear();
     waiting.clear();
+    floor.discardWaiters();
     readWindow.discardUnsentReads();
     byteCount = 0;
   }

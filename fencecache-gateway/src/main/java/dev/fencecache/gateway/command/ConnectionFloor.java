@@ -41,6 +41,11 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
     }
   }
 
+  /** Releases the commands of a closed connection, which a pending probe would keep reachable. */
+  void discardWaiters() {
+    waiters.clear();
+  }
+
   /** Returns whether the connection has used a history that the client has left. */
   boolean isOutdated() {
     return historyId != LogPosition.NO_HISTORY && historyId != client.getHistoryId();

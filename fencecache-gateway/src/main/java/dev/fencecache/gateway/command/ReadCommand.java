@@ -26,6 +26,9 @@ public final class ReadCommand extends Command {
   /** The approximate heap size of a key's objects, beyond its bytes. */
   private static final int KEY_OVERHEAD_BYTES = 128;
 
+  /** The approximate heap size of a started command and its callbacks. */
+  private static final int COMMAND_OVERHEAD_BYTES = 256;
+
   private static final int MAX_ATTEMPT_COUNT = 8;
 
   private final CommandQueue queue;
@@ -131,7 +134,7 @@ public final class ReadCommand extends Command {
 
   @Override
   long getByteCount() {
-    return keyBytes + valueBytes;
+    return COMMAND_OVERHEAD_BYTES + keyBytes + valueBytes;
   }
 
   @Override

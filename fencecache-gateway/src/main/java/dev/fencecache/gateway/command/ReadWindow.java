@@ -12,11 +12,17 @@ public final class ReadWindow {
   /** The least cost of a read, which stands for its processing time. */
   private static final int MIN_READ_BYTES = 4096;
 
-  /** A connection may have this much in flight whatever the others do. */
+  /** A connection may have this much in flight whatever the sizes of the others' values. */
   private static final int GUARANTEED_BYTES = 8 * MIN_READ_BYTES;
 
   private static final int MAX_CONNECTION_BYTES = 2 << 20;
   private static final int MAX_GATEWAY_BYTES = 16 << 20;
+
+  /**
+   * Active connections get equal shares of this, and at least one read each. More would only queue
+   * in the client, which refuses new reads once its queue is long.
+   */
+  private static final int MAX_GATEWAY_READ_COUNT = 2048;
 
   /** A read that calls {@link #completeRead} some time after it is sent. */
   interface PacedRead {
@@ -25,10 +31,11 @@ public final class ReadWindow {
     void send(int expectedBytes);
   }
 
-  /** The bytes that all connections of a gateway have in flight beyond their guarantees. */
+  /** The connections that have reads in flight, and their bytes beyond the guarantees. */
   public static final class Total {
     private final LinkedHashSet<CommandQueue> blockedQueues = new LinkedHashSet<>();
     private long inFlightBytes;
+    private int activeConnectionCount;
     private boolean resuming;
 
     private boolean hasCapacity() {
@@ -56,6 +63,7 @@ public final class ReadWindow {
   // The first read goes alone, since nothing is known about the size of the values.
   private int maxInFlightBytes = GUARANTEED_BYTES;
   private int inFlightBytes;
+  private int inFlightCount;
   private int expectedReadBytes = GUARANTEED_BYTES;
 
   ReadWindow(Total total, CommandQueue queue) {
@@ -77,6 +85,7 @@ public final class ReadWindow {
     PacedRead read = unsentReads.peekFirst();
     if (read == null
         || inFlightBytes >= maxInFlightBytes
+        || (long) inFlightCount * total.activeConnectionCount >= MAX_GATEWAY_READ_COUNT
         || (queue.exceedsByteLimit() && !read.isNextToReply())) {
       return false;
     }
@@ -84,14 +93,14 @@ public final class ReadWindow {
       total.blockedQueues.add(queue);
       return false;
     }
-    addInFlightBytes(expectedReadBytes);
+    addInFlightReads(1, expectedReadBytes);
     unsentReads.removeFirst().send(expectedReadBytes);
     return true;
   }
 
   /** Ends a read that was sent at a cost of {@code chargedBytes}. */
   void completeRead(int chargedBytes, int valueBytes) {
-    addInFlightBytes(-chargedBytes);
+    addInFlightReads(-1, -chargedBytes);
     expectedReadBytes = Math.max(MIN_READ_BYTES, Math.max(valueBytes, expectedReadBytes / 4 * 3));
     maxInFlightBytes = MAX_CONNECTION_BYTES;
     total.resumeBlockedQueues();
@@ -102,9 +111,12 @@ public final class ReadWindow {
     total.blockedQueues.remove(queue);
   }
 
-  private void addInFlightBytes(int difference) {
+  private void addInFlightReads(int countDifference, int byteDifference) {
+    total.activeConnectionCount -= Integer.signum(inFlightCount);
+    inFlightCount += countDifference;
+    total.activeConnectionCount += Integer.signum(inFlightCount);
     total.inFlightBytes -= Math.max(0, inFlightBytes - GUARANTEED_BYTES);
-    inFlightBytes += difference;
+    inFlightBytes += byteDifference;
     total.inFlightBytes += Math.max(0, inFlightBytes - GUARANTEED_BYTES);
   }
 }

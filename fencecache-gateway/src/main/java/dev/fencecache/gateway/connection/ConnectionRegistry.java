@@ -20,6 +20,7 @@ public final class ConnectionRegistry {
   private final Metrics metrics;
   private final Set<GatewayConnection> connections = new LinkedHashSet<>();
   private final ReadWindow.Total readTotal = new ReadWindow.Total();
+  private final YieldQueue yieldQueue = new YieldQueue();
   private final Counter requestCounter;
   private final Counter acceptedCounter;
   private long bufferedBytes;
@@ -92,6 +93,10 @@ public final class ConnectionRegistry {
 
   ReadWindow.Total getReadTotal() {
     return readTotal;
+  }
+
+  YieldQueue getYieldQueue() {
+    return yieldQueue;
   }
 
   void add(GatewayConnection connection) {

@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.DecoderException;
@@ -32,9 +33,6 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   private static final Logger LOGGER = LoggerFactory.getLogger(GatewayConnection.class);
   private static final long LINGER_MILLIS = 1000;
 
-  /** After this many requests, a connection yields the event loop to the others. */
-  private static final int MAX_REQUESTS_PER_RUN = 512;
-
   /** Larger replies are encoded only in {@link #serveRequests}, which enforces the buffer limit. */
   private static final int MAX_EAGER_REPLY_BYTES = 64 * 1024;
 
@@ -51,7 +49,9 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   private State state = State.OPEN;
   private boolean inputEnded;
   private boolean runPending;
+  private boolean yielded;
   private boolean serving;
+  private boolean awaitingDrain;
   private long reportedBytes;
   private long reportedReplyCount;
   private long stallStartNanos;
@@ -106,6 +106,9 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public final void channelReadComplete(ChannelHandlerContext context) {
+    if (!channel.isWritable()) {
+      yieldEventLoop();
+    }
     serveRequests();
   }
 
@@ -180,6 +183,11 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
     }
   }
 
+  final void resumeRequests() {
+    yielded = false;
+    serveRequests();
+  }
+
   final long getReportedBytes() {
     return reportedBytes;
   }
@@ -208,7 +216,9 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
       if (state == State.OPEN && needsInput && inputEnded) {
         state = State.FINISHING;
       }
-      channel.config().setAutoRead(state != State.OPEN || needsInput || shouldReadAhead());
+      channel
+          .config()
+          .setAutoRead(state != State.OPEN || needsInput || (!yielded && shouldReadAhead()));
       // A channel whose output has ended reports Long.MAX_VALUE pending bytes, so this comes first.
       reportActivity();
       if (state == State.FINISHING && queue.isEmpty()) {
@@ -225,9 +235,9 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   /** Returns whether parsing stopped for lack of input. */
   private boolean consumeInput() {
     int totalCount = 0;
-    while (state == State.OPEN && canQueueRequest() && isWritable()) {
-      if (totalCount >= MAX_REQUESTS_PER_RUN) {
-        channel.eventLoop().schedule(this::serveRequests, 0, TimeUnit.NANOSECONDS);
+    while (state == State.OPEN && !yielded && canQueueRequest() && isWritable()) {
+      if (totalCount >= registry.getYieldQueue().getRunLimit()) {
+        yieldEventLoop();
         return false;
       }
       int requestCount = parseRequests();
@@ -235,21 +245,52 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
         return true;
       }
       totalCount += requestCount;
+      registry.getYieldQueue().recordRequests(this, requestCount);
     }
     return false;
+  }
+
+  /** Stops reading and parsing until the {@link YieldQueue} resumes this connection. */
+  private void yieldEventLoop() {
+    if (!yielded) {
+      yielded = true;
+      registry.getYieldQueue().addConnection(this);
+    }
   }
 
   private void reportActivity() {
     if (state == State.CLOSED) {
       return;
     }
-    // A writable channel holds less than its high watermark, which is not counted.
-    long outputBytes = channel.isActive() ? channel.bytesBeforeWritable() : 0;
+    long outputBytes = channel.isActive() ? countUnsentBytes() : 0;
+    if (outputBytes > 0 && !awaitingDrain) {
+      awaitingDrain = true;
+      channel
+          .writeAndFlush(Unpooled.EMPTY_BUFFER)
+          .addListener(written -> handleDrain(written.isSuccess()));
+    }
     long byteDifference = getInputBytes() + queue.getByteCount() + outputBytes - reportedBytes;
     long requestCount = queue.getReplyCount() - reportedReplyCount;
     reportedBytes += byteDifference;
     reportedReplyCount += requestCount;
     registry.recordActivity(requestCount, byteDifference);
+  }
+
+  private long countUnsentBytes() {
+    WriteBufferWaterMark waterMark = channel.config().getWriteBufferWaterMark();
+    // Netty reports the distance to one byte beyond each watermark.
+    if (channel.isWritable()) {
+      return waterMark.high() + 1 - channel.bytesBeforeUnwritable();
+    }
+    long excessBytes = channel.bytesBeforeWritable();
+    return excessBytes == 0 ? 0 : waterMark.low() - 1 + excessBytes;
+  }
+
+  private void handleDrain(boolean sent) {
+    if (sent) {
+      awaitingDrain = false;
+      channel.eventLoop().execute(this::serveRequests);
+    }
   }
 
   private void endOutput() {
