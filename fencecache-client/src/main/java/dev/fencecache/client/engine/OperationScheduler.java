@@ -15,7 +15,9 @@ import java.util.concurrent.atomic.AtomicLong;
 final class OperationScheduler {
   private static final int MIN_POLLING_OPERATION_COUNT = 16;
   private static final int CHUNK_SIZE = 256;
-  private static final int POLLS_PER_ROUND_TRIP = 4;
+  private static final int MIN_PIPELINED_COUNT = 32;
+private static final int REPLIES_PER_QUEUE_CHECK = 8;
+private static final int POLLS_PER_ROUND_TRIP = 4;
   private static final int MAX_POLL_INTERVAL_FACTOR = 3;
   private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -69,7 +71,16 @@ final class OperationScheduler {
     finishedWeight.lazySet(finishedWeight.get() + operation.getWeight());
   }
 
-  /** Fails the operations that have been taken but not started. */
+  /**
+ * Starts a batch between two replies of a peer with many calls in progress. The peer then serves it
+ * while this loop handles the remaining replies, instead of each sleeping while the other works.
+ */
+void refillPipeline(Peer peer) {
+ int callCount = peer.getCallCount();
+ if (callCount >= MIN_PIPELINED_COUNT && callCount % REPLIES_PER_QUEUE_CHECK == 0 && queue.getOperationCount() >= MIN_PIPELINED_COUNT) {
+  takeOperations(); peer.flushRequests(); } }
+
+/** Fails the operations that have been taken but not started. */
   void failBacklog() {
     while (!backlog.isEmpty()) {
       backlog.remove().fail(new UnavailableException(SubmissionQueue.CLOSED_MESSAGE));

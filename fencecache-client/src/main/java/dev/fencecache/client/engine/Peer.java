@@ -173,7 +173,11 @@ final class Peer implements ConnectionHandler {
     largeLink.sendMessage(call.createRequest());
   }
 
-  void abandonLargeCalls() {
+  int getCallCount() { return calls.getCallCount(); }
+
+void flushRequests(){link.flush();}
+
+void abandonLargeCalls() {
     abandonCalls(call -> call.large, "closed the connection for large values");
   }
 

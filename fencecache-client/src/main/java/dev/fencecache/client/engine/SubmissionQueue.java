@@ -86,7 +86,9 @@ final class SubmissionQueue {
     return taken;
   }
 
-  /** While the event loop is saturated, new operations are refused. */
+  synchronized int getOperationCount(){return operations.size();}
+
+/** While the event loop is saturated, new operations are refused. */
   synchronized void setSaturated(boolean saturated) {
     this.saturated = saturated;
   }

@@ -67,7 +67,10 @@ public final class PeerLink {
     connection.send(message);
   }
 
-  /** Drops the current connection; another is opened after the backoff. */
+  /** See {@link Connection#flush}. */
+public void flush(){connection.flush();}
+
+/** Drops the current connection; another is opened after the backoff. */
   public void reconnect() {
     open = false;
     connection.close();
