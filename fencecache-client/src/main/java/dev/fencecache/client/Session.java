@@ -41,26 +41,22 @@ public sealed class Session permits FenceCacheClient {
 
   /** Reads one row, at most five seconds stale. */
   public ReadResult get(String key) {
-    guard.checkBlockingAllowed();
-    return startRead(Keys.fromText(key), ReadOptions.defaults()).await();
+    return awaitRead(Keys.fromText(key), ReadOptions.defaults());
   }
 
   /** Reads one row, as {@code options} require. */
   public ReadResult get(String key, ReadOptions options) {
-    guard.checkBlockingAllowed();
-    return startRead(Keys.fromText(key), options).await();
+    return awaitRead(Keys.fromText(key), options);
   }
 
   /** Reads one row with a binary key, at most five seconds stale. */
   public ReadResult get(byte[] key) {
-    guard.checkBlockingAllowed();
-    return startRead(Keys.fromBytes(key), ReadOptions.defaults()).await();
+    return awaitRead(Keys.fromBytes(key), ReadOptions.defaults());
   }
 
   /** Reads one row with a binary key, as {@code options} require. */
   public ReadResult get(byte[] key, ReadOptions options) {
-    guard.checkBlockingAllowed();
-    return startRead(Keys.fromBytes(key), options).await();
+    return awaitRead(Keys.fromBytes(key), options);
   }
 
   /** The asynchronous form of {@link #get(String)}. */
@@ -199,8 +195,15 @@ public sealed class Session permits FenceCacheClient {
     return engine.exportToken(state);
   }
 
+  private ReadResult awaitRead(Key key, ReadOptions options) {
+    guard.checkBlockingAllowed();
+    var future = new ReadFuture(guard, /* awaited= */ true);
+    engine.read(state, key, options.requirement, future);
+    return future.await();
+  }
+
   private ClientFuture<ReadResult> startRead(Key key, ReadOptions options) {
-    var future = new ReadFuture(guard);
+    var future = new ReadFuture(guard, /* awaited= */ false);
     engine.read(state, key, options.requirement, future);
     return future;
   }
@@ -233,8 +236,16 @@ public sealed class Session permits FenceCacheClient {
   }
 
   private static final class ReadFuture extends ClientFuture<ReadResult> implements ReadCallback {
-    ReadFuture(EventLoopGuard guard) {
+    private final boolean awaited;
+
+    ReadFuture(EventLoopGuard guard, boolean awaited) {
       super(guard);
+      this.awaited = awaited;
+    }
+
+    @Override
+    public boolean isAwaited() {
+      return awaited;
     }
 
     @Override

@@ -2,9 +2,15 @@ package dev.fencecache.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.client.engine.ClientEngine;
+import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,6 +42,44 @@ class BatchingTest {
         .isPositive()
         .isLessThanOrEqualTo(Duration.ofMillis(1));
     assertThat(slowCommits).noneMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void startsNewReadsBetweenTheRepliesOfALargeBatch() {
+    FakeNode owner = cluster.getOwner("a", 0);
+    List<String> keys =
+        IntStream.range(0, 2000)
+            .mapToObj(index -> "row:" + index)
+            .filter(key -> cluster.getOwner(key, 0).equals(owner))
+            .limit(128)
+            .toList();
+    keys.forEach(key -> cluster.readText(client, key));
+    cluster.advanceMillis(100);
+    var completions = new ArrayList<String>();
+    // A read of another history fails as soon as it starts.
+    var requirement =
+        new ReadRequirement(ReadRequirement.MAX_STALENESS_NANOS, false, 0, new LogPosition(-7, 1));
+    ClientEngine engine = client.getEngine();
+
+    var futures =
+        keys.stream()
+            .map(
+                key ->
+                    client
+                        .getAsync(key)
+                        .thenRun(
+                            () -> {
+                              completions.add("reply");
+                              engine.readAll(
+                                  engine.openSession(),
+                                  List.of(Key.of(key)),
+                                  requirement,
+                                  outcomes -> completions.add("start"));
+                            }))
+            .toList();
+    futures.forEach(cluster::awaitResult);
+
+    assertThat(completions.indexOf("start")).isBetween(32, 40);
   }
 
   @Test

@@ -80,6 +80,26 @@ class FencePollingTest {
   }
 
   @Test
+  void doesNotExtendAnswerThatPrecedesASkippedWrite() {
+    startBacklog(4000);
+    cluster.database.putRow("b", "old");
+    cluster.getOwner("b", 0).answersPolls = false;
+    cluster.advanceMillis(5000);
+    cluster.readText(cluster.startClient(), "b");
+    cluster.advanceMillis(50);
+    cluster.database.putRow("b", "new");
+    cluster.advanceMillis(500);
+    relay.maxPosition = Long.MAX_VALUE;
+    cluster.advanceMillis(1000);
+
+    // The node's entry is from before the write, but still meets the staleness floor.
+    assertThat(cluster.readText(client.openSession(), "b")).isEqualTo("old");
+    cluster.advanceMillis(4000);
+
+    assertThat(cluster.readText(client, "b")).isEqualTo("new");
+  }
+
+  @Test
   void doesNotPollWhenPollsWouldCostMoreThanItsReads() {
     startBacklog(1000);
 

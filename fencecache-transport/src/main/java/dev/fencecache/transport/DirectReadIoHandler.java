@@ -36,12 +36,25 @@ final class DirectReadIoHandler implements IoHandler {
   private int maxHangupCount;
 
   private final SharedMemoryPoller poller = new SharedMemoryPoller();
+  private final LoopLock loopLock = new LoopLock();
 
   DirectReadIoHandler(ThreadAwareExecutor executor) {
     SelectStrategy strategy =
         (nonBlockingPoll, hasTasks) ->
-            !hasTasks && poller.prepareToSleep() ? SelectStrategy.SELECT : nonBlockingPoll.get();
+            !hasTasks && prepareToSleep() ? SelectStrategy.SELECT : nonBlockingPoll.get();
     delegate = EpollIoHandler.newFactory(0, () -> strategy).newHandler(executor);
+  }
+
+  private boolean prepareToSleep() {
+    boolean idle = poller.prepareToSleep();
+    if (idle) {
+      loopLock.startSleep();
+    }
+    return idle;
+  }
+
+  LoopLock getLoopLock() {
+    return loopLock;
   }
 
   SharedMemoryPoller getPoller() {
@@ -76,7 +89,13 @@ final class DirectReadIoHandler implements IoHandler {
   public int run(IoHandlerContext context) {
     maxHangupCount = 1 + hangupCount / WAITING_HANGUPS_PER_HANDLED;
     hangupCount = 0;
-    return delegate.run(context) + poller.pollLinks();
+    int eventCount;
+    try {
+      eventCount = delegate.run(loopLock.guardContext(context));
+    } finally {
+      loopLock.endSleep();
+    }
+    return eventCount + poller.pollLinks();
   }
 
   @Override
@@ -109,6 +128,7 @@ final class DirectReadIoHandler implements IoHandler {
 
     @Override
     public void handle(IoRegistration registration, IoEvent event) {
+      loopLock.endSleep();
       int events = ((EpollIoEvent) event).ops().value();
       if (reader != null && (events & HANGUP) != 0 && ++hangupCount > maxHangupCount) {
         return;

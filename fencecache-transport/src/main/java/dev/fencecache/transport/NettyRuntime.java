@@ -326,6 +326,11 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
   }
 
   @Override
+  public boolean tryRunInline(Runnable task) {
+    return eventLoop.tryRunInline(task, this::execute);
+  }
+
+  @Override
   public Timer schedule(long delayNanos, Runnable task) {
     Future<?> future =
         eventLoop.schedule(() -> runTimerTask(task), delayNanos, TimeUnit.NANOSECONDS);

@@ -5,6 +5,7 @@ import io.netty.channel.epoll.AbstractEpollStreamChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.time.Duration;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
 
   private @Nullable PollPacer pacer;
   private Runnable flushTask = () -> {};
+
+  // The thread in tryRunInline. No other thread can read a value that equals itself.
+  private @Nullable Thread inlineThread;
 
   PacedEventLoop() {
     super(
@@ -44,6 +48,38 @@ final class PacedEventLoop extends SingleThreadIoEventLoop {
   /** Requires epoll. */
   SharedMemoryPoller getSharedMemoryPoller() {
     return ((DirectReadIoHandler) ioHandler()).getPoller();
+  }
+
+  /**
+   * Runs {@code task} and the flush task on the calling thread, if the loop is asleep.
+   *
+   * @param wakeupExecutor runs a task on this loop, or discards it after the shutdown
+   */
+  boolean tryRunInline(Runnable task, Executor wakeupExecutor) {
+    if (inEventLoop()
+        || !(ioHandler() instanceof DirectReadIoHandler handler)
+        || !handler.getLoopLock().tryLock()) {
+      return false;
+    }
+    long deadlineNanos = nextScheduledTaskDeadlineNanos();
+    inlineThread = Thread.currentThread();
+    try {
+      task.run();
+      flushTask.run();
+    } finally {
+      boolean wakeupNeeded = hasTasks() || nextScheduledTaskDeadlineNanos() != deadlineNanos;
+      inlineThread = null;
+      handler.getLoopLock().unlock();
+      if (wakeupNeeded) {
+        wakeupExecutor.execute(flushTask);
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public boolean inEventLoop(Thread thread) {
+    return super.inEventLoop(thread) || thread.equals(inlineThread);
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
+import io.lettuce.core.SocketOptions;
 import io.lettuce.core.TrackingArgs;
 import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.codec.ByteArrayCodec;
@@ -48,6 +49,15 @@ final class LettuceRowClient implements RowClient<byte[]> {
           });
     }
     RedisClient client = RedisClient.create(resources.build(), address);
+    if (address.getSocket() != null) {
+      // Netty warns of TCP's keep-alive options on a Unix domain socket.
+      client.setOptions(
+          client
+              .getOptions()
+              .mutate()
+              .socketOptions(SocketOptions.builder().keepAlive(false).build())
+              .build());
+    }
     RedisCodec<String, byte[]> codec = RedisCodec.of(StringCodec.ASCII, ByteArrayCodec.INSTANCE);
     reader = client.connect(codec);
     writer = client.connect(codec);

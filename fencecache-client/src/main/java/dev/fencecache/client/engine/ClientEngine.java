@@ -121,8 +121,12 @@ public final class ClientEngine {
         }
       }
     }
-    components.readQueue.submit(
-        components.createRead(session, key, requirement, nowNanos, callback));
+    Operation read = components.createRead(session, key, requirement, nowNanos, callback);
+    if (callback.isAwaited()) {
+      components.readScheduler.submitAwaited(read);
+    } else {
+      components.readQueue.submit(read);
+    }
   }
 
   /**

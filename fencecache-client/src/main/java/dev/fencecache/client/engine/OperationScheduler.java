@@ -10,14 +10,15 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * Starts submitted operations in batches, each of which costs one write per connection. A wake-up
  * costs as much as tens of operations, so while many are in progress, callers do not wake the loop
- * and it polls for their operations instead. Confined to the event loop, except {@link #queue}.
+ * and it polls for their operations instead. Confined to the event loop, except {@link #queue} and
+ * where stated.
  */
 final class OperationScheduler {
   private static final int MIN_POLLING_OPERATION_COUNT = 16;
   private static final int CHUNK_SIZE = 256;
   private static final int MIN_PIPELINED_COUNT = 32;
-private static final int REPLIES_PER_QUEUE_CHECK = 8;
-private static final int POLLS_PER_ROUND_TRIP = 4;
+  private static final int REPLIES_PER_QUEUE_CHECK = 8;
+  private static final int POLLS_PER_ROUND_TRIP = 4;
   private static final int MAX_POLL_INTERVAL_FACTOR = 3;
   private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -52,6 +53,17 @@ private static final int POLLS_PER_ROUND_TRIP = 4;
             limitName, maxWeight, finishedWeight::get, () -> context.execute(takeTask));
   }
 
+  /**
+   * Submits an operation whose caller blocks. If no other is in progress and the loop is asleep,
+   * the calling thread sends the request. Thread-safe.
+   */
+  void submitAwaited(Operation operation) {
+    // The count is only a hint outside the event loop.
+    if (unfinishedCount > 0 || !context.tryRunInline(() -> startAlone(operation))) {
+      queue.submit(operation);
+    }
+  }
+
   int getUnfinishedCount() {
     return unfinishedCount;
   }
@@ -72,18 +84,34 @@ private static final int POLLS_PER_ROUND_TRIP = 4;
   }
 
   /**
- * Starts a batch between two replies of a peer with many calls in progress. The peer then serves it
- * while this loop handles the remaining replies, instead of each sleeping while the other works.
- */
-void refillPipeline(Peer peer) {
- int callCount = peer.getCallCount();
- if (callCount >= MIN_PIPELINED_COUNT && callCount % REPLIES_PER_QUEUE_CHECK == 0 && queue.getOperationCount() >= MIN_PIPELINED_COUNT) {
-  takeOperations(); peer.flushRequests(); } }
+   * Starts a batch between two replies of a peer with many calls in progress. The peer then serves
+   * it while this loop handles the remaining replies, instead of each sleeping while the other
+   * works.
+   */
+  void refillPipeline(Peer peer) {
+    int callCount = peer.getCallCount();
+    if (callCount >= MIN_PIPELINED_COUNT
+        && callCount % REPLIES_PER_QUEUE_CHECK == 0
+        && queue.getOperationCount() >= MIN_PIPELINED_COUNT) {
+      takeOperations();
+      peer.flushRequests();
+    }
+  }
 
-/** Fails the operations that have been taken but not started. */
+  /** Fails the operations that have been taken but not started. */
   void failBacklog() {
     while (!backlog.isEmpty()) {
       backlog.remove().fail(new UnavailableException(SubmissionQueue.CLOSED_MESSAGE));
+    }
+  }
+
+  /** Starts no other operation, whose callback must not run on an application's thread. */
+  private void startAlone(Operation operation) {
+    if (unfinishedCount == 0 && queue.tryReserveWeight(operation.getWeight())) {
+      unfinishedCount++;
+      operation.start();
+    } else {
+      queue.submit(operation);
     }
   }
 

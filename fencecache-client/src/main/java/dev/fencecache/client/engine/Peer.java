@@ -173,11 +173,15 @@ final class Peer implements ConnectionHandler {
     largeLink.sendMessage(call.createRequest());
   }
 
-  int getCallCount() { return calls.getCallCount(); }
+  int getCallCount() {
+    return calls.getCallCount();
+  }
 
-void flushRequests(){link.flush();}
+  void flushRequests() {
+    link.flush();
+  }
 
-void abandonLargeCalls() {
+  void abandonLargeCalls() {
     abandonCalls(call -> call.large, "closed the connection for large values");
   }
 

@@ -13,5 +13,10 @@ public interface ReadCallback {
    */
   void onAnswer(Answer answer, long ageNanos);
 
+  /** Returns whether the caller blocks until the outcome, and so adds no read to a batch. */
+  default boolean isAwaited() {
+    return false;
+  }
+
   void onFailure(FenceCacheException error);
 }

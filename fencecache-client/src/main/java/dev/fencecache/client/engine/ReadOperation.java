@@ -289,7 +289,8 @@ final class ReadOperation extends RoutedOperation {
         if (large && !LargeValueLink.isLarge(hit.answer())) {
           engine.largeKeys.removeKey(key);
         }
-        offerAnswer(hit.answer(), peer); engine.readScheduler.refillPipeline(peer);
+        offerAnswer(hit.answer(), peer);
+        engine.readScheduler.refillPipeline(peer);
       } else if (reply instanceof CacheMessage.LargeValue && !large) {
         engine.largeKeys.addKey(key);
         if (!isFinished()) {

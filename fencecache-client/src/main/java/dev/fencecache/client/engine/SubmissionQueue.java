@@ -86,9 +86,22 @@ final class SubmissionQueue {
     return taken;
   }
 
-  synchronized int getOperationCount(){return operations.size();}
+  /**
+   * Counts an operation that starts without being queued, unless {@link #submit} would refuse it.
+   */
+  synchronized boolean tryReserveWeight(long weight) {
+    if (findRefusal(weight) != null) {
+      return false;
+    }
+    submittedWeight += weight;
+    return true;
+  }
 
-/** While the event loop is saturated, new operations are refused. */
+  synchronized int getOperationCount() {
+    return operations.size();
+  }
+
+  /** While the event loop is saturated, new operations are refused. */
   synchronized void setSaturated(boolean saturated) {
     this.saturated = saturated;
   }

@@ -68,9 +68,11 @@ public final class PeerLink {
   }
 
   /** See {@link Connection#flush}. */
-public void flush(){connection.flush();}
+  public void flush() {
+    connection.flush();
+  }
 
-/** Drops the current connection; another is opened after the backoff. */
+  /** Drops the current connection; another is opened after the backoff. */
   public void reconnect() {
     open = false;
     connection.close();
