@@ -78,6 +78,11 @@ final class SegmentReader {
     return LogEntryProto.parseFrom(input);
   }
 
+  /** Returns the current entry with its own copy of the data. */
+  LogEntryProto copyEntry() throws IOException {
+    return LogEntryProto.parser().parseFrom(bytes, entryOffset, entryLength);
+  }
+
   /** Returns the end of the current entry, or 0 if the file has no valid header. */
   int getOffset() {
     return offset;

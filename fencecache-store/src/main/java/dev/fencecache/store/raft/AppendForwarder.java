@@ -3,6 +3,8 @@ package dev.fencecache.store.raft;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.LogReader;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -70,12 +72,13 @@ final class AppendForwarder {
   }
 
   /** Forwards requests on the current thread until it is interrupted. */
-  void serveRequests(RaftLog log) throws InterruptedException {
+  void serveRequests(RaftLog log, DataDirectory directory) throws InterruptedException {
+    var reader = new LogReader(log, directory, FollowerAppender.MAX_LAG_ENTRY_COUNT);
     while (true) {
       Task task = tasks.take();
       try {
         var _ =
-            sendRequest(restoreRequest(task.payload, log), log)
+            sendRequest(restoreRequest(task.payload, reader), log)
                 .thenApply(task.reply::complete)
                 .exceptionally(task.reply::completeExceptionally);
       } catch (IOException e) {
@@ -84,12 +87,12 @@ final class AppendForwarder {
     }
   }
 
-  private static AppendEntriesRequestProto restoreRequest(byte[] payload, RaftLog log)
+  private static AppendEntriesRequestProto restoreRequest(byte[] payload, LogReader reader)
       throws IOException {
     var request = AppendEntriesRequestProto.parseFrom(payload);
     AppendEntriesRequestProto.Builder builder = request.toBuilder().clearEntries();
     for (LogEntryProto reference : request.getEntriesList()) {
-      LogEntryProto entry = log.get(reference.getIndex());
+      LogEntryProto entry = reader.readEntry(reference.getIndex());
       if (entry == null || entry.getTerm() != reference.getTerm()) {
         throw new CallRefusedException(
             "the log has no entry with term=%d, index=%d"

@@ -61,8 +61,8 @@ final class CatchUpPacer {
     double elapsedSeconds =
         (double) Math.min(nowNanos - refilledAtNanos, LIMIT_DURATION_NANOS) / 1e9;
     refilledAtNanos = nowNanos;
-boolean wasLimiting = allowanceBytes < 0;
- if (nowNanos - limitedUntilNanos >= 0) {
+    boolean wasLimiting = allowanceBytes < 0;
+    if (nowNanos - limitedUntilNanos >= 0) {
       allowanceBytes = 0;
     } else if (allowanceBytes < computeBurstBytes()) {
       allowanceBytes =

@@ -2,6 +2,8 @@ package dev.fencecache.store.raft;
 
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.Clock;
+import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.LogReader;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.raft.ReplicationChain.Route;
 import java.io.IOException;
@@ -71,6 +73,7 @@ final class FollowerAppender extends LogAppenderBase {
       Clock clock,
       BooleanSupplier isAppending,
       GroupPeers peers,
+      DataDirectory directory,
       Duration callTimeout,
       CatchUpPacer pacer,
       StallLog stallLog,
@@ -86,6 +89,7 @@ final class FollowerAppender extends LogAppenderBase {
   private final PeerChannel channel;
   private final PeerChannel otherFollowerChannel;
   private final ReplicationChain chain;
+  private final LogReader logReader;
   private final Clock clock;
   private final BooleanSupplier isAppending;
   private final Duration callTimeout;
@@ -114,6 +118,7 @@ final class FollowerAppender extends LogAppenderBase {
     this.channel = services.peers.findChannel(follower.getId().toString()).orElseThrow();
     this.otherFollowerChannel = services.peers.getOtherChannel(channel.getPeerId());
     this.chain = chain;
+    this.logReader = new LogReader(server.getRaftLog(), services.directory, MAX_LAG_ENTRY_COUNT);
     this.clock = services.clock;
     this.isAppending = services.isAppending;
     this.announceAtNanos = clock.readNanos();
@@ -282,7 +287,7 @@ final class FollowerAppender extends LogAppenderBase {
     long byteCount = 0;
 
     for (long index = startIndex; index < endIndex; index++) {
-      LogEntryProto entry = getRaftLog().get(index);
+      LogEntryProto entry = logReader.readEntry(index);
       if (entry == null) {
         throw new IOException("log index=" + index + " was purged");
       }

@@ -93,6 +93,7 @@ public final class RaftNode implements AutoCloseable {
                 context.getClock(),
                 commitLog::isAppending,
                 peers,
+                directory,
                 settings.getCallTimeout(),
                 pacer,
                 stallLog,
@@ -168,7 +169,7 @@ public final class RaftNode implements AutoCloseable {
         .getMetrics()
         .registerGauge("raft_term", () -> (double) ratis.getInfo().getCurrentTerm());
     tasks.startTask(() -> requestHandler.serveCalls(protocol, ratis.getLog()));
-    tasks.startTask(() -> forwarder.serveRequests(ratis.getLog()));
+    tasks.startTask(() -> forwarder.serveRequests(ratis.getLog(), directory));
     tasks.startTask(() -> commitLog.submitEntries(ratis, rpc::notifyAppenders));
     tasks.startTask(() -> failoverAgent.resignOnDiskStalls(ratis));
     tasks.startTask(

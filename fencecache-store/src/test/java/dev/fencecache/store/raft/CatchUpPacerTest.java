@@ -34,7 +34,8 @@ class CatchUpPacerTest {
     assertThat(sentBytes).isBetween(500_000_000L, 700_000_000L);
   }
 
-  @Test void limitsToSlightlyMoreThanLogGrowthWhileCommitsAreSlow() {
+  @Test
+  void limitsToSlightlyMoreThanLogGrowthWhileCommitsAreSlow() {
     countSentRequests(Duration.ofMillis(5));
     double sentBytes = (double) countSentRequests(Duration.ofMillis(80)) * REQUEST_BYTES;
 
