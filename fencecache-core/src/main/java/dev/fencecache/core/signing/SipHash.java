@@ -45,11 +45,8 @@ final class SipHash {
 
   /** Adds {@code bytes} and zeros up to a whole word, so the caller must add their length too. */
   void addPaddedBytes(byte[] bytes) {
-    ByteBuffer words = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
     int tailIndex = bytes.length & -Long.BYTES;
-    for (int index = 0; index < tailIndex; index += Long.BYTES) {
-      addWord(words.getLong(index));
-    }
+    addWords(bytes, tailIndex);
     if (tailIndex < bytes.length) {
       long word = 0;
       for (int index = bytes.length - 1; index >= tailIndex; index--) {
@@ -67,6 +64,36 @@ final class SipHash {
     v1 ^= 0xdd;
     runRounds(FINALIZATION_ROUND_COUNT);
     return new Signature(firstWord, v0 ^ v1 ^ v2 ^ v3);
+  }
+
+  /** Repeats {@link #addWord} with the state in registers. */
+  private void addWords(byte[] bytes, int length) {
+    ByteBuffer words = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    long a = v0;
+    long b = v1;
+    long c = v2;
+    long d = v3;
+    for (int index = 0; index < length; index += Long.BYTES) {
+      long word = words.getLong(index);
+      d ^= word;
+      for (int round = 0; round < COMPRESSION_ROUND_COUNT; round++) {
+        a += b;
+        c += d;
+        b = Long.rotateLeft(b, 13) ^ a;
+        d = Long.rotateLeft(d, 16) ^ c;
+        a = Long.rotateLeft(a, 32) + d;
+        c += b;
+        b = Long.rotateLeft(b, 17) ^ c;
+        d = Long.rotateLeft(d, 21) ^ a;
+        c = Long.rotateLeft(c, 32);
+      }
+      a ^= word;
+    }
+    v0 = a;
+    v1 = b;
+    v2 = c;
+    v3 = d;
+    byteCount += length;
   }
 
   private void runRounds(int roundCount) {
