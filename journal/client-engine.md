@@ -46,16 +46,60 @@ A second series used shared memory, and 35 to 60 alternating runs of 250 ms. The
 | Reads of one key in a batch share a request | Remote | 0.95 | yes |
 | + an 8 KB table of slot owners, a bit filter before a large session's floors, and no near lookup without a near cache | Remote | 0.87 | yes |
 | Both, and popular entries first in their buckets | Near cache | 1.00 | yes |
-| A second array with each bucket's key and value, to load them beside the entry (1939588) | Near cache | 0.94, 0.95, 0.98 | no: it takes 2% to 3% of the near cache's memory |
+| A second array with each bucket's key and value, to load them beside the entry (1939588) | Near cache | 0.94, 0.95, 0.98 | later, with a tag per bucket |
 | Poll for commits every 3 ms instead of 1 | Near cache | 0.94 | at a quarter of their latency |
 
-The whole client at 80d0f70 against that of ec01445, on the same transport and servers, had a ratio of 0.92 for remote reads, and **1.07 with a near cache** in both of two pairs. The rows above start after the new eviction policy, the background queue and the fence polls, which were not timed on this load. The likeliest cause is the eviction policy: with equal sizes it gains no hits, and it admits nine entries per 100 reads. That is not tested.
+The whole client at 80d0f70 against that of ec01445, on the same transport and servers, had a ratio of 0.92 for remote reads, and **1.07 with a near cache** in both of two pairs. The rows above start after the new eviction policy, the background queue and the fence polls, which were not timed on this load. The cause was [the eviction policy](near-cache.md#admissions-that-gain-nothing).
 
 Wrong guess: that sharing requests would save the 15% of reads that repeat in a batch. They are the cheapest reads, since their entries are in the node's CPU cache.
 
 What remains of a remote read's 3.7 µs is 2.2 in the client, 1.4 in the node and 0.1 in the relay. Wake-ups were about a third of the client's samples and a quarter of the node's, and waiting for memory two fifths of the node's. A third of Lettuce's cost, about 1.8 µs, is little more than the node alone takes. With a near cache, the caller's thread alone takes 0.7 of 2.0 µs, half of it waiting for the entry, and a quarter of Lettuce's cost is 1.0.
 
 None of this changed the CPU of a flash sale's client: its event loop took 258, 237 and 280 ms a second before, and 266, 246 and 283 afterwards, side by side and with 6% more refreshes. It handles seven reads per wake-up with cold CPU caches, a third of its time is in the kernel, and no Java method has over 4%.
+
+### A budget per read
+
+A third series used 15 to 70 alternating runs of 120 to 300 ms, without the compiler threads' time. Two copies of one version usually differed by 4%. The profile at 8b54d74, in percent of the application's samples outside the compiler:
+
+| Part | Near cache | Remote |
+|---|---|---|
+| Waiting for the bucket, entry, value and session floor | 28 | 5 |
+| Kernel time of the reading client, nearly all wake-ups | 11 | 33 |
+| The writing client | 11 | 12 |
+| The benchmark's own keys and checks | 9 | 8 |
+| Admission, eviction and collection | 10 | 0 |
+| Decoding and copying values | 4 | 9 |
+| Clock reads | 3 | 4 |
+| Routing, encoding, futures, deadlines and the rest | 24 | 29 |
+
+| Change | Load | Ratio | Kept |
+|---|---|---|---|
+| [Fewer admissions](near-cache.md#admissions-that-gain-nothing) | Near cache | 0.94, 0.95 | yes |
+| [Two dependent loads per hit](near-cache.md#waiting-for-memory) | Near cache | 0.91, 0.91 | yes |
+| Start and send new reads between the replies of a large batch | Remote | 0.92, 0.94, 0.90, 0.98 | yes |
+| Read at most 32 or 64 KiB per turn instead | Remote | 0.99, 1.06 | no |
+| Load a batch's floors and slot owners in one pass | Both | 0.95 to 1.05 | no |
+| For comparison: 1,024 reads in flight instead of 128 | Remote | 0.74 | |
+
+Client and node used to sleep in turn, each while the other handled all 128 reads. Overlapping them raised the read rate by a third. It saves few wake-ups, but the relay and the writer, which wake at fixed intervals, cost less per read.
+
+The last row bounds what any design for fewer wake-ups can gain: a quarter, where the target needs a half. The rest is spread thinly, and most of it waits for memory.
+
+`BackgroundQueue` and `OperationScheduler` both work in parts and yield with a timer of zero delay. They were not merged. One sizes its parts by cost and backlog so that it always catches up. The other has a fixed size and refuses new work when it falls behind; giving it the first rule (f6c8852) was reverted.
+
+## A blocking read
+
+Nine tenths of a lone `get` were kernel time for three wake-ups: of the event loop by the caller, of the loop by the reply, and of the caller. The loop now releases a lock while it sleeps. A caller that finds it asleep, with no other read in progress, starts its own read and writes the request.
+
+| Threads calling `get` | Client CPU before, µs | After | Also with other reads in progress |
+|---|---|---|---|
+| 1 | 192, 201 | 146, 162 | The same design |
+| 4 | 169, 109 | 171, 115 | 171, 107 |
+| 16 | 59 | 55 | 53 |
+
+The last column gains too little for its risk: a caller that is preempted with the lock would delay the replies of others. Two further designs were not built. If the caller also received the reply, other calls' dependent actions would run on an application's thread. A socket per calling thread would multiply the nodes' connections.
+
+Under about 300 remote reads a second nothing is saved, because each read must still wake the loop to arm its hedge timer. The request is then sent before that wake-up.
 
 ## The second after a failover
 
@@ -64,7 +108,7 @@ At full scale each client had about 1,800 commits and 25,000 stream records wait
 - Resends, commit replies and invalidations now take about 0.3 ms of each iteration.
 - A probe that had waited for the election made the stream look 800 ms late, so near entries were not preferred. Lag now counts from just before the probe's reply.
 
-With both, 5,800 reads were late. They came from groups of CPUs that three times the usual write rate saturated, so resends are now spread over 1 ms per waiting commit. A single commit retries every 5 ms, where it used to wait up to 200 ms after the new primary was known.
+With both, 5,800 reads were late. They came from groups of CPUs that three times the usual write rate saturated, so resends are now spread over 1 ms per waiting commit beyond 64. Fewer retry every 5 ms, where they used to wait up to 200 ms after the new primary was known.
 
 The first revalidation and the first substitute read each made the JVM discard compiled code of the read path, because a class was not loaded or a lambda not linked. `FailurePaths` loads such classes at start-up. Against scripted nodes, killing 20 of 80 still made 56 to 83 of a client's reads late, against 51 to 125 before.
 

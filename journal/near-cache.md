@@ -84,6 +84,26 @@ Values in the flash sale range from 200 B to 16 KB, and CLOCK ignored their size
 
 About 0.9 points of the first column come from allowing seven saved refreshes instead of three. From 35 to 50 s, when `sale` runs, the gain is only 1.4 points, because a client has by then read most of its entries once. For the same reason 40% more memory would gain only 1.2. Admitting first reads less readily cut admissions by a third and lost 0.2 points, which cost about the same.
 
+## Admissions that gain nothing
+
+That policy made `client_near_cache` 7% more expensive. With stable popularity, nine reads in 100 replaced an entry with one of equal worth. Each replacement takes about seven cache misses, and the collector then copies the value. A fixed rule that a key needs twice the victim's priority removed them and saved 4% to 6% of the CPU, but failed when popularity moved.
+
+`AdmissionSampler` therefore decides at run time. Of the keys with less than twice the victim's priority, one in 16 is rejected and one admitted. The rest are admitted while the rejected keys are read again 1.5 times as often per byte as the victims. Hits / admissions per 100 reads, on the traces above:
+
+| Policy | Zipf 0.99 | Zipf 0.8 | Popularity shifts | Newest keys are hottest | Equal sizes, 1M rows |
+|---|---|---|---|---|---|
+| A key read before is always admitted | 75.3 / 12.6 | 47.1 / 25.4 | 59.9 / 19.1 | 69.7 / 16.9 | 81.6 / 8.8 |
+| It needs twice the victim's priority | 74.8 / 3.8 | 46.6 / 3.9 | 53.7 / 6.5 | 47.5 / 5.6 | 81.7 / 0.7 |
+| **Sampled**, with the larger index below | SAMPLED |
+
+The first version marked its samples in the frequency history, which remembers a key for millions of reads. Nearly every sampled key was read again in that time, so a very hot rejected key scored no more than a cold victim. It passed the five traces, but a unit test with 3,000 entries and slowly moving popularity fell from 74.0% to 65.1% of hits. With a table of samples 256 times smaller, that trace has about 73.6%.
+
+## Waiting for memory
+
+On the benchmark's VM, a dependent load took 19 ns within 1 MB and 200 ns within 4 MB: other guests leave no useful third-level cache. A hit loaded its bucket, its entry and its value one after another, which was half of the caller's time. A bucket now also refers to the key and value of its first entry, and has a one-byte tag, so a hit waits twice and most misses once. That saved 9% to 10% of all CPU per read. The index takes 13 bytes per bucket instead of 4, which costs 2% of the entries and 0.1 points of hits.
+
+An earlier attempt (1939588) gained only 2% to 6%. It had no tag, so it also loaded the values of other keys. Loading the bucket before the session's floor, and the history cell beside the bucket at a reply, gained nothing.
+
 ## Polling the cache nodes during a backlog
 
 While the relays lagged, each entry was fetched again every 150 ms, and when the backlog was skipped, all entries lost their proof. `backlog` had twice the remote reads of `sale`, and was the phase most often near its target.
@@ -103,7 +123,7 @@ In the first run on real nodes, 5.7% of the backlog's first second was late. Tha
 
 At full scale, one run each, local reads in `backlog` rose from 41% to 74%, the median latency fell from 2.0 to 0.5 ms, and visibility p99 rose from 163 to 173 ms.
 
-Open: if one slot cannot be polled, the client starts a new stream for all slots when the backlog ends. That happened in `all_failures`, and `recovery` then had 68% of local reads instead of 75%. A stream start per slot would avoid it.
+One slot that could not be polled used to make the client start a new stream for all slots when the backlog ended. `recovery` then had 68% of local reads instead of 75%. The stream now resumes at the lowest recent position, after a background scan has detached the entries that are not proven that far. A stream start per slot would have needed another lookup in every hit.
 
 ## An overloaded client unsubscribed
 
