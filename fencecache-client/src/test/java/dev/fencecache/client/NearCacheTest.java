@@ -314,6 +314,23 @@ class NearCacheTest {
   }
 
   @Test
+  void answersReadBeyondPendingLimitOnlyWithEntryThatPassesTheRule() {
+    cluster.readText(client, "a");
+    cluster.database.putRow("a", "new");
+    cluster.advanceMillis(1000);
+    var pending = IntStream.range(0, 65_536).mapToObj(index -> client.getAsync("other")).toList();
+
+    assertThat(pending).noneMatch(CompletableFuture::isDone);
+    assertThat(client.getAsync("a").getNow(null).getVersion()).isEqualTo(firstVersion);
+    assertThat(client.getAsync("b")).isCompletedExceptionally();
+    assertThat(client.getAsync("a", ReadOptions.primary())).isCompletedExceptionally();
+    assertThat(client.getAsync("a", ReadOptions.maxStaleness(Duration.ofMillis(500))))
+        .isCompletedExceptionally();
+    client.close();
+    assertThat(client.getAsync("a")).isCompletedExceptionally();
+  }
+
+  @Test
   void skipsLargeBacklogWithoutExtendingEntriesAcrossIt() {
     startSteadyReads();
     writeOtherKey(1000, 1);

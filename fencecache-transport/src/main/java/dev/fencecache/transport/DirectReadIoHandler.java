@@ -42,7 +42,8 @@ final class DirectReadIoHandler implements IoHandler {
     SelectStrategy strategy =
         (nonBlockingPoll, hasTasks) ->
             !hasTasks && prepareToSleep() ? SelectStrategy.SELECT : nonBlockingPoll.get();
-    delegate = EpollIoHandler.newFactory(0, () -> strategy).newHandler(executor);
+    delegate =
+        EpollIoHandler.newFactory(0, () -> strategy).newHandler(loopLock.guardExecutor(executor));
   }
 
   private boolean prepareToSleep() {
@@ -82,6 +83,7 @@ final class DirectReadIoHandler implements IoHandler {
 
   @Override
   public void initialize() {
+    loopLock.setLoopThread(Thread.currentThread());
     delegate.initialize();
   }
 

@@ -1,8 +1,10 @@
 package dev.fencecache.transport;
 
 import io.netty.channel.IoHandlerContext;
+import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Guards all state of an event loop. The loop's thread holds the lock except while it sleeps, when
@@ -10,9 +12,14 @@ import java.util.function.LongSupplier;
  */
 final class LoopLock {
   private final Semaphore permit = new Semaphore(0);
+  private volatile @Nullable Thread loopThread;
 
   // Confined to the loop's thread.
   private boolean asleep;
+
+  void setLoopThread(Thread thread) {
+    loopThread = thread;
+  }
 
   /** Takes the lock for another thread than the loop's, if it is free. */
   boolean tryLock() {
@@ -53,6 +60,24 @@ final class LoopLock {
       @Override
       public long deadlineNanos() {
         return callLocked(context::deadlineNanos);
+      }
+    };
+  }
+
+  /**
+   * Wraps {@code executor} so that Netty changes its registrations only on the loop's thread, which
+   * reads them before {@link #endSleep}.
+   */
+  ThreadAwareExecutor guardExecutor(ThreadAwareExecutor executor) {
+    return new ThreadAwareExecutor() {
+      @Override
+      public boolean isExecutorThread(Thread thread) {
+        return thread.equals(loopThread);
+      }
+
+      @Override
+      public void execute(Runnable task) {
+        executor.execute(task);
       }
     };
   }

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: no write to a key has a position in {@code (fence(key), position]}, where {@code
  * position} is that of its slot in the stream.
  *
- * <p>Any thread may call {@link #findCurrentAnswer} and {@link #recordFetch}; the rest is confined
- * to the event loop.
+ * <p>Any thread may call {@link #findCurrentAnswer}, {@link #findAnswer} and {@link #recordFetch};
+ * the rest is confined to the event loop.
  */
 final class NearCache {
   private static final int BYTES_PER_FENCE_CELL = 2048;

@@ -56,6 +56,11 @@ abstract class Operation extends DeadlineQueue.Entry implements Prober.Waiter {
     resume();
   }
 
+  /** Answers an operation that its queue has no capacity for, if possible. Thread-safe. */
+  boolean tryAnswerLocally() {
+    return false;
+  }
+
   /** Makes an attempt. The session is verified and in the history of {@code window}. */
   abstract void sendAttempt(ProbeWindow window);
 

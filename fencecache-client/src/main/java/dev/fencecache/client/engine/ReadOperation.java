@@ -216,14 +216,23 @@ final class ReadOperation extends RoutedOperation {
     return !requirement.primaryOnly() && !engine.router.isUncached(key);
   }
 
-  /** Returns an answer that is too old to be preferred to a node's, if it still passes the rule. */
+  @Override
+  boolean tryAnswerLocally() {
+    return !requirement.primaryOnly() && tryDeliverNearAnswer(/* started= */ false);
+  }
+
   private boolean tryFallBackOnNearCache() {
-    Answer answer = isCacheable() && !isFinished() ? engine.nearCache.findAnswer(key) : null;
+    return isCacheable() && !isFinished() && tryDeliverNearAnswer(/* started= */ true);
+  }
+
+  /** Returns an answer that is too old to be preferred to a node's, if it still passes the rule. */
+  private boolean tryDeliverNearAnswer(boolean started) {
+    Answer answer = engine.nearCache.findAnswer(key);
     if (answer == null) {
       return false;
     }
     long ageNanos = engine.rule.accept(session, key, answer, requirement, ownProbe, firstFloor);
-    if (ageNanos == FreshnessRule.REJECTED || !tryFinish()) {
+    if (ageNanos == FreshnessRule.REJECTED || (started && !tryFinish())) {
       return false;
     }
     engine.counters.nearCacheHits.increment();

@@ -46,7 +46,7 @@ final class SubmissionQueue {
 
   /**
    * Submits {@code head} and the operations linked from it. Either all of them start on the event
-   * loop, or all fail on one thread.
+   * loop, or all end on one thread.
    */
   void submit(Operation head) {
     long weight = 0;
@@ -70,7 +70,9 @@ final class SubmissionQueue {
       return;
     }
     for (Operation operation = head; operation != null; operation = operation.next) {
-      operation.deliverFailure(createException(refusal));
+      if (refusal == Refusal.CLOSED || !operation.tryAnswerLocally()) {
+        operation.deliverFailure(createException(refusal));
+      }
     }
   }
 
