@@ -22,7 +22,7 @@ NEAR_CACHE_BYTES = {"client-1": 32 << 20, "client-2": 0}
 DRIVERS = list(NEAR_CACHE_BYTES)
 GATEWAYS = ["gateway-1", "gateway-2"]
 BUSY_GATEWAY = GATEWAYS[0]
-DEFAULT_SETTINGS = {"cache_threads": 2}
+DEFAULT_SETTINGS = {"cache_threads": 2, "store_min_log": "8MiB"}
 
 
 def find_free_port() -> int:

@@ -52,8 +52,10 @@ class FaultInjector:
             "rolling_restart": lambda: self.cluster.run_command("restart"),
         }
         if postgres is None:
-            phases = {"replace_members": self.replace_members} | phases
-            return phases | {
+            return {
+                "install_snapshot": self.install_snapshot,
+                "replace_members": self.replace_members,
+                **phases,
                 "wipe_primary": lambda: self.kill_processes([find_primary()], wipe=True),
                 "kill_successor": self.kill_successor_of_paused_primary,
                 "restore_old_disk": self.restore_old_disk,
@@ -153,6 +155,14 @@ class FaultInjector:
         shutil.rmtree(directory)
         backup.rename(directory)
         self.cluster.run_command("start", node_id)
+
+    def install_snapshot(self) -> None:
+        """Wipes the primary once no log is complete, while the members still share a host."""
+        for node_id in self.members:
+            self.wait_for_metric([node_id], "raft_snapshots_total")
+        primary_id = self.cluster.find_primary()
+        self.kill_processes([primary_id], wipe=True)
+        self.wait_for_metric([primary_id], "raft_installed_snapshots_total")
 
     def replace_members(self) -> None:
         """Gives each member an address of its own. Only then do followers forward log entries."""
