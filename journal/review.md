@@ -1,8 +1,9 @@
 # Reviews
 
-A model that wrote none of the protocol code reviewed the project three times. The first review read the Raft, transport, gateway and
+A model that wrote none of the protocol code reviewed the project four times. The first review read the Raft, transport, gateway and
 PostgreSQL code and the client's floors and near cache. The second also read the cache node, relay and origin,
 and then each later change. The third read each change since, and moved the scripted scenarios to real processes.
+The fourth read shared memory, Raft forwarding, fence polls, slot-by-slot serving and the standby evidence again, and then each later change.
 
 ## Defects that the first review found
 
@@ -83,6 +84,27 @@ was 299 ms.
 | Read, then delete | Two concurrent callers both count the row. Not built. |
 | Read, then delete on condition of the versions read | Chosen. The count is exact even from a stale read, so only a retry reads the primary. A row that changes during 32 attempts gives `OVERLOADED`. |
 
+## Findings of the fourth review
+
+It found no wrong answer, lost write or leak.
+
+| Finding | How it was found | Result |
+|---|---|---|
+| The independent check's clients made about 100 reads a second, too few for fence polls. Nothing showed whether they used shared memory. | Comparing its load with the thresholds in `FencePoller` and `SharedMemoryUpgrade` | Three clients get a background load, and a run must show both in the metrics. |
+| Every fault test of the store had moved to separate addresses, and then direct I/O was added for members that share a host. | Reading the changed tests | The independent check installs a snapshot before it separates the members. |
+| Skipping a backlog became a safety rule of the near cache, with a new test only of what it keeps. | Reading the change | Another test and two mutants |
+| A caller that sends its own request could close a channel, and so change Netty's map of registrations while the waking loop reads it. | `EpollIoHandler.processReady`; not reproduced | Only the loop's thread changes the map. 312,585 blocking reads from virtual and platform threads had passed under interrupts and node kills even before. |
+| The README's PostgreSQL commands failed after the preceding ones, whose cluster had the same directory. | Following it in order | They name another directory. |
+| The start-up cache was created three times for one build, for about 25 s each on two cores. | The same | One cache serves all tuning options. |
+| An import error named an option of the JSON parser. | 132 variants of import and configuration files, none of which was misread | `ImportCommandTest.namesNoParserOptionInSyntaxError` |
+
+The demo, the quick start, PostgreSQL and the catalog example worked for an unprivileged user in a path with a space. A client
+on Java 17 moved to shared memory and unmapped it on closing, and one of another user stayed on its sockets. Each of the eight
+fuzz targets ran for 200 s, on two shared cores, with no finding.
+
+The tests that had been changed with the behavior that they test (`NearCacheTest`, `SlowStartTest`, `PeerRefillTest`,
+`CatchUpPacerTest`, `InstallerIT`) are as strict as before. `LostWriteRaceIT` is stricter, since it can no longer skip itself.
+
 ## Assumptions that held
 
 | Assumption | Source read |
@@ -96,12 +118,6 @@ was 299 ms.
 
 ## Open
 
-- `scripts/check-limits` failed one of its 22 scenarios at `50046b2`. In `resp_unread_small_replies`, 1,000 flooding
-  connections put the gateway's client 250 ms behind, and the well-behaved connection got `OVERLOADED` too. Five
-  further runs of that scenario passed, as did five at `710d94c`, with worst latencies of 328 and 491 ms. The
-  suspected cause: the client starts 256 reads per event loop iteration, while each connection may have 8 waiting.
-  Chunks of up to 2,048 (f6c8852) were reverted: on two cores neither version failed in six runs, and the worst latencies
-  were 833 ms before and 856 ms after.
 - `OperationsIT` once found no reachable origin on a saturated machine, and this review put that down to CPU
   starvation. That was a wrong guess: replicas never learned a new member list, which has since been fixed.
   Other failures on a saturated machine deserve the same suspicion.
@@ -121,8 +137,10 @@ was 299 ms.
 ## Duration of `.ci/run`
 
 The model check takes about 7 minutes of CPU time and ran after the tests. It now runs beside them at the
-lowest priority. The integration tests stay sequential: several require that no request fails, and clusters
-that compete for two cores would break that.
+lowest priority. The command line's integration tests then took 11.5 of 18.7 minutes on 32 cores, so up to three of
+their classes run at once. Each needs 8 cores: several require that no request fails, and clusters that compete for
+two would break that. The modules stay sequential, because the PostgreSQL tests restart servers on ports that they
+do not reserve.
 
 ## Two cores
 
@@ -141,3 +159,6 @@ two, so `scripts/test` sets that option on four cores or fewer. The workload and
 | `BenchCommandsIT` | 171 s | 116 s |
 
 These are single runs under a background load that varied.
+
+The whole of `scripts/test` passed in a fresh clone of `8b54d74` on two cores in 26 min 44 s, with no test skipped. The longest
+classes were `BenchCommandsIT` (221 s), `OperationsIT` (213 s), `StoreFaultIT` (176 s) and `StoreScenarioIT` (147 s).
