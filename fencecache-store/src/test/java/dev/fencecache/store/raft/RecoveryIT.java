@@ -98,8 +98,9 @@ class RecoveryIT {
           group.blockPeers(followerId, Set.copyOf(TestGroup.IDS));
           long unacknowledgedIndex = log.getNextIndex();
           // The follower receives these entries until the leader takes it for unreachable.
-          for (int count = 0; count < 8; count++) {
-            group.commitValue("padding", "x".repeat(TestGroup.MIN_LOG_BYTES / 2));
+          // They suffice for one snapshot only, so the leader keeps its own copies.
+for (int count = 0; count < 8; count++) {
+            group.commitValue("padding", "x".repeat(TestGroup.MIN_LOG_BYTES / 4));
           }
           boolean purged =
               TestGroup.pollCondition(
