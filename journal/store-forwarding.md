@@ -43,4 +43,8 @@ the previous victim had not caught up.
 - These rejections, and those of reordered appends, were logged as lost entries. Only the reply to an empty call now counts.
 
 Reading Ratis also showed that empty calls step back without end from a follower whose snapshot is ahead of them. A rejected empty call
-is now followed by one with entries. No test reaches that case.
+was then followed by one with entries.
+
+That rejection was still a false alarm, which `RecoveryIT` now reproduces: a follower whose replies are blocked receives entries, writes a snapshot and
+purges the entry that the leader asks about. The leader now resumes after the follower's commit index. It reports a loss only if the
+follower lacks an entry that it had acknowledged before the call was sent.

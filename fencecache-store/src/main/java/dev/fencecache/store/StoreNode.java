@@ -22,7 +22,7 @@ import java.util.function.UnaryOperator;
  */
 public final class StoreNode implements AutoCloseable {
   /** A member also holds request ids, and the rows that change during a snapshot. */
-  private static final double MEMBER_RESERVE_SHARE = 0.25;
+  private static final double MEMBER_RESERVE_SHARE = 0.35;
 
   private static final double REPLICA_RESERVE_SHARE = 0.15;
 
