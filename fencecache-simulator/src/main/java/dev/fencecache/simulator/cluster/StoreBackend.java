@@ -28,6 +28,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
@@ -182,7 +183,8 @@ final class StoreBackend implements DatabaseBackend {
     }
 
     @Override
-    public void appendEntry(LogEntry entry, Runnable failureHandler) {
+    public void appendEntry(Supplier<LogEntry> encoder, Runnable failureHandler) {
+      LogEntry entry = encoder.get();
       // An entry can commit after its proposer has died or been deposed.
       boolean proposedAsLeader = isLeader();
       network.schedule(

@@ -1,6 +1,7 @@
 package dev.fencecache.store.group;
 
 import dev.fencecache.store.state.LogEntry;
+import java.util.function.Supplier;
 
 /**
  * The replicated log beneath a {@link GroupMember}. An implementation calls, on the event loop:
@@ -13,10 +14,11 @@ import dev.fencecache.store.state.LogEntry;
  */
 public interface CommitLog {
   /**
-   * Proposes {@code entry} without blocking. If it commits, it does so once, is durable, and
-   * follows every entry that was committed before this call.
+   * Proposes an entry without blocking. If it commits, it does so once, is durable, and follows
+   * every entry that was committed before this call.
    *
+   * @param encoder creates the entry; it hashes every write, and may be called on any thread
    * @param failureHandler runs in a later event loop task if the outcome is unknown
    */
-  void appendEntry(LogEntry entry, Runnable failureHandler);
+  void appendEntry(Supplier<LogEntry> encoder, Runnable failureHandler);
 }

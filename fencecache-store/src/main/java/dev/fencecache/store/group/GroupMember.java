@@ -154,12 +154,13 @@ public final class GroupMember extends StoreInstance {
   }
 
   private void submitProposal(Proposal proposal) {
-    long historyId = getStoreState().getHistoryId();
-    if (historyId == LogPosition.NO_HISTORY) {
-      historyId = context.getRandom().nextLong(1, Long.MAX_VALUE);
-    }
+    long historyId =
+        getStoreState().getHistoryId() == LogPosition.NO_HISTORY
+            ? context.getRandom().nextLong(1, Long.MAX_VALUE)
+            : getStoreState().getHistoryId();
+    long truncateThrough = planTruncation(proposal);
     log.appendEntry(
-        LogEntry.encode(proposal.id, historyId, planTruncation(proposal), proposal.transactions),
+        () -> LogEntry.encode(proposal.id, historyId, truncateThrough, proposal.transactions),
         () -> failProposal(proposal.id));
   }
 

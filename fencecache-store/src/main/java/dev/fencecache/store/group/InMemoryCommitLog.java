@@ -4,6 +4,7 @@ import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.store.state.LogEntry;
+import java.util.function.Supplier;
 
 /** The log of a one-member group with no disk. Each instance starts a new history. */
 public final class InMemoryCommitLog implements CommitLog {
@@ -23,7 +24,7 @@ public final class InMemoryCommitLog implements CommitLog {
   }
 
   @Override
-  public void appendEntry(LogEntry entry, Runnable failureHandler) {
-    context.execute(() -> member.applyEntry(entry));
+  public void appendEntry(Supplier<LogEntry> encoder, Runnable failureHandler) {
+    context.execute(() -> member.applyEntry(encoder.get()));
   }
 }

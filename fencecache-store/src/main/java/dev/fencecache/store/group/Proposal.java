@@ -14,7 +14,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Commits and probes that are submitted together. Once submitted, they share one log entry. */
+/**
+ * Commits and probes that are submitted together. Once submitted, they share one log entry, and
+ * {@code transactions} must not change: another thread may read it.
+ */
 final class Proposal {
   final long id;
   final long createdAtNanos;

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.function.Supplier;
 
 /**
  * Takes entries from the event loop to a thread that may block in Ratis. The entries of one event
@@ -16,7 +17,8 @@ import java.util.concurrent.BlockingQueue;
 final class RaftCommitLog implements CommitLog {
   private static final int MAX_QUEUED_BATCH_COUNT = 16;
 
-  private record Submission(LogEntry entry, Runnable failureHandler, long proposedAtNanos) {}
+  private record Submission(
+      Supplier<LogEntry> encoder, Runnable failureHandler, long proposedAtNanos) {}
 
   private final NodeContext context;
   private final CatchUpPacer pacer;
@@ -33,11 +35,11 @@ final class RaftCommitLog implements CommitLog {
   }
 
   @Override
-  public void appendEntry(LogEntry entry, Runnable failureHandler) {
+  public void appendEntry(Supplier<LogEntry> encoder, Runnable failureHandler) {
     if (batch.isEmpty()) {
       context.execute(this::enqueueBatch);
     }
-    batch.add(new Submission(entry, failureHandler, context.getClock().readNanos()));
+    batch.add(new Submission(encoder, failureHandler, context.getClock().readNanos()));
   }
 
   /** Returns whether a batch has been appended only in part. Thread-safe. */
@@ -50,10 +52,13 @@ final class RaftCommitLog implements CommitLog {
       throws IOException, InterruptedException {
     while (true) {
       List<Submission> submissions = batches.take();
+      // Encoding between two appends would let the log start a sync for each.
+      List<LogEntry> entries =
+          submissions.stream().map(submission -> submission.encoder.get()).toList();
       appending = true;
       try {
-        for (Submission submission : submissions) {
-          submitEntry(ratis, submission);
+        for (int index = 0; index < entries.size(); index++) {
+          submitEntry(ratis, entries.get(index), submissions.get(index));
         }
       } finally {
         appending = false;
@@ -70,14 +75,15 @@ final class RaftCommitLog implements CommitLog {
     }
   }
 
-  private void submitEntry(RatisMember ratis, Submission submission) throws IOException {
+  private void submitEntry(RatisMember ratis, LogEntry entry, Submission submission)
+      throws IOException {
     Runnable failureHandler = submission.failureHandler;
-    int byteCount = submission.entry.bytes().length;
+    int byteCount = entry.bytes().length;
     long proposedAtNanos = submission.proposedAtNanos;
     stallLog.startTrace(ratis.getLog().getNextIndex(), proposedAtNanos);
     var _ =
         ratis
-            .submitEntry(submission.entry)
+            .submitEntry(entry)
             .whenComplete(
                 (reply, error) -> {
                   if (error != null || !reply.isSuccess()) {

@@ -42,7 +42,7 @@ class GroupMemberTest {
   private final SimulatedProcess process = network.startProcess("primary-1");
   private final Queue<LogEntry> uncommittedEntries = new ArrayDeque<>();
   private final GroupMember member =
-      new GroupMember(process, SETTINGS, (entry, failureHandler) -> uncommittedEntries.add(entry));
+      new GroupMember(process, SETTINGS, (encoder, _) -> uncommittedEntries.add(encoder.get()));
 
   @BeforeEach
   void becomePrimary() {
@@ -256,7 +256,7 @@ class GroupMemberTest {
         new GroupMember(
             process,
             StoreSettings.withReadCapacity(100),
-            (entry, _) -> uncommittedEntries.add(entry));
+            (encoder, _) -> uncommittedEntries.add(encoder.get()));
     largeMember.setRole(Mode.PRIMARY, "primary-1");
     network.runFor(WINDOW);
     largeMember.applyEntry(uncommittedEntries.remove());

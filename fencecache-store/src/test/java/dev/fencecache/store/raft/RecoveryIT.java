@@ -99,7 +99,7 @@ class RecoveryIT {
           long unacknowledgedIndex = log.getNextIndex();
           // The follower receives these entries until the leader takes it for unreachable.
           // They suffice for one snapshot only, so the leader keeps its own copies.
-for (int count = 0; count < 8; count++) {
+          for (int count = 0; count < 8; count++) {
             group.commitValue("padding", "x".repeat(TestGroup.MIN_LOG_BYTES / 4));
           }
           boolean purged =

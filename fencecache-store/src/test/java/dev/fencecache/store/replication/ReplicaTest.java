@@ -52,7 +52,7 @@ class ReplicaTest {
   void startGroup() {
     for (String id : MEMBER_IDS) {
       SimulatedProcess memberProcess = network.startProcess(id);
-      var member = new GroupMember(memberProcess, SETTINGS, (entry, failureHandler) -> {});
+      var member = new GroupMember(memberProcess, SETTINGS, (encoder, failureHandler) -> {});
       member.setRole(members.isEmpty() ? Mode.PRIMARY : Mode.FOLLOWER, "primary-1");
       memberProcess.listen(member.wrapHandler((connection, message) -> {}));
       members.add(member);
