@@ -1,6 +1,7 @@
 package dev.fencecache.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.IoHandler;
 import io.netty.channel.ServerChannel;
@@ -14,9 +15,12 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.channel.unix.DomainSocketAddress;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.net.InetSocketAddress;
 import java.net.SocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +28,15 @@ import org.jspecify.annotations.Nullable;
 final class Sockets {
   private static final int MIN_UNPRIVILEGED_PORT = 1024;
   private static final int DOMAIN_SEND_BUFFER_BYTES = 2 * 1024 * 1024;
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_CONGESTION = 13;
+  private static final String LOOPBACK_ALGORITHM = "reno";
+  static final ChannelOption<ByteBuffer> CONGESTION_CONTROL =
+      new RawUnixChannelOption(
+          Sockets.class.getName() + "#TCP_CONGESTION",
+          IPPROTO_TCP,
+          TCP_CONGESTION,
+          LOOPBACK_ALGORITHM.length());
 
   // Loading these classes at the first connection failure would stall the event loop for 5-10 ms.
   static {
@@ -72,14 +85,18 @@ final class Sockets {
     if (address instanceof DomainSocketAddress) {
       return new EpollDomainSocketChannel();
     }
-    return Epoll.isAvailable() ? new EpollSocketChannel() : new NioSocketChannel();
+    return Epoll.isAvailable()
+        ? selectCongestionControl(new EpollSocketChannel(), address)
+        : new NioSocketChannel();
   }
 
   static ServerChannel createServerChannel(SocketAddress address) {
     if (address instanceof DomainSocketAddress) {
       return new EpollServerDomainSocketChannel();
     }
-    return Epoll.isAvailable() ? new EpollServerSocketChannel() : new NioServerSocketChannel();
+    return Epoll.isAvailable()
+        ? selectCongestionControl(new EpollServerSocketChannel(), address)
+        : new NioServerSocketChannel();
   }
 
   static void configureChannel(Channel channel) {
@@ -89,6 +106,25 @@ final class Sockets {
     } else {
       enableDeadPeerDetection(channel);
     }
+  }
+
+  /**
+   * Loopback has no congestion, so a default of BBR would only add the cost of its pacing. Accepted
+   * channels inherit their listener's algorithm.
+   */
+  private static <T extends Channel> T selectCongestionControl(T channel, SocketAddress address) {
+    if (address instanceof InetSocketAddress inet
+        && !inet.isUnresolved()
+        && inet.getAddress().isLoopbackAddress()) {
+      try {
+        channel
+            .config()
+            .setOption(CONGESTION_CONTROL, StandardCharsets.US_ASCII.encode(LOOPBACK_ALGORITHM));
+      } catch (ChannelException e) {
+        // A sandbox can refuse the option, and the default algorithm is only slower.
+      }
+    }
+    return channel;
   }
 
   /**
