@@ -7,7 +7,9 @@ import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.server.cache.entries.EntryPrefetcher;
+import java.util.Iterator;
 import java.util.Queue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers reads from stored entries. Each event loop has its own reader, and several can run at
@@ -21,6 +23,8 @@ final class HitReader {
   private final HotKeySampler sampler;
   private final EntryPrefetcher prefetcher;
   private final Counter hitCounter;
+  // The message after the latest miss. If it is a read, it was prefetched together with that miss.
+  private @Nullable Message prefetchedMessage;
 
   /** Keeps the compiler from removing the loads that prefetch each slot's stream. */
   long checksum;
@@ -39,8 +43,9 @@ final class HitReader {
   }
 
   /** Removes and answers the hits at the head of {@code messages}. */
+  @SuppressWarnings("ReferenceEquality") // An equal read of a later batch has not been prefetched.
   void serveReads(Connection connection, Queue<Message> messages) {
-    if (messages.size() > 1) {
+    if (messages.size() > 1 && messages.peek() != prefetchedMessage) {
       prefetchEntries(messages);
     }
     int hitCount = 0;
@@ -51,6 +56,7 @@ final class HitReader {
         && connection.isWritable()) {
       BorrowedHit hit = state.findHit(get.callId(), get.key(), get.floor());
       if (hit == null) {
+        prefetchedMessage = findSecondMessage(messages);
         break;
       }
       messages.remove();
@@ -78,6 +84,12 @@ final class HitReader {
     }
     connection.sendHit(hit);
     return true;
+  }
+
+  private static @Nullable Message findSecondMessage(Queue<Message> messages) {
+    Iterator<Message> iterator = messages.iterator();
+    iterator.next();
+    return iterator.hasNext() ? iterator.next() : null;
   }
 
   private void prefetchEntries(Queue<Message> messages) {
