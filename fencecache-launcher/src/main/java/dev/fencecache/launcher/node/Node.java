@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,9 @@ import org.slf4j.LoggerFactory;
 final class Node implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
   private static final long READINESS_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** Cache nodes that restart at the same time can saturate the CPUs of a confined member. */
+  private static final long MAX_MEMBER_CONFINEMENT_SECONDS = 20;
 
   private final long startNanos = System.nanoTime();
   private final AtomicReference<NodeState> state = new AtomicReference<>(NodeState.STARTING);
@@ -82,6 +86,10 @@ final class Node implements AutoCloseable {
     if (member.role() != Role.CACHE) {
       // A member's catch-up is urgent, because its group tolerates no further failure meanwhile.
       Confinement.endIdlePriority();
+    }
+    if (member.role() == Role.PRIMARY_GROUP
+        && !servingLatch.await(MAX_MEMBER_CONFINEMENT_SECONDS, TimeUnit.SECONDS)) {
+      Confinement.endConfinement();
     }
     servingLatch.await();
     Confinement.recordServing();

@@ -71,9 +71,17 @@ public enum Confinement {
 
   /** Ends the confinement of this process, if any. Blocks for as long as it must continue. */
   public static void recordServing() throws InterruptedException {
+    String name = System.getenv(NAME_VARIABLE);
+    if (name != null) {
+      Thread.sleep(Duration.ofSeconds(valueOf(name).servingSeconds));
+      endConfinement();
+    }
+  }
+
+  /** Gives this process all CPUs and its ordinary priority at once. */
+  public static void endConfinement() {
     String mask = System.getenv(AFFINITY_VARIABLE);
     if (mask != null) {
-      Thread.sleep(Duration.ofSeconds(valueOf(System.getenv(NAME_VARIABLE)).servingSeconds));
       CpuScheduling.pinProcess(
           ProcessHandle.current(), BitSet.valueOf(HexFormat.of().parseHex(mask)));
       endIdlePriority();
