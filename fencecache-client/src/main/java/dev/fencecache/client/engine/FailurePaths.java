@@ -7,6 +7,7 @@ import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
 import java.lang.invoke.MethodHandles;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAccumulator;
@@ -41,6 +42,8 @@ final class FailurePaths {
 
   static void initializeClasses() {
     runContentionPaths();
+    // The exit of a thread loads this iterator.
+    new IdentityHashMap<>().keySet().forEach(key -> {});
     for (Class<?> host : NEST_HOSTS) {
       for (Class<?> member : host.getNestMembers()) {
         try {
