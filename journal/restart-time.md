@@ -38,7 +38,7 @@ The five were measured together. Their shares come from profiles:
 
 With TLS, Netty parsed the key with Bouncy Castle. Reading it with the JDK saved 0.35 to 0.4 s of CPU in a JVM without the start-up cache. The first hit went from 1.85 to 1.64 s (medians of five). The rest of TLS's start was not profiled.
 
-## What remains
+## Compiler options
 
 For its first second the event loop is saturated with interpreted and profiled code, so early reads lose to their hedges. Compilers took 60% of the node's CPU in its first four seconds.
 
@@ -53,3 +53,51 @@ For its first second the event loop is saturated with interpreted and profiled c
 | The same with the short slice | 0.68 (0.53-1.19) |
 
 Only C1 alone was always within 1 s, and it nearly doubles the cost of every later read (jvm-options.md). The other options are within the noise, so none was adopted. Skipping the replay for slots whose fences are copied would save a quarter of the loop's work, but changes the stream protocol, and was not tried.
+
+## Second round
+
+The figures below are from eight cores, with a load average of 30 to 50 on the VM. The same code varied by a factor of two from minute to minute, so variants alternated restart by restart, and only those of one series compare.
+
+### Confinement
+
+With eight or more CPUs, the launcher ran every restarted node on a quarter of them at idle priority, and the first hit took 3 to 13 s. That protects a crowded host (restart-interference.md), and nothing on an idle one. It now applies only on a crowded host, or when more than one cache node per eight CPUs is down.
+
+### The replay
+
+Wrong guess: that the compiler's tiers were the limit. A log of the client's calls showed pings of 20 to 50 ms for the first 300 ms, and hits of 3 to 8 ms for the next 400, against a hedge after 3 ms. Half of the loop's samples were the replay. A relay ends a batch only at an upstream batch's boundary, so a frame could hold thousands of records whatever its limit, and reading 8 KiB per turn did not shorten the turn that applied them. Once the table's load was over 60 s old, the first hit took 0.5 s with the default options.
+
+Three changes were measured together, and took the median from 0.92 s (0.53-1.36) to 0.72 s (0.58-0.83) in consecutive series of five:
+
+- For its first 3 s, a node applies 128 records and reads 2 KiB per turn.
+- A hit is written at the end of its connection's turn, not of the loop's iteration.
+- A client pings a starting node after a sixteenth of the time since it reconnected, instead of a quarter.
+
+After them, relay batches of 256 and 4,096 records gave 1.14 and 1.07 s in one series.
+
+### Until the node listens
+
+A class initialization log gave the times. The last two rows are medians of nine alternating starts with TLS.
+
+| Cost | ms | Change |
+|---|---|---|
+| Netty puts the key in a PKCS #12 store, with two key derivations | 130 | A JKS store |
+| The first signature check computes a table of curve points | 110 | On another thread |
+| The server context loads the JDK's trust store | 70 to 90 | It gets the cluster's authority. The JDK still parses that store at the first host name check, so another thread does it first. |
+| Opening Bouncy Castle's signed jars | 421 against 386 | A node's class path omits them. |
+| Jackson's number constants; its annotation proxies | 430 and 434 against 386 | On other threads |
+
+### Not kept
+
+| Option | First hit, s: without, with |
+|---|---|
+| Running the fence, fill and codec paths on a disposable state while the configuration is parsed | 0.86, 0.65; with TLS 1.04, 1.23 |
+| Starting the refill with one copy at a time | 0.72, 0.86 |
+| Six compiler threads, with lower C1 and higher C2 thresholds | 1.12, 1.10 |
+| Replaying the start-up cache's profiles | 1.12, 0.99 with six compiler threads; with TLS 1.23, 1.12 |
+| A 48 MiB young generation on huge pages | With TLS 1.23, 1.18 |
+
+Each is the median of four or five restarts whose ranges overlap. Native reflection accessors and disabling Netty's JFR events did not change the time to listen.
+
+### A bug
+
+When the configuration was invalid, the node could exit while another thread still initialized the logger, and so without its message. `NodeMainIT` covers it.
