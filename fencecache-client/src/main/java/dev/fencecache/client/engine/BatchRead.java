@@ -14,6 +14,8 @@ import java.util.function.Consumer;
  * <p>Used by one thread at a time: the reads of a round are submitted together.
  */
 final class BatchRead {
+  private static final int KEYS_PER_PREFETCH = 32;
+
   private final EngineComponents engine;
   private final SessionState session;
   private final List<Key> keys;
@@ -43,6 +45,10 @@ final class BatchRead {
   void start() {
     long wallMillis = engine.clock.readWallMillis();
     for (int index = 0; index < outcomes.length; index++) {
+      if (index % KEYS_PER_PREFETCH == 0) {
+        engine.nearCache.prefetcher.prefetchKeys(
+            session, keys.subList(index, Math.min(keys.size(), index + KEYS_PER_PREFETCH)));
+      }
       Key key = keys.get(index);
       Answer answer = engine.findNearAnswer(key, requirement, startedAtNanos);
       long ageNanos =

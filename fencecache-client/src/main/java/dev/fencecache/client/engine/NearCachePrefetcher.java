@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Loads the memory that the near-cache reads of several keys will need. One read is a chain of
  * dependent cache misses: bucket, entry, key, value. Taking each step for all keys before the next
- * lets the processor overlap them. Confined to the event loop, except where stated.
+ * lets the processor overlap them. Thread-safe.
  */
 final class NearCachePrefetcher {
   private final NearIndex nearIndex;
@@ -20,12 +20,9 @@ final class NearCachePrefetcher {
     this.nearIndex = nearIndex;
   }
 
-  /** Overlaps the cache misses of one key's session floor, entry and value. Thread-safe. */
+  /** Overlaps the cache misses of one key's session floor, entry and value. */
   void prefetchKey(SessionState session, Key key) {
-    // The condition keeps the loads without a write, which would contend between threads.
-    if (session.prefetchFloor(key) + nearIndex.prefetchEntry(key) == Long.MIN_VALUE) {
-      checksum++;
-    }
+    consumeLoads(session.prefetchFloor(key) + nearIndex.prefetchEntry(key));
   }
 
   void prefetchInvalidations(List<OutboxRecord> records, NearFences fences) {
@@ -39,7 +36,7 @@ final class NearCachePrefetcher {
     for (NearEntry entry : entries) {
       sum += entry == null ? 0 : entry.loadFields();
     }
-    checksum = sum;
+    consumeLoads(sum);
   }
 
   void prefetchKeys(SessionState session, List<Key> keys) {
@@ -58,6 +55,13 @@ final class NearCachePrefetcher {
     for (NearEntry entry : entries) {
       sum += entry == null ? 0 : entry.loadValueStart();
     }
-    checksum = sum;
+    consumeLoads(sum);
+  }
+
+  /** The condition keeps the loads without a write, which would contend between threads. */
+  private void consumeLoads(long sum) {
+    if (sum == Long.MIN_VALUE) {
+      checksum++;
+    }
   }
 }
