@@ -23,6 +23,9 @@ final class CatchUpPacer {
   private static final double BURST_SECONDS = 0.01;
   private static final int MIN_BURST_BYTES = 500_000;
 
+  /** Covers the group commits in flight, which can all complete before the next send. */
+  private static final int MAX_COMMIT_BURST_BYTES = 12_000_000;
+
   private final Clock clock;
   private long limitedUntilNanos;
   private long refilledAtNanos;
@@ -40,7 +43,7 @@ final class CatchUpPacer {
   synchronized void recordCommit(int byteCount, long latencyNanos) {
     long nowNanos = clock.readNanos();
     allowanceBytes =
-        Math.min(allowanceBytes, computeBurstBytes()) + BYTES_PER_COMMITTED_BYTE * byteCount;
+        Math.min(allowanceBytes, MAX_COMMIT_BURST_BYTES) + BYTES_PER_COMMITTED_BYTE * byteCount;
     limitedUntilNanos = nowNanos + LIMIT_DURATION_NANOS;
     if (!slow) {
       slowSinceNanos = nowNanos;

@@ -43,6 +43,22 @@ class CatchUpPacerTest {
   }
 
   @Test
+  void allowsLogGrowthWhenSlowCommitsCompleteTogether() {
+    int requestCount = 0;
+    for (int step = 0; step < 100; step++) {
+      network.runFor(Duration.ofMillis(100));
+      for (int entryCount = 0; entryCount < 25; entryCount++) {
+        pacer.recordCommit(ENTRY_BYTES, Duration.ofMillis(100).toNanos());
+      }
+      for (; pacer.canSend(); requestCount++) {
+        pacer.recordSend(ENTRY_BYTES);
+      }
+    }
+
+    assertThat(requestCount).isBetween(2700, 3000);
+  }
+
+  @Test
   void removesLimitWhenNothingCommits() {
     pacer.recordCommit(ENTRY_BYTES, Duration.ofMillis(80).toNanos());
     pacer.recordSend(100 * REQUEST_BYTES);
