@@ -27,7 +27,7 @@ public final class LogReader {
     this.cachedEntryCount = cachedEntryCount;
   }
 
-  /** Returns null if the log has no entry at {@code index}. Ascending indexes are fastest. */
+  /** Returns null if the log has no entry at {@code index}. A decreasing index rereads a file. */
   public @Nullable LogEntryProto readEntry(long index) throws IOException {
     if (index < log.getLastCommittedIndex() - cachedEntryCount) {
       LogEntryProto entry = readFromClosedSegment(index);
@@ -44,7 +44,7 @@ public final class LogReader {
 
   private @Nullable LogEntryProto readFromClosedSegment(long index) throws IOException {
     if (segment == null
-        || index < nextIndex
+        || index < Math.max(segment.startIndex(), nextIndex - 1)
         || index > segment.endIndex()
         || (segment.endIndex() == LogSegment.OPEN && Files.notExists(segment.path()))) {
       openSegment(index);

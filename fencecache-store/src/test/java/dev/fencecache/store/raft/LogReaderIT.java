@@ -34,6 +34,12 @@ class LogReaderIT {
           assertThat(reader.readEntry(index)).as("index=%d", index).isEqualTo(log.get(index));
         }
         assertThat(firstEntry).isEqualTo(log.get(3)).isNotSameAs(log.get(3));
+
+        // Without the files, only the reader's own buffer can supply an entry that is not cached.
+        Files.delete(alias.resolve("raft"));
+        for (long index : new long[] {9, 10, 10}) {
+          assertThat(reader.readEntry(index)).isEqualTo(log.get(index)).isNotSameAs(log.get(index));
+        }
       }
     }
   }
