@@ -94,15 +94,17 @@ That policy made `client_near_cache` 7% more expensive. With stable popularity, 
 |---|---|---|---|---|---|
 | A key read before is always admitted | 75.3 / 12.6 | 47.1 / 25.4 | 59.9 / 19.1 | 69.7 / 16.9 | 81.6 / 8.8 |
 | It needs twice the victim's priority | 74.8 / 3.8 | 46.6 / 3.9 | 53.7 / 6.5 | 47.5 / 5.6 | 81.7 / 0.7 |
-| **Sampled**, with the larger index below | SAMPLED |
+| **Sampled**, with the larger index below | 75.0 / 3.3 | 46.8 / 5.0 | 59.8 / 18.5 | 69.4 / 16.5 | 81.6 / 1.2 |
 
-The first version marked its samples in the frequency history, which remembers a key for millions of reads. Nearly every sampled key was read again in that time, so a very hot rejected key scored no more than a cold victim. It passed the five traces, but a unit test with 3,000 entries and slowly moving popularity fell from 74.0% to 65.1% of hits. With a table of samples 256 times smaller, that trace has about 73.6%.
+The first version marked its samples in the frequency history, which remembers a key for millions of reads. Nearly every sampled key was read again in that time, so a very hot rejected key scored no more than a cold victim. It passed the five traces, but a unit test with 3,000 entries and slowly moving popularity fell from 74.0% to 65.1% of hits. With a table of samples 256 times smaller, that trace has 73.6%.
 
 ## Waiting for memory
 
 On the benchmark's VM, a dependent load took 19 ns within 1 MB and 200 ns within 4 MB: other guests leave no useful third-level cache. A hit loaded its bucket, its entry and its value one after another, which was half of the caller's time. A bucket now also refers to the key and value of its first entry, and has a one-byte tag, so a hit waits twice and most misses once. That saved 9% to 10% of all CPU per read. The index takes 13 bytes per bucket instead of 4, which costs 2% of the entries and 0.1 points of hits.
 
 An earlier attempt (1939588) gained only 2% to 6%. It had no tag, so it also loaded the values of other keys. Loading the bucket before the session's floor, and the history cell beside the bucket at a reply, gained nothing.
+
+Several keys take each step together. That cut the CPU of a `getAll` of 20 near entries by 30%. The first version of the tags was missing from those steps, and only `gateway_resp` showed it: its advantage was 1.00 and 1.04 without them, and 1.14 and 1.09 with them. Following the entry to its arrays gave 1.06 twice, and omitting the step for the headers 0.99.
 
 ## Polling the cache nodes during a backlog
 

@@ -3,12 +3,11 @@ package dev.fencecache.client.engine;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.OutboxRecord;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Loads the memory that the near-cache reads of several keys will need. One read is a chain of
- * dependent cache misses: bucket, entry, key, value. Taking each step for all keys before the next
- * lets the processor overlap them. Thread-safe.
+ * dependent cache misses: bucket, entry, and the rest of the value. Taking each step for all keys
+ * before the next lets the processor overlap them. Thread-safe.
  */
 final class NearCachePrefetcher {
   private final NearIndex nearIndex;
@@ -26,34 +25,28 @@ final class NearCachePrefetcher {
   }
 
   void prefetchInvalidations(List<OutboxRecord> records, NearFences fences) {
-    var entries = new @Nullable NearEntry[records.size()];
     long sum = 0;
-    for (int index = 0; index < entries.length; index++) {
-      Key key = records.get(index).key();
-      entries[index] = nearIndex.getFirstInBucket(key.hashCode());
-      sum += fences.loadCell(key.getHash());
+    for (OutboxRecord record : records) {
+      sum +=
+          nearIndex.loadBucket(record.key().hashCode()) + fences.loadCell(record.key().getHash());
     }
-    for (NearEntry entry : entries) {
+    for (OutboxRecord record : records) {
+      NearEntry entry = nearIndex.findFirstCandidate(record.key().hashCode());
       sum += entry == null ? 0 : entry.loadFields();
     }
     consumeLoads(sum);
   }
 
   void prefetchKeys(SessionState session, List<Key> keys) {
-    var entries = new @Nullable NearEntry[keys.size()];
     long sum = 0;
-    for (int index = 0; index < entries.length; index++) {
-      entries[index] = nearIndex.getFirstInBucket(keys.get(index).hashCode());
-      sum += session.prefetchFloor(keys.get(index));
+    for (Key key : keys) {
+      sum += nearIndex.loadBucket(key.hashCode()) + session.prefetchFloor(key);
     }
-    for (NearEntry entry : entries) {
-      sum += entry == null ? 0 : entry.loadFields();
+    for (Key key : keys) {
+      sum += nearIndex.loadFirstEntry(key.hashCode());
     }
-    for (NearEntry entry : entries) {
-      sum += entry == null ? 0 : entry.loadArrayHeaders();
-    }
-    for (NearEntry entry : entries) {
-      sum += entry == null ? 0 : entry.loadValueStart();
+    for (Key key : keys) {
+      sum += nearIndex.prefetchEntry(key);
     }
     consumeLoads(sum);
   }

@@ -56,6 +56,20 @@ final class NearIndex {
         : null;
   }
 
+  /** Loads the bucket and its tag into the processor's cache; the result is arbitrary. */
+  int loadBucket(int keyHashCode) {
+    return tags[getBucketIndex(keyHashCode)]
+        + (references[getOffset(keyHashCode) + FIRST_KEY] == null ? 0 : 1);
+  }
+
+  /** The same for the bucket's first entry and the headers of its arrays. */
+  int loadFirstEntry(int keyHashCode) {
+    int offset = getOffset(keyHashCode);
+    return (references[offset] instanceof NearEntry entry ? entry.loadFields() : 0)
+        + (references[offset + FIRST_KEY] instanceof byte[] keyBytes ? keyBytes.length : 0)
+        + (references[offset + FIRST_VALUE] instanceof byte[] value ? value.length : 0);
+  }
+
   /** Loads the key's entry with its arrays into the processor's cache; the result is arbitrary. */
   int prefetchEntry(Key key) {
     int offset = getOffset(key.hashCode());
