@@ -81,6 +81,8 @@ A third series used 15 to 70 alternating runs of 120 to 300 ms, without the comp
 | Load a batch's floors and slot owners in one pass | Both | 0.95 to 1.05 | no |
 | For comparison: 1,024 reads in flight instead of 128 | Remote | 0.74 | |
 
+The whole client against that of 8b54d74, on the same servers, had a ratio of 0.86 with a near cache. For remote reads it had 0.90, 0.91 and 1.03 over shared memory, and 0.94 over TCP. The process with 1.03 also gained no read rate, for an unknown reason.
+
 Client and node used to sleep in turn, each while the other handled all 128 reads. Overlapping them raised the read rate by a third. It saves few wake-ups, but the relay and the writer, which wake at fixed intervals, cost less per read.
 
 The last row bounds what any design for fewer wake-ups can gain: a quarter, where the target needs a half. The rest is spread thinly, and most of it waits for memory.
@@ -133,6 +135,7 @@ With one connection per node, a 100 B read took 984 µs at the median beside the
 | A client short of CPU collapsed and stayed down. 97% of reads failed for a whole run, and in 15 s 418,156 leases expired against 24,528 stored fills. Each loop iteration started up to 65,536 reads, and a miss needs three iterations. | A half-scale flash sale on an overloaded machine | Start 256 operations per iteration, and refuse new ones while the backlog is 250 ms old. A smaller run on the same overloaded machine then recovered by itself. |
 | A commit acknowledged just after a history change left the report to the session's next call. A token exported first hid the change. | Simulation (seed 122), and reading the code against the model | Such a commit fails with an unknown outcome. |
 | That fix used up the session's one report. The application repeated the commit and never learned of the change. | A black-box recording of a PostgreSQL crash | A commit with an unresolved attempt leaves the session in the old history. |
+| A saturated client refused reads without trying its near entries. | A flash sale at twice the read rate | Such a read gets an entry that passes the freshness rule. |
 | With the primary group down, all 355,825 refusals were 2 s timeouts. | `overload.json` | After 2.5 s without a probe reply, a read that needs one waits only 50 ms. |
 | After a total cold start, reads timed out walking eight slow nodes that all refused. | `overload.json` | Go to an origin after 100 ms and two nodes. Send a restarted node no reads until it answers a ping. |
 | A hot key whose database reads failed was retried at network speed: 7,524 reads in the stampede scenario. | `FailureScenarioTest` | A failed bypass read collects further callers for 50 ms before it reports. |
