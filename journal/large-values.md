@@ -25,3 +25,16 @@ Slices remove most of the delay but cost the node 50% to 90% more per large valu
 ## Found before it ran
 
 A paced event loop polls every 1.5 ms, so sixteen slices would have made every 1 MiB read late. Paced loops do not slice.
+
+## The tail beside another client
+
+The median stayed level, but p99 rose from 690 to 2,480 µs beside another client's 1 MiB reads. In a profile, the optimizing compiler had 52% of the node's one core: the benchmark pins the node soon after the first sliced value, and the event loop then waits for the compiler's time slices. With 1.5 s of large reads before the pinning, p99 was 4.7 to 7.2 ms. After 12 s the compiler was idle. These are medians of nine alternating runs after 12 s, on eight cores of the busy VM:
+
+| Variant | Small p99, µs | Large p50, µs | Node CPU per large read, µs |
+|---|---|---|---|
+| Without large reads (five runs) | 463 | | |
+| The kernel's default, BBR | 1,436 | 1,679 | 1,134 |
+| Reno on loopback (kept) | 1,235 | 1,239 | 892 |
+| + less inlining | 1,030 | 1,213 | 875 |
+
+The p99 ranged from 600 to 3,500 µs, so it does not rank the variants. Reno cost the node less per large read in all four series. A 0.3 ms time slice for the compiler threads changed nothing (7,200 against 6,987 µs, then 4,767 against 4,702). Of the remaining samples, 78% are in the kernel, and 14% are the copy that precedes the slices in a single turn.

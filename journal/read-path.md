@@ -66,3 +66,16 @@ Twice Valkey's rate is out of reach over TCP here. The kernel takes 41% of Valke
 | Prefetch instructions, which Java lacks | 130, 137 |
 
 Wrong guess: that the hardware would fetch the rest of a value after its first lines. [Shared memory](shared-memory.md) continues from here.
+
+## What remains over TCP
+
+At depth 16 on 150,000 rows, the kernel had 48% of the node's samples, the prefetch loops 26%, and `serveReads`, which loads each slot's stream, 6%. Decoding, dispatch and the reply's header together had about 6%, so the codec was left as it is. Nine alternating runs at depth 16 and seven at depth 1, as median ratios of CPU per hit:
+
+| Variant | Depth 16 | Depth 1 |
+|---|---|---|
+| Reno instead of BBR (kept for [large values](large-values.md)) | 1.06 | 0.98 |
+| + the JVM's heap and code on huge pages (not kept) | 1.02 | 0.97 |
+
+## Misses
+
+A miss leaves the hit path, which then prefetched the rest of the batch again: up to 500 prefetches for 32 misses, and 10% of the node's samples. With each batch prefetched once, and Reno, a miss took the node 7.3 µs (6.7-11.7) instead of 8.7 (7.7-28.0) in six alternating runs. The client took 10.5 µs and the database 20.

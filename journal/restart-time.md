@@ -64,7 +64,7 @@ With eight or more CPUs, the launcher ran every restarted node on a quarter of t
 
 ### The replay
 
-Wrong guess: that the compiler's tiers were the limit. A log of the client's calls showed pings of 20 to 50 ms for the first 300 ms, and hits of 3 to 8 ms for the next 400, against a hedge after 3 ms. Half of the loop's samples were the replay. A relay ends a batch only at an upstream batch's boundary, so a frame could hold thousands of records whatever its limit, and reading 8 KiB per turn did not shorten the turn that applied them. Once the table's load was over 60 s old, the first hit took 0.5 s with the default options.
+Wrong guess: that the compiler's tiers were the limit. A log of the client's calls showed pings of 20 to 50 ms for the first 300 ms, and hits of 3 to 8 ms for the next 400, against a hedge after 3 ms. Half of the loop's samples were the replay. A relay ends a batch only at an upstream batch's boundary, so a frame could hold thousands of records whatever its limit, and reading 8 KiB per turn did not shorten the turn that applied them. In a series' last restarts, when the table's load had probably left the replay, the first hit took 0.5 s with the default options.
 
 Three changes were measured together, and took the median from 0.92 s (0.53-1.36) to 0.72 s (0.58-0.83) in consecutive series of five:
 
@@ -101,3 +101,16 @@ Each is the median of four or five restarts whose ranges overlap. Native reflect
 ### A bug
 
 When the configuration was invalid, the node could exit while another thread still initialized the logger, and so without its message. `NodeMainIT` covers it.
+
+### Result
+
+Three alternating invocations of `bench restart` on the eight cores, at load averages of 47 to 62:
+
+| Version | Restarts | First reply, s | First hit, s | Reads over 10 ms per restart |
+|---|---|---|---|---|
+| 8b54d74, confined | 6 | 2.6 (1.9-3.6) | 6.0 (3.1-6.5) | 63 |
+| All changes | 18 | 0.68 (0.52-1.01) | 1.06 (0.72-1.68) | 102 |
+
+With TLS and no confinement, a node listened after 813 ms before and 460 ms afterwards (medians of nine alternating starts). Of that, the JVM takes about 190 ms to reach `main`, and Jackson 200.
+
+`cache_restart` at scale 0.1 with 16 nodes on those cores had 98.17%, 98.32%, 98.65% and 99.00% on time, in the order new, old, new, old. The new code was lower in both pairs, but each run also beat the one before it.
