@@ -27,7 +27,7 @@ public record AuditTimeline(List<Point> points) {
   }
 
   /** Returns when the first write after {@code position} was seen, or a far future time. */
-  long findNextWriteMicros(long position) {
+  private long findNextWriteMicros(long position) {
     int index = BinarySearch.countBelow(points.size(), i -> points.get(i).position(), position + 1);
     return index == points.size() ? WriteRecord.NEVER : points.get(index).observedMicros();
   }

@@ -1,6 +1,6 @@
 package dev.fencecache.workload.check;
 
-import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.workload.log.FaultLog.EndedHistory;
 import dev.fencecache.workload.log.LogReader;
 import dev.fencecache.workload.log.LogRecord;
 import dev.fencecache.workload.log.LogRecord.AuditBatch;
@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * answers in this machine's logs. Memory grows with the writes and not with the reads.
  */
 final class WriteHistory {
-  // A write without a position is compared with a promotion by the audit's time, which is delayed.
-  private static final long AUDIT_DELAY_ALLOWANCE_MICROS = 1_000_000;
-
   private final Table table;
   private final CheckSettings settings;
   private final AtomicReferenceArray<@Nullable RowHistory> rows;
@@ -162,15 +159,10 @@ final class WriteHistory {
   }
 
   private void markLostByPromotion(RowHistory row, Findings findings) {
-    for (LogPosition surviving : settings.faultLog().survivingPositions()) {
-      int historyIndex = findHistoryIndex(surviving.historyId());
-      long lossStartMicros =
-          surviving.position() == 0
-              ? Long.MIN_VALUE
-              : timeline.findNextWriteMicros(surviving.position() - 1)
-                  - AUDIT_DELAY_ALLOWANCE_MICROS;
+    for (EndedHistory ended : settings.faultLog().endedHistories()) {
+      int historyIndex = findHistoryIndex(ended.historyId());
       for (WriteRecord write : row.getCommits().listWrites()) {
-        if (write.historyIndex == historyIndex && write.commitMicros >= lossStartMicros) {
+        if (write.historyIndex == historyIndex && write.commitMicros >= ended.lossStartMicros()) {
           write.mayBeLost = true;
           findings.databaseLostWriteCount.add(write.acknowledged ? 1 : 0);
         }

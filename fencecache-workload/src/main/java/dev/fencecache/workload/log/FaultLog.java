@@ -1,13 +1,12 @@
 package dev.fencecache.workload.log;
 
-import dev.fencecache.core.data.LogPosition;
 import java.util.List;
 
 /** What one machine's share of the fault schedule really did. */
 public record FaultLog(
     List<AppliedFault> faults,
     List<ClientOutage> clientOutages,
-    List<LogPosition> survivingPositions) {
+    List<EndedHistory> endedHistories) {
   public static final FaultLog EMPTY = new FaultLog(List.of(), List.of(), List.of());
 
   /**
@@ -17,4 +16,10 @@ public record FaultLog(
 
   /** An interval in which a client process was killed, restarting or paused. */
   public record ClientOutage(int clientIndex, long startMicros, long endMicros) {}
+
+  /**
+   * A history that a promotion ended. The promoted server has each of its writes that was committed
+   * before {@code lossStartMicros}.
+   */
+  public record EndedHistory(long historyId, long lossStartMicros) {}
 }

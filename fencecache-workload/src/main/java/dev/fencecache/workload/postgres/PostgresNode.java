@@ -1,12 +1,13 @@
 package dev.fencecache.workload.postgres;
 
-import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.process.Signals;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.local.LocalServer;
+import dev.fencecache.workload.log.FaultLog.EndedHistory;
+import dev.fencecache.workload.log.RunClock;
 import dev.fencecache.workload.process.ClusterNode;
 import dev.fencecache.workload.process.ManagedProcess;
 import java.io.IOException;
@@ -26,6 +27,19 @@ import java.util.stream.Stream;
  * faults and {@code wipe} affect only the origin.
  */
 final class PostgresNode implements ManagedProcess {
+  private static final String HISTORY_QUERY =
+      "SELECT history_id FROM fencecache.batch ORDER BY position DESC LIMIT 1";
+
+  /**
+   * A commit takes its timestamp before it writes its WAL record, so every commit that was complete
+   * at the last replayed timestamp has been replayed too.
+   */
+  private static final String REPLAY_AGE_QUERY =
+      """
+      SELECT ceil(1e6 * extract(epoch FROM
+        clock_timestamp() - coalesce(pg_last_xact_replay_timestamp(), 'epoch')))::bigint AS age_micros
+      """;
+
   private final ManagedProcess origin;
   private final LocalServer server;
   private final Deployment deployment;
@@ -93,21 +107,19 @@ final class PostgresNode implements ManagedProcess {
   }
 
   @Override
-  public List<LogPosition> promoteReplica() {
+  public List<EndedHistory> promoteReplica(RunClock clock) {
     try (Connection connection = server.openConnection()) {
-      String headQuery = "SELECT * FROM fencecache.batch %s ORDER BY position DESC LIMIT 1";
-      long historyId = Sql.queryRow(connection, headQuery.formatted("")).getLong("history_id");
+      long historyId = Sql.queryRow(connection, HISTORY_QUERY).getLong("history_id");
       Sql.runStatements(connection, "SELECT pg_promote()");
       JdbcUrl oldPrimaryUrl = new JdbcUrl(SqlWriter.readPrimaryUrl(deployment.secrets()));
       SqlWriter.redirectWriters(deployment, server);
-      long position =
-          Sql.queryRow(connection, headQuery.formatted("WHERE history_id = ?"), historyId)
-              .getLong("position");
+      long lossStartMicros =
+          clock.readMicros() - Sql.queryRow(connection, REPLAY_AGE_QUERY).getLong("age_micros");
       return Stream.concat(
-              Stream.of(new LogPosition(historyId, position)),
+              Stream.of(new EndedHistory(historyId, lossStartMicros)),
               findHistoryId(oldPrimaryUrl)
                   .filter(id -> id != historyId)
-                  .map(id -> new LogPosition(id, 0))
+                  .map(id -> new EndedHistory(id, Long.MIN_VALUE))
                   .stream())
           .toList();
     } catch (SQLException e) {

@@ -1,12 +1,12 @@
 package dev.fencecache.workload.process;
 
-import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.workload.format.Fault;
 import dev.fencecache.workload.format.Selector;
 import dev.fencecache.workload.format.TargetRole;
 import dev.fencecache.workload.log.FaultLog;
 import dev.fencecache.workload.log.FaultLog.AppliedFault;
+import dev.fencecache.workload.log.FaultLog.EndedHistory;
 import dev.fencecache.workload.log.RunClock;
 import dev.fencecache.workload.process.ProcessSupervisor.Effect;
 import java.util.List;
@@ -33,7 +33,7 @@ public final class FaultSchedule {
   private final Map<String, ProcessSupervisor> supervisors;
   private final RunClock clock;
   private final List<AppliedFault> appliedFaults = new CopyOnWriteArrayList<>();
-  private final List<LogPosition> survivingPositions = new CopyOnWriteArrayList<>();
+  private final List<EndedHistory> endedHistories = new CopyOnWriteArrayList<>();
 
   public FaultSchedule(
       TargetResolver resolver, List<ProcessSupervisor> supervisors, RunClock clock) {
@@ -59,7 +59,7 @@ public final class FaultSchedule {
   }
 
   public FaultLog createLog(List<FaultLog.ClientOutage> clientOutages) {
-    return new FaultLog(List.copyOf(appliedFaults), clientOutages, List.copyOf(survivingPositions));
+    return new FaultLog(List.copyOf(appliedFaults), clientOutages, List.copyOf(endedHistories));
   }
 
   private void runFault(int faultIndex, Fault fault) {
@@ -83,7 +83,7 @@ public final class FaultSchedule {
     if (fault.kind() == Fault.Kind.PROMOTE) {
       findLocal(targetIds)
           .forEach(
-              supervisor -> survivingPositions.addAll(supervisor.getProcess().promoteReplica()));
+              supervisor -> endedHistories.addAll(supervisor.getProcess().promoteReplica(clock)));
       return;
     }
     // The throttle limits the pipeline as a whole, so it applies to the origins that feed it.

@@ -1,8 +1,9 @@
 package dev.fencecache.workload.process;
 
-import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.server.admin.NodeStatus;
+import dev.fencecache.workload.log.FaultLog.EndedHistory;
+import dev.fencecache.workload.log.RunClock;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -41,11 +42,8 @@ public interface ManagedProcess extends AutoCloseable {
   /** Replaces the faults, also for a process that is killed or paused. */
   void setFaults(InjectedFaults faults);
 
-  /**
-   * Promotes this replica, and returns the last position that it has of each history that ends
-   * here: 0 if it received nothing of that history.
-   */
-  default List<LogPosition> promoteReplica() {
+  /** Promotes this replica, and returns the histories that end, with times of {@code clock}. */
+  default List<EndedHistory> promoteReplica(RunClock clock) {
     throw new UnsupportedOperationException("node_id=" + getId() + " cannot be promoted");
   }
 

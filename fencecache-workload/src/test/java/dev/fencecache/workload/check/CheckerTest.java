@@ -7,8 +7,8 @@ import static dev.fencecache.workload.check.ConstructedHistory.createValue;
 import static dev.fencecache.workload.check.ConstructedHistory.moveToSecondHistory;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.workload.log.FaultLog;
+import dev.fencecache.workload.log.FaultLog.EndedHistory;
 import dev.fencecache.workload.log.LogRecord;
 import dev.fencecache.workload.log.LogRecord.Row;
 import dev.fencecache.workload.statistics.RequestStatistics;
@@ -250,13 +250,26 @@ class CheckerTest {
     history.addRead(READER, 12_000, moveToSecondHistory(INITIAL));
     history.setFinalState(moveToSecondHistory(FIRST));
 
-    var promotion =
-        new FaultLog(
-            List.of(), List.of(), List.of(new LogPosition(ConstructedHistory.FIRST_HISTORY, 12)));
-    Verdict verdict = history.checkHistory(false, promotion).verdict();
+    Verdict verdict = checkPromotion(ConstructedHistory.FIRST_HISTORY, 3_000_000);
     assertThat(verdict.violationCounts()).isEqualTo(Map.of(Promise.P2, 1L));
     assertThat(verdict.lostWriteCount()).isZero();
     assertThat(verdict.databaseLostWriteCount()).isEqualTo(1);
+  }
+
+  @Test
+  void requiresWriteThatWasCommittedBeforeTheLastReplayedCommit() {
+    history.addWrite(WRITER, 1000, FIRST);
+    history.addWrite(WRITER, 5000, SECOND);
+    history.addRead(READER, 12_000, moveToSecondHistory(FIRST));
+    history.setFinalState(moveToSecondHistory(FIRST));
+
+    Verdict excused = checkPromotion(ConstructedHistory.FIRST_HISTORY, 4_900_000);
+    assertThat(excused.violationExamples()).isEmpty();
+    assertThat(excused.databaseLostWriteCount()).isEqualTo(1);
+
+    Verdict replayed = checkPromotion(ConstructedHistory.FIRST_HISTORY, 5_100_000);
+    assertThat(replayed.violationCounts()).isEqualTo(Map.of(Promise.P2, 1L));
+    assertThat(replayed.lostWriteCount()).isEqualTo(1);
   }
 
   @Test
@@ -268,14 +281,13 @@ class CheckerTest {
     history.addEmptyAuditBatch(2002, ConstructedHistory.SECOND_HISTORY);
     history.addRead(READER, 12_000, moveToSecondHistory(SECOND));
     history.setFinalState(moveToSecondHistory(SECOND));
-    var promotion = new FaultLog(List.of(), List.of(), List.of(new LogPosition(crashHistoryId, 0)));
 
-    Verdict verdict = history.checkHistory(false, promotion).verdict();
+    Verdict verdict = checkPromotion(crashHistoryId, Long.MIN_VALUE);
     assertThat(verdict.violationExamples()).isEmpty();
     assertThat(verdict.databaseLostWriteCount()).isEqualTo(1);
 
     history.addRead(WRITER, 13_000, lostValue);
-    assertThat(history.checkHistory(false, promotion).verdict().violationCounts())
+    assertThat(checkPromotion(crashHistoryId, Long.MIN_VALUE).violationCounts())
         .isEqualTo(Map.of(Promise.P2, 1L));
   }
 
@@ -298,6 +310,13 @@ class CheckerTest {
     assertThat(reads.getCount(Count.WITHIN_50_MS)).isEqualTo(2);
     assertThat(reads.staleness().getMaxMillis()).isEqualTo(100);
     assertThat(phase.visibility().getMaxMillis()).isEqualTo(100);
+  }
+
+  private Verdict checkPromotion(long endedHistoryId, long lossStartMicros) {
+    var ended = new EndedHistory(endedHistoryId, lossStartMicros);
+    return history
+        .checkHistory(false, new FaultLog(List.of(), List.of(), List.of(ended)))
+        .verdict();
   }
 
   private void assertClean() {
