@@ -105,6 +105,20 @@ fuzz targets ran for 200 s, on two shared cores, with no finding.
 The tests that had been changed with the behavior that they test (`NearCacheTest`, `SlowStartTest`, `PeerRefillTest`,
 `CatchUpPacerTest`, `InstallerIT`) are as strict as before. `LostWriteRaceIT` is stricter, since it can no longer skip itself.
 
+### Violations reported after a promotion
+
+On two cores at `db97ac2`, `PostgresCommandsIT` failed with 10 violations of P2 and one lost write. The five printed reads were
+answered in the new history, and lacked writes that the old primary had committed 0.6 to 0.7 s after the promotion was due.
+The other five were not printed, and the test deleted its logs, so the cause is inferred.
+
+The workload checker excused the old history's writes from 1 s before the audit saw the standby's last position. If the audit
+missed that batch, it took the next one, of the new history, which on a slow machine comes over 1 s later. In seven instrumented
+runs this bound was between 0.95 s before and 1.31 s after the standby's last replayed commit, and after it in two.
+
+The bound is now that commit's time, from `pg_last_xact_replay_timestamp()`, with no allowance. All seven runs pass with it.
+It is looser in one case: a standby that has replayed no commit since its start reports no time, which excuses the whole history.
+The workload and the assertions of `PostgresCommandsIT` are unchanged, and another model read the change.
+
 ## Assumptions that held
 
 | Assumption | Source read |
