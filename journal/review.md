@@ -48,7 +48,7 @@ was misread silently or caused a crash.
 | The delay that lets reads share packets took lease waits for congestion, and delayed hits on idle nodes. | `HotKeyTest` failed, and passed at the change's parent. | It also requires queued pings. |
 | An unpaired surrogate became `?` in the key of an HTTP batch read, an imported key or value, a `Codec.UTF_8` value and a request id. A batch read also replaced invalid bytes. | Bad input through HTTP, then a search for `getBytes` | All are refused. `HttpApiTest`, `ImportCommandTest`, `TextEncodingTest` |
 | In `commit` mode, `DEL` counted the keys named, so each of several callers was told that it had consumed a key. | Comparison with Redis | [Below](#counting-deleted-rows). `DeleteCountTest` |
-| The leader reported that a running follower had lost acknowledged entries, when one append had overtaken another. | The members' logs of the independent check | Only the reply to an empty call counts. |
+| The leader reported that a running follower had lost acknowledged entries, when one append had overtaken another. | The members' logs of the independent check | Only an entry acknowledged before the call was sent counts (store-forwarding.md). |
 | Ratis rejected a hedged append that repeated a committed entry, and empty appends stepped back without end from a follower's snapshot. | Reading `RaftServerImpl.checkInconsistentAppendEntries` | The follower drops those entries, and a rejected empty call is followed by one with entries. |
 | Undecodable bytes in `--key-prefix` or `--uncached-prefix` were replaced silently. | A bad command line | Every text argument is checked. `UsageErrorTest` |
 | A truncated JSON file and a bad `--set`, `--cache-memory` or `--encoding` printed Java class names. | 73 variants of a configuration and a workload file, none of which was misread, and 18 bad command lines | `UsageErrorTest` |

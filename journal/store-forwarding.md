@@ -48,3 +48,17 @@ was then followed by one with entries.
 That rejection was still a false alarm, which `RecoveryIT` now reproduces: a follower whose replies are blocked receives entries, writes a snapshot and
 purges the entry that the leader asks about. The leader now resumes after the follower's commit index. It reports a loss only if the
 follower lacks an entry that it had acknowledged before the call was sent.
+
+## Tracing the reports of lost entries
+
+The code of the 19-machine runs (`ecf0c9a`) was given a fuller message, and its members were paused in turn for 20 to 700 ms at
+15,000 writes/s. It reported three losses, each for a forwarded call that the follower served before an earlier one:
+
+| Call's first entry | Acknowledged when it was sent | Synced when it was served | Acknowledged when its reply was handled |
+|---|---|---|---|
+| 225 | 202 | 223 | 224 |
+| 235 | 224 | 229 | 234 |
+| 1,442 | 1,431 | 1,438 | 1,441 |
+
+The follower had everything that it had acknowledged; the leader compared the wrong two columns. The corrected code reported nothing
+under the same pauses. The original logs have no indexes, so they cannot be traced themselves.

@@ -136,3 +136,21 @@ Two alternated pairs against `710d94c`, in intervals of 8 s. A compilation share
 The roofline stays far away. Per write, the leader's loop takes 11 µs (hashing and signing 3), each member's log thread 4 (page
 cache, sync and the CRC that Ratis computes in Java), and each of the nine copies about 3 to receive and apply it.
 Not tried: huge pages, which ZGC gets only where the host enables them for shared memory.
+
+## On a busy host
+
+The unchanged code now cost 98 to 105 µs per write at 50,000 writes/s. Variants therefore ran side by side on the same 8 cores, at 20,000
+writes/s, in one pair each unless stated.
+
+| Change | Before | After | Kept |
+|---|---|---|---|
+| Optimize per-entry code after 3,000 calls instead of 30,000 | Members 110 µs per write after 30 s; slowest cold commit 0.9 s | 94 µs; 1.5 s | At 7,500 calls |
+| One array per entry and member: no serialization buffer, and no copy to apply it | Members 115 µs; with 690 KB values, 30 ms | 112 µs; 29 ms | No |
+| One reply per group commit for replicas, with no copy from the backlog | Six replicas 36 to 39 µs | 35 to 36 µs | No |
+| Netty's pooled allocator for replies over 1 MiB (successive runs) | 216 writes/s of 690 KB | 157, under a profiler | No |
+| SipHash's state in local variables, under the store's compiler options (microbenchmark) | 1.7 µs per value | 0.7 µs | Yes |
+| With that, encoding and hashing entries on the submitting thread (successive runs at 50,000 writes/s) | Leader's loop 75% busy | 63% | Yes |
+
+**Wrong guess:** that copies dominate. Large values cost about 40 µs per KB on the members, and removing two copies from the leader and one from each
+follower changed nothing measurable. The threads of Ratis and our calls to them take about 40% of the members' CPU, with a flat
+profile; its metrics are 2%. What remains is a log and replication of our own.
