@@ -136,6 +136,7 @@ The workload and the assertions of `PostgresCommandsIT` are unchanged, and anoth
   starvation. That was a wrong guess: replicas never learned a new member list, which has since been fixed.
   Other failures on a saturated machine deserve the same suspicion.
 - By default a member is presumed failed after 300 ms of silence, so CPU starvation alone causes elections.
+- `SipHash` has its round twice, so that the loop over a value keeps its state in registers.
 - The simulator runs neither Raft's forwarding between followers nor shared memory. Only tests on real
   processes cover them.
 
@@ -176,3 +177,10 @@ These are single runs under a background load that varied.
 
 The whole of `scripts/test` passed in a fresh clone of `8b54d74` on two cores in 26 min 44 s, with no test skipped. The longest
 classes were `BenchCommandsIT` (221 s), `OperationsIT` (213 s), `StoreFaultIT` (176 s) and `StoreScenarioIT` (147 s).
+
+At `db97ac2` it took 27 min 21 s, and two tests failed. Each class passed after its fix; the whole suite was not run on two cores again.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `PostgresCommandsIT` | [The workload checker](#violations-reported-after-a-promotion) | An exact bound |
+| `LocalCommandsIT.rendersKeysAsTextOnTheStatusPage` | It expected `put` and `get` to leave a 50 kB value cached. Such a fill waits for a second connection, and a command can exit first: on one core, 2 of 8 values stayed uncached. | The test waits for a cache hit. Its assertions are unchanged. |

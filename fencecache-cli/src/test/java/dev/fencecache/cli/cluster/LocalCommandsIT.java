@@ -9,6 +9,7 @@ import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.process.OwnedProcesses;
+import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.launcher.status.NodeSummary;
 import dev.fencecache.server.admin.KeyStatistics;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -167,7 +169,7 @@ class LocalCommandsIT {
     assumeAnyInstalled("chromium");
     String key = "<img src=x>";
     cluster.runCommand("put", key, "v".repeat(50_000)).assertSuccess();
-    cluster.runCommand("get", key, "--json").assertSuccess();
+    waitUntilCached(key);
     Deployment deployment = cluster.loadDeployment();
     URI uri = deployment.getAdminUri(deployment.config().getMember("relay-1"));
 
@@ -180,6 +182,18 @@ class LocalCommandsIT {
     assertThat(document)
         .contains("5 of 5", "serving (primary)", "&lt;img src=x&gt;")
         .doesNotContain("<img");
+  }
+
+  /** The client must stay open: the fill of a large value waits for a connection of its own. */
+  private static void waitUntilCached(String key) {
+    try (FenceCacheClient client =
+        cluster.loadDeployment().createClientBuilder(Permission.READ).nearCacheBytes(0).build()) {
+      assertThat(
+              Polling.waitUntil(
+                  Duration.ofMinutes(1),
+                  () -> client.get(key).isPresent() && client.getStatistics().cacheHitCount() > 0))
+          .isTrue();
+    }
   }
 
   private String renderPage(URI uri) throws IOException, InterruptedException {
