@@ -223,7 +223,8 @@ public final class ClientEngine {
   }
 
   private void closeOnEventLoop() {
-    components.backgroundQueue.runAllTasks();
+    components.nearCacheTasks.runAllTasks();
+    components.commitTasks.runAllTasks();
     for (DeadlineQueue.Entry entry : components.deadlines.listEntries()) {
       if (entry instanceof Operation operation) {
         operation.fail(new UnavailableException(SubmissionQueue.CLOSED_MESSAGE));

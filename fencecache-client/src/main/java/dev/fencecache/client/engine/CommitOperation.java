@@ -136,7 +136,7 @@ final class CommitOperation extends Operation {
   }
 
   private void runInBackground(Runnable action) {
-    engine.backgroundQueue.addTask(COST_PER_WRITE * transaction.writes().size(), action);
+    engine.commitTasks.addTask(COST_PER_WRITE * transaction.writes().size(), action);
   }
 
   private long computeRetryDelayNanos() {

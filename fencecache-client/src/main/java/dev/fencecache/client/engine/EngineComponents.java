@@ -18,7 +18,9 @@ final class EngineComponents {
   final long timeoutNanos;
   final ClientCounters counters;
   final DeadlineQueue deadlines;
-  final BackgroundQueue backgroundQueue;
+  final BackgroundQueue nearCacheTasks;
+  // Separate, because the near cache queues about 100 ms of paced work when a backlog ends.
+  final BackgroundQueue commitTasks;
   final Prober prober;
   final FreshnessRule rule;
   final NearCache nearCache;
@@ -40,7 +42,8 @@ final class EngineComponents {
     timeoutNanos = settings.timeout().toNanos();
     counters = new ClientCounters(context.getMetrics());
     deadlines = new DeadlineQueue(context);
-    backgroundQueue = new BackgroundQueue(context);
+    nearCacheTasks = new BackgroundQueue(context);
+    commitTasks = new BackgroundQueue(context);
     prober = new Prober(context, settings);
     rule = new FreshnessRule(clock, prober);
     nearCache = new NearCache(this, settings.nearCache());

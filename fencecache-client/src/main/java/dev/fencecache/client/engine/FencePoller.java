@@ -91,13 +91,12 @@ final class FencePoller extends DeadlineQueue.Entry {
         node -> {
           var call = new PollCall(node, stream, window);
           // This task follows all those that add slots.
-          engine.backgroundQueue.addTask(REQUEST_COST, call::sendRequest);
+          engine.nearCacheTasks.addTask(REQUEST_COST, call::sendRequest);
           return call;
         };
     for (int slot = 0; slot < Key.SLOT_COUNT; slot += SLOTS_PER_TASK) {
       int firstSlot = slot;
-      engine.backgroundQueue.addTask(
-          REQUEST_COST, () -> assignSlots(firstSlot, calls, callFactory));
+      engine.nearCacheTasks.addTask(REQUEST_COST, () -> assignSlots(firstSlot, calls, callFactory));
     }
   }
 

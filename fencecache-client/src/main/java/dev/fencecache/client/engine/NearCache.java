@@ -56,7 +56,7 @@ final class NearCache {
     NodeContext context = engine.context;
     this.clock = engine.clock;
     this.prober = engine.prober;
-    this.backgroundQueue = engine.backgroundQueue;
+    this.backgroundQueue = engine.nearCacheTasks;
     this.refresher = new NearCacheRefresher(engine, settings);
     fences =
         new NearFences(
