@@ -70,3 +70,5 @@ The collectors were compared again before that last step, with Valkey on huge pa
 | G1, 8 MiB, huge pages touched in advance | 1.25 | 372 |
 
 Only G1 on huge pages meets the target, and its pauses would make reads late whenever the near cache fills. Prefetching a value's last cache line gained nothing (1.37 against 1.36).
+
+After the changes for deep pipelines and the near cache's new index, short runs on a busy machine gave 1.09 and 1.14, against 1.19 and 1.21 before. The new gateway with the old client gave 1.02 and 1.10, so most of that loss is outside the client. It was not isolated further.

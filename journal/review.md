@@ -184,3 +184,14 @@ At `db97ac2` it took 27 min 21 s, and two tests failed. Each class passed after 
 |---|---|---|
 | `PostgresCommandsIT` | [The workload checker](#violations-reported-after-a-promotion) | An exact bound |
 | `LocalCommandsIT.rendersKeysAsTextOnTheStatusPage` | It expected `put` and `get` to leave a 50 kB value cached. Such a fill waits for a second connection, and a command can exit first: on one core, 2 of 8 values stayed uncached. | The test waits for a cache hit. Its assertions are unchanged. |
+
+## Library assumptions at f262949
+
+A model that had not written the code read these assumptions against the libraries:
+
+| Assumption | Source | Result |
+|---|---|---|
+| Sparse open segments, reading closed ones, the commit index in a rejection | Ratis 3.3.1 | Hold |
+| Running loop code on a caller's thread, watermark arithmetic, an empty write as a drain signal | Netty 4.2.21 for the transport and HTTP; other versions for epoll, TLS and the executor | Hold |
+| The last replayed commit time stays constant after a promotion | PostgreSQL's manual | Holds. That a commit is timed before its WAL record was not checked in the source |
+| `DEL` counts and `MULTI` | Redis's documentation | A block that writes a key twice is refused, which is now documented |

@@ -48,3 +48,7 @@ A discard blocks this disk for about 0.3 ms per MiB, and occasionally far longer
 - The logs fill about 100 MB/s of page cache on a shared host. Evicting them would give a restarted member the uncached buffered reads above.
 - Ratis commits nothing that the leader has not synced, even if both followers have. A leader's slow disk therefore delays commits
   until it resigns, after about 1 s.
+
+## Power loss with sparse segments
+
+Sparse segments change what a sync must make durable, so `scripts/check-power-loss` kills the cluster under load and shuts its ext4 image down without a flush. Ten rounds lost nothing. As a control, with `fdatasync` replaced by a no-op, all three logs were damaged after the first round and no member started. The check does not model a disk's own write cache.
