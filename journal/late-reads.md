@@ -80,6 +80,27 @@ A cache node's wake-up still costs about 100 µs with a flat profile. Half as ma
 Of four consecutive runs at 8f76c21, only the last, at read scale 1.5, met every condition (docs/benchmarks.md). It also had the least steal.
 
 - Two missed read targets while the hypervisor took up to 9 and 12 cores.
-- One had a commit stall of 274 ms. The disk was fast, page faults rose from 1,000 to 45,000 a second, and the members' resident memory grew by 50 MiB. The likely cause is a collection that ran long, so that the heap passed its previous peak and touched fresh memory. Not tried: committing some 300 MiB beyond the collector's trigger in advance.
+- One had a commit stall of 274 ms. The disk was fast, page faults rose from 1,000 to 45,000 a second, and the members' resident memory grew by 50 MiB. The likely cause is a collection that ran long, so that the heap passed its previous peak and touched fresh memory. The heap is now touched in advance (store-stalls.md).
 
 The stall at the end of the invalidation throttle stayed under 100 ms in all four.
+
+## Commits at the end of a backlog
+
+These runs followed, on two VMs. The second was on a slower host: its relays, whose work is fixed, needed up to 50% more CPU than on another day. None had a violation or a lost write.
+
+| Commit, VM | Seed, read scale | Worst phase, % of reads on time | Missed | vCPU wait, s |
+|---|---|---|---|---|
+| 8b54d74, second | 11, 3 | 19.8 | Every phase | About 110 |
+| 851d51c, second | 12, 2 | 36.2 | Every phase | Near 0 |
+| db97ac2, first | 1, 1 | 99.980 | Nothing | 6 |
+| | 2, 1 | 99.934 | Writes in `all_failures`, 99.89% | 201 |
+| | 3, 1 | 99.076 | Reads in `recovery` | 107 |
+| | 4, 1.5 | 99.439 | Reads in four phases, writes in three | 302 |
+| | 5, 1.25 | 99.940 | Writes in `hot_keys`: a stall of 401 ms, not explained | 38 |
+| a2f5d14, second | 6, 1 | 99.904 | Reads in `steady`, 99.945%; writes in `backlog`, 99.76% | 73 |
+
+In the last six, the slowest commit of both `backlog` and `all_failures` took 122 to 203 ms. Commit replies shared the client's background queue with the near cache, which had begun to scan its whole table when a backlog ends. That is over 50 paced iterations. With a queue of their own (f262949), the slowest took 46 to 81 ms in three runs, and 115 and 305 ms in one with heavy steal.
+
+Saturation sustains itself: late refreshes lower the near cache's share from 75% to as little as 40%, and the extra reads go remote. A client that refuses a read now tries its near cache first, which was not measured at this scale.
+
+The last run had answers 2.0 and 3.6 s stale while cache nodes restarted, against under 0.9 s in the other unsaturated runs. That is within the promise, and was not traced.
