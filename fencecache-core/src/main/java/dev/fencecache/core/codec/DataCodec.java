@@ -85,6 +85,7 @@ public final class DataCodec {
                 .writeKey(write.key())
                 .writeNullableBytes(write.value())
                 .writeLong(write.expectedVersion()));
+    out.writeBoolean(transaction.callerChosenId());
   }
 
   public static Transaction readTransaction(WireReader in) {
@@ -96,7 +97,8 @@ public final class DataCodec {
                 new Write(
                     reader.readKey(),
                     reader.readNullableBytes(Limits.MAX_VALUE_BYTES),
-                    reader.readLong())));
+                    reader.readLong())),
+        in.readBoolean());
   }
 
   public static void writeError(WireWriter out, RequestError error) {

@@ -1,5 +1,7 @@
 package dev.fencecache.core.data;
 
+import java.time.Duration;
+
 /** Size limits that every interface enforces. */
 public final class Limits {
   public static final int MAX_KEY_BYTES = 1024;
@@ -7,6 +9,9 @@ public final class Limits {
   public static final int MAX_READ_KEY_COUNT = 1000;
   public static final int MAX_TRANSACTION_ROW_COUNT = 10_000;
   public static final int MAX_TRANSACTION_BYTES = 16 * 1024 * 1024;
+
+  /** A database keeps each request id that a caller chose for at least this long. */
+  public static final Duration CHOSEN_REQUEST_ID_RETENTION = Duration.ofMinutes(10);
 
   private Limits() {}
 

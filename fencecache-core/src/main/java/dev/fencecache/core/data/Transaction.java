@@ -3,8 +3,14 @@ package dev.fencecache.core.data;
 import java.util.HashSet;
 import java.util.List;
 
-/** Writes that commit atomically. Each key occurs at most once. */
-public record Transaction(RequestId requestId, List<Write> writes) {
+/**
+ * Writes that commit atomically. Each key occurs at most once.
+ *
+ * @param callerChosenId whether the application supplied {@code requestId}. The database then keeps
+ *     it for {@link Limits#CHOSEN_REQUEST_ID_RETENTION}. The flag has no part in matching a
+ *     repeated id
+ */
+public record Transaction(RequestId requestId, List<Write> writes, boolean callerChosenId) {
   public Transaction {
     writes = List.copyOf(writes);
     Limits.checkRange("transaction_row_count", writes.size(), 1, Limits.MAX_TRANSACTION_ROW_COUNT);
@@ -20,5 +26,10 @@ public record Transaction(RequestId requestId, List<Write> writes) {
       }
       Limits.checkRange("transaction_bytes", byteCount, 1, Limits.MAX_TRANSACTION_BYTES);
     }
+  }
+
+  /** Creates a transaction with a generated request id. */
+  public Transaction(RequestId requestId, List<Write> writes) {
+    this(requestId, writes, /* callerChosenId= */ false);
   }
 }
