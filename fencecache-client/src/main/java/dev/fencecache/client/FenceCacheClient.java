@@ -1,9 +1,9 @@
 package dev.fencecache.client;
 
-import dev.fencecache.client.engine.ClientCounters;
 import dev.fencecache.client.engine.ClientEngine;
 import dev.fencecache.client.engine.ClientSettings;
-import dev.fencecache.client.engine.ResultCallback;
+import dev.fencecache.client.engine.operation.ClientCounters;
+import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.InvalidTokenException;

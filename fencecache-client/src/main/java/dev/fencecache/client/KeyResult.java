@@ -1,6 +1,6 @@
 package dev.fencecache.client;
 
-import dev.fencecache.client.engine.ReadOutcome;
+import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.core.data.Answer;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package dev.fencecache.client;
 
 import dev.fencecache.client.engine.ClientSettings;
-import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
 import java.time.Duration;
 
 /** How fresh one read must be, and how long it may take. Immutable. */

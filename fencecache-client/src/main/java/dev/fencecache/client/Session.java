@@ -1,10 +1,10 @@
 package dev.fencecache.client;
 
 import dev.fencecache.client.engine.ClientEngine;
-import dev.fencecache.client.engine.ReadCallback;
-import dev.fencecache.client.engine.ReadOutcome;
-import dev.fencecache.client.engine.ResultCallback;
-import dev.fencecache.client.engine.SessionState;
+import dev.fencecache.client.engine.freshness.SessionState;
+import dev.fencecache.client.engine.operation.ResultCallback;
+import dev.fencecache.client.engine.read.ReadCallback;
+import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;

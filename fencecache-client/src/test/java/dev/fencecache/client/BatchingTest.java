@@ -3,7 +3,7 @@ package dev.fencecache.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.client.engine.ClientEngine;
-import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import java.time.Duration;

@@ -1,10 +1,10 @@
 package dev.fencecache.gateway;
 
 import dev.fencecache.client.engine.ClientEngine;
-import dev.fencecache.client.engine.ReadCallback;
-import dev.fencecache.client.engine.ReadRequirement;
-import dev.fencecache.client.engine.ResultCallback;
-import dev.fencecache.client.engine.SessionState;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.engine.freshness.SessionState;
+import dev.fencecache.client.engine.operation.ResultCallback;
+import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;

@@ -3,7 +3,7 @@ package dev.fencecache.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;

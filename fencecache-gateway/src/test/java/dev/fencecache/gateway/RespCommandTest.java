@@ -3,7 +3,7 @@ package dev.fencecache.gateway;
 import static dev.fencecache.gateway.EmbeddedGateway.joinLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.data.Key;

@@ -2,9 +2,9 @@ package dev.fencecache.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.fencecache.client.engine.ReadCallback;
-import dev.fencecache.client.engine.ReadRequirement;
-import dev.fencecache.client.engine.ResultCallback;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.engine.operation.ResultCallback;
+import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.InvalidTokenException;

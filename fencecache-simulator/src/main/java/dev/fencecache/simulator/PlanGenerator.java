@@ -1,7 +1,7 @@
 package dev.fencecache.simulator;
 
 import dev.fencecache.client.engine.ClientSettings;
-import dev.fencecache.client.engine.NearCacheSettings;
+import dev.fencecache.client.engine.near.NearCacheSettings;
 import dev.fencecache.server.cache.CacheSettings;
 import dev.fencecache.server.cache.entries.MemoryAllocator;
 import dev.fencecache.server.origin.OriginSettings;

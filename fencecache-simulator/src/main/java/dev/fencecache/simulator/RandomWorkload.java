@@ -1,6 +1,6 @@
 package dev.fencecache.simulator;
 
-import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.simulator.cluster.CheckedSession;

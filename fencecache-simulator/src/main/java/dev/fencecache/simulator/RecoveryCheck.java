@@ -1,6 +1,6 @@
 package dev.fencecache.simulator;
 
-import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;

@@ -4,7 +4,7 @@ import static dev.fencecache.simulator.Scenario.ABSENT;
 import static dev.fencecache.simulator.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Key;

@@ -3,7 +3,7 @@ package dev.fencecache.simulator;
 import static dev.fencecache.simulator.Scenario.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.runtime.InjectedFaults;

@@ -2,8 +2,8 @@ package dev.fencecache.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.client.engine.ReadOutcome;
-import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Write;

@@ -3,7 +3,7 @@ package dev.fencecache.simulator;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.WriterMessage;

@@ -5,7 +5,7 @@ import dev.fencecache.benchmarks.harness.CpuLayout;
 import dev.fencecache.benchmarks.harness.CpuMeter;
 import dev.fencecache.benchmarks.harness.Dataset;
 import dev.fencecache.client.FenceCacheClient;
-import dev.fencecache.client.engine.NearCacheSettings;
+import dev.fencecache.client.engine.near.NearCacheSettings;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Limits;
 import java.time.Duration;

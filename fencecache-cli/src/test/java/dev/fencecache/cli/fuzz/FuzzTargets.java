@@ -1,6 +1,6 @@
 package dev.fencecache.cli.fuzz;
 
-import dev.fencecache.client.engine.SessionTokenTarget;
+import dev.fencecache.client.engine.freshness.SessionTokenTarget;
 import dev.fencecache.store.disk.LogSegmentTarget;
 import java.io.IOException;
 import java.nio.file.Files;

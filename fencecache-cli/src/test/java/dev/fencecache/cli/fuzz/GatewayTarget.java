@@ -3,9 +3,9 @@ package dev.fencecache.cli.fuzz;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.client.engine.ReadCallback;
-import dev.fencecache.client.engine.ReadRequirement;
-import dev.fencecache.client.engine.ResultCallback;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.engine.operation.ResultCallback;
+import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;

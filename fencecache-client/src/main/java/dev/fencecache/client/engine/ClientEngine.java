@@ -1,5 +1,22 @@
 package dev.fencecache.client.engine;
 
+import dev.fencecache.client.engine.commit.CommitOperation;
+import dev.fencecache.client.engine.freshness.FreshnessRule;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.engine.freshness.SessionState;
+import dev.fencecache.client.engine.freshness.SessionToken;
+import dev.fencecache.client.engine.loop.DeadlineQueue;
+import dev.fencecache.client.engine.near.NearCacheFeed;
+import dev.fencecache.client.engine.near.NearCachePrefetcher;
+import dev.fencecache.client.engine.operation.ClientCounters;
+import dev.fencecache.client.engine.operation.Operation;
+import dev.fencecache.client.engine.operation.ProbeOperation;
+import dev.fencecache.client.engine.operation.ResultCallback;
+import dev.fencecache.client.engine.operation.SubmissionQueue;
+import dev.fencecache.client.engine.read.BatchRead;
+import dev.fencecache.client.engine.read.ReadCallback;
+import dev.fencecache.client.engine.read.ReadOutcome;
+import dev.fencecache.client.engine.routing.ViewWatcher;
 import dev.fencecache.client.exception.InvalidTokenException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.cluster.ClusterView;
@@ -24,10 +41,6 @@ import org.jspecify.annotations.Nullable;
  * throw.
  */
 public final class ClientEngine {
-  static {
-    FailurePaths.initializeClasses();
-  }
-
   private final EngineComponents components;
   private final ViewWatcher viewWatcher;
   private final NearCacheFeed nearCacheFeed;

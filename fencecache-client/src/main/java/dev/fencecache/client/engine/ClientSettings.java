@@ -1,5 +1,6 @@
 package dev.fencecache.client.engine;
 
+import dev.fencecache.client.engine.near.NearCacheSettings;
 import dev.fencecache.core.data.Limits;
 import java.time.Duration;
 
@@ -22,7 +23,7 @@ public record ClientSettings(
     int maxPendingCommitBytes,
     int maxSessionKeyCount,
     NearCacheSettings nearCache) {
-  static final Duration MAX_TIMEOUT = Duration.ofHours(1);
+  public static final Duration MAX_TIMEOUT = Duration.ofHours(1);
 
   public static final ClientSettings DEFAULTS =
       new ClientSettings(

@@ -1,5 +1,25 @@
 package dev.fencecache.client.engine;
 
+import dev.fencecache.client.engine.freshness.FreshnessRule;
+import dev.fencecache.client.engine.freshness.Prober;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.engine.freshness.SessionState;
+import dev.fencecache.client.engine.loop.BackgroundQueue;
+import dev.fencecache.client.engine.loop.DeadlineQueue;
+import dev.fencecache.client.engine.near.NearCache;
+import dev.fencecache.client.engine.near.NearHitReporter;
+import dev.fencecache.client.engine.operation.ClientCounters;
+import dev.fencecache.client.engine.operation.Operation;
+import dev.fencecache.client.engine.operation.OperationScheduler;
+import dev.fencecache.client.engine.operation.SubmissionQueue;
+import dev.fencecache.client.engine.read.BypassReads;
+import dev.fencecache.client.engine.read.LargeKeys;
+import dev.fencecache.client.engine.read.ReadCallback;
+import dev.fencecache.client.engine.read.ReadOperation;
+import dev.fencecache.client.engine.read.Revalidator;
+import dev.fencecache.client.engine.routing.CacheUpdater;
+import dev.fencecache.client.engine.routing.HedgeBudget;
+import dev.fencecache.client.engine.routing.Router;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.runtime.Clock;
@@ -8,35 +28,35 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** The parts of one engine that its operations share. */
-final class EngineComponents {
+public final class EngineComponents {
   // Polling made reads slower and no cheaper; see journal/client-engine.md.
   private static final Duration READ_POLL_INTERVAL = Duration.ZERO;
   private static final Duration COMMIT_POLL_INTERVAL = Duration.ofMillis(1);
 
-  final NodeContext context;
-  final Clock clock;
-  final long timeoutNanos;
-  final ClientCounters counters;
-  final DeadlineQueue deadlines;
-  final BackgroundQueue nearCacheTasks;
+  public final NodeContext context;
+  public final Clock clock;
+  public final long timeoutNanos;
+  public final ClientCounters counters;
+  public final DeadlineQueue deadlines;
+  public final BackgroundQueue nearCacheTasks;
   // Separate, because the near cache queues about 100 ms of paced work when a backlog ends.
-  final BackgroundQueue commitTasks;
-  final Prober prober;
-  final FreshnessRule rule;
-  final NearCache nearCache;
-  final Router router;
-  final Revalidator revalidator = new Revalidator();
-  final BypassReads bypassReads = new BypassReads();
-  final LargeKeys largeKeys = new LargeKeys();
-  final HedgeBudget hedgeBudget;
-  final CacheUpdater cacheUpdater;
-  final OperationScheduler readScheduler;
-  final OperationScheduler commitScheduler;
-  final SubmissionQueue readQueue;
+  public final BackgroundQueue commitTasks;
+  public final Prober prober;
+  public final FreshnessRule rule;
+  public final NearCache nearCache;
+  public final Router router;
+  public final Revalidator revalidator = new Revalidator();
+  public final BypassReads bypassReads = new BypassReads();
+  public final LargeKeys largeKeys = new LargeKeys();
+  public final HedgeBudget hedgeBudget;
+  public final CacheUpdater cacheUpdater;
+  public final OperationScheduler readScheduler;
+  public final OperationScheduler commitScheduler;
+  public final SubmissionQueue readQueue;
   final SubmissionQueue commitQueue;
   private final NearHitReporter nearHitReporter;
 
-  EngineComponents(NodeContext context, ClientSettings settings) {
+  public EngineComponents(NodeContext context, ClientSettings settings) {
     this.context = context;
     clock = context.getClock();
     timeoutNanos = settings.timeout().toNanos();
@@ -70,7 +90,7 @@ final class EngineComponents {
   }
 
   /** Returns a read of a key that the near cache did not answer, for submission. Thread-safe. */
-  Operation createRead(
+  public Operation createRead(
       SessionState session,
       Key key,
       ReadRequirement requirement,
@@ -81,12 +101,12 @@ final class EngineComponents {
   }
 
   /** Returns the near cache's answer, which has not passed the freshness rule yet. Thread-safe. */
-  @Nullable Answer findNearAnswer(Key key, ReadRequirement requirement, long nowNanos) {
+  public @Nullable Answer findNearAnswer(Key key, ReadRequirement requirement, long nowNanos) {
     return requirement.primaryOnly() ? null : nearCache.findCurrentAnswer(key, nowNanos);
   }
 
   /** Applies {@link FreshnessRule#accept} to a near answer, and counts the hit. Thread-safe. */
-  long acceptNearAnswer(
+  public long acceptNearAnswer(
       SessionState session,
       Key key,
       Answer answer,

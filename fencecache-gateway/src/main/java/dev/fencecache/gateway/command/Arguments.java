@@ -2,7 +2,7 @@ package dev.fencecache.gateway.command;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.RequestId;
 import java.util.UUID;

@@ -1,6 +1,6 @@
 package dev.fencecache.gateway.command;
 
-import dev.fencecache.client.engine.ResultCallback;
+import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;

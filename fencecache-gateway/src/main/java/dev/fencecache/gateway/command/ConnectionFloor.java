@@ -1,7 +1,7 @@
 package dev.fencecache.gateway.command;
 
-import dev.fencecache.client.engine.ReadRequirement;
-import dev.fencecache.client.engine.ResultCallback;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.core.data.LogPosition;

@@ -2,7 +2,7 @@ package dev.fencecache.gateway.command;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.fencecache.client.engine.ReadCallback;
+import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.core.data.Answer;

@@ -2,7 +2,7 @@ package dev.fencecache.gateway.command;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.client.exception.RequestRejectedException;

@@ -1,6 +1,6 @@
 package dev.fencecache.gateway.command;
 
-import dev.fencecache.client.engine.ReadRequirement;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
 import org.jspecify.annotations.Nullable;
 
 /** The options of one read request. {@code token} is untrusted text. */

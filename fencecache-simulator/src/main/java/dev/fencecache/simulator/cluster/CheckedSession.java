@@ -2,11 +2,11 @@ package dev.fencecache.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.fencecache.client.engine.ReadCallback;
-import dev.fencecache.client.engine.ReadOutcome;
-import dev.fencecache.client.engine.ReadRequirement;
-import dev.fencecache.client.engine.ResultCallback;
-import dev.fencecache.client.engine.SessionState;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.engine.freshness.SessionState;
+import dev.fencecache.client.engine.operation.ResultCallback;
+import dev.fencecache.client.engine.read.ReadCallback;
+import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;

@@ -1,7 +1,7 @@
 package dev.fencecache.simulator.cluster;
 
 import dev.fencecache.client.engine.ClientEngine;
-import dev.fencecache.client.engine.SessionState;
+import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.simulatedruntime.SimulatedNetwork;
 import dev.fencecache.simulatedruntime.SimulatedProcess;

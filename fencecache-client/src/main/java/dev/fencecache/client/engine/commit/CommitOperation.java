@@ -1,0 +1,256 @@
+package dev.fencecache.client.engine.commit;
+
+import dev.fencecache.client.engine.EngineComponents;
+import dev.fencecache.client.engine.freshness.ProbeWindow;
+import dev.fencecache.client.engine.freshness.SessionState;
+import dev.fencecache.client.engine.operation.Errors;
+import dev.fencecache.client.engine.operation.Operation;
+import dev.fencecache.client.engine.operation.OperationScheduler;
+import dev.fencecache.client.engine.operation.ResultCallback;
+import dev.fencecache.client.engine.routing.Call;
+import dev.fencecache.client.engine.routing.Peer;
+import dev.fencecache.client.exception.CommitOutcomeUnknownException;
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.UnavailableException;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.OriginMessage;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits one transaction, retrying under its request id until the outcome is known. It then raises
+ * the session's floors and invalidates the cache nodes before the caller learns the result.
+ */
+public final class CommitOperation extends Operation {
+  private static final long MIN_RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long MAX_RETRY_DELAY_NANOS = Duration.ofMillis(200).toNanos();
+
+  private static final long MIN_FAILOVER_DELAY_NANOS = Duration.ofMillis(5).toNanos();
+  private static final long MAX_FAILOVER_SPREAD_NANOS = Duration.ofSeconds(1).toNanos();
+  private static final long FAILOVER_SPREAD_PER_COMMIT_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** Well within the time for which a database remembers a request id. */
+  private static final long MAX_RESEND_AGE_NANOS = Duration.ofSeconds(30).toNanos();
+
+  /** This many waiting commits are resent without being spread. */
+  private static final int MAX_UNSPREAD_COMMIT_COUNT = 64;
+
+  private static final int OVERHEAD_BYTES = 1024;
+
+  /** The cost of a resend or a reply, in the unit of {@link BackgroundQueue}. */
+  private static final int COST_PER_WRITE = 8;
+
+  private final Transaction transaction;
+  private final ResultCallback<Receipt> callback;
+  private final int byteCount;
+
+  // Linked in advance: doing so at the first failover would stall the event loop.
+  private final Runnable resumeTask = this::resume;
+
+  // Attempts that were sent and have not been refused, so that each may still commit.
+  private int unresolvedAttemptCount;
+  private long firstUnresolvedAtNanos;
+
+  // A reply from another history, held until a probe has shown which history is current.
+  private OriginMessage.@Nullable CommitReply unconfirmedReply;
+
+  public CommitOperation(
+      EngineComponents engine,
+      SessionState session,
+      Transaction transaction,
+      ResultCallback<Receipt> callback) {
+    super(engine, session, engine.clock.readNanos(), engine.timeoutNanos);
+    this.transaction = transaction;
+    this.callback = callback;
+    int totalBytes = OVERHEAD_BYTES;
+    for (Write write : transaction.writes()) {
+      totalBytes += write.getByteCount();
+    }
+    this.byteCount = totalBytes;
+  }
+
+  @Override
+  protected OperationScheduler getScheduler() {
+    return engine.commitScheduler;
+  }
+
+  @Override
+  protected int getWeight() {
+    return byteCount;
+  }
+
+  /** An unknown outcome does not tell the caller of the change, so it is left for the next call. */
+  @Override
+  protected boolean detectHistoryChange(ProbeWindow window) {
+    return unresolvedAttemptCount == 0
+        ? super.detectHistoryChange(window)
+        : !session.isInHistoryOf(window);
+  }
+
+  @Override
+  protected void retry() {
+    runInBackground(resumeTask);
+  }
+
+  @Override
+  protected void sendAttempt(ProbeWindow window) {
+    if (unconfirmedReply != null) {
+      if (unconfirmedReply.receipt().historyId() == window.historyId) {
+        acknowledgeCommit(unconfirmedReply, window);
+      } else {
+        failWithHistoryChange(window);
+      }
+      return;
+    }
+    long nowNanos = engine.clock.readNanos();
+    if (unresolvedAttemptCount == 0) {
+      firstUnresolvedAtNanos = nowNanos;
+    } else if (nowNanos - firstUnresolvedAtNanos > MAX_RESEND_AGE_NANOS) {
+      fail(createAbortError("the database may forget the request id before another attempt"));
+      return;
+    }
+    Peer primary = engine.router.findPrimary();
+    if (primary == null) {
+      resumeAfter(drawFailoverDelayNanos(), "the primary is unreachable");
+    } else {
+      unresolvedAttemptCount++;
+      primary.sendCall(new CommitCall(primary));
+    }
+  }
+
+  @Override
+  protected FenceCacheException createAbortError(String message) {
+    return new UnavailableException(message);
+  }
+
+  @Override
+  protected void deliverFailure(FenceCacheException error) {
+    engine.counters.failedCommits.increment();
+    if (unresolvedAttemptCount == 0) {
+      callback.onFailure(error);
+      return;
+    }
+    var requestId = new UUID(transaction.requestId().high(), transaction.requestId().low());
+    var unknown = new CommitOutcomeUnknownException(String.valueOf(error.getMessage()), requestId);
+    unknown.initCause(error);
+    callback.onFailure(unknown);
+  }
+
+  private void runInBackground(Runnable action) {
+    engine.commitTasks.addTask(COST_PER_WRITE * transaction.writes().size(), action);
+  }
+
+  private long computeRetryDelayNanos() {
+    long elapsedNanos = engine.clock.readNanos() - startedAtNanos;
+    return Math.max(MIN_RETRY_DELAY_NANOS, Math.min(MAX_RETRY_DELAY_NANOS, elapsedNanos / 2));
+  }
+
+  /**
+   * A few commits find a new primary at once. Many reach it at about 2,000 a second, since their
+   * invalidations would otherwise delay reads in the whole cluster.
+   */
+  private long drawFailoverDelayNanos() {
+    int excessCount = engine.commitScheduler.getUnfinishedCount() - MAX_UNSPREAD_COMMIT_COUNT;
+    long spreadNanos =
+        Math.min(MAX_FAILOVER_SPREAD_NANOS, FAILOVER_SPREAD_PER_COMMIT_NANOS * excessCount);
+    long maxDelayNanos = Math.min(spreadNanos, (getDeadlineNanos() - engine.clock.readNanos()) / 2);
+    return MIN_FAILOVER_DELAY_NANOS
+        + engine.context.getRandom().nextLong(Math.max(1, maxDelayNanos));
+  }
+
+  private void handleReply(OriginMessage.CommitReply reply) {
+    // Also after the timeout: the write is committed, and its invalidation is still useful.
+    engine.cacheUpdater.sendInvalidations(transaction, reply);
+    ProbeWindow window = engine.prober.getWindow();
+    if (reply.receipt().historyId() == window.historyId) {
+      acknowledgeCommit(reply, window);
+    } else {
+      // Acknowledging now would let the next read be served from a history without this write.
+      unconfirmedReply = reply;
+      engine.prober.reportHistoryMismatch();
+      awaitProbe();
+    }
+  }
+
+  private void acknowledgeCommit(OriginMessage.CommitReply reply, ProbeWindow window) {
+    if (!isFinished() && detectHistoryChange(window)) {
+      failWithHistoryChange(window);
+    } else if (tryFinish()) {
+      for (int index = 0; index < transaction.writes().size(); index++) {
+        Write write = transaction.writes().get(index);
+        engine.nearCache.applyWrite(write, index, reply.receipt());
+        session.recordWrite(write.key(), reply.receipt().position(), window);
+      }
+      engine.counters.commits.increment();
+      callback.onResult(reply.receipt());
+    }
+  }
+
+  private void handleError(RequestError error, long retryDelayNanos) {
+    if (error.code() != ErrorCode.INDETERMINATE) {
+      unresolvedAttemptCount--;
+    }
+    // Versions only rise, so a delayed attempt meets the same conflict. Absence can recur.
+    if (error.code() == ErrorCode.CONFLICT
+        && transaction.writes().stream()
+            .noneMatch(write -> write.expectedVersion() == Answer.NO_VERSION)) {
+      unresolvedAttemptCount = 0;
+    }
+    FenceCacheException exception = Errors.toFinalException(error);
+    boolean outcomeNeeded = error.code() == ErrorCode.OVERLOADED && unresolvedAttemptCount > 0;
+    if (exception != null && !outcomeNeeded) {
+      fail(exception);
+      return;
+    }
+    engine.router.reportPrimaryError(error);
+    engine.counters.commitRetries.increment();
+    resumeAfter(
+        Math.max(retryDelayNanos, TimeUnit.MILLISECONDS.toNanos(error.retryAfterMillis())),
+        error.detail());
+  }
+
+  private final class CommitCall extends Call {
+    CommitCall(Peer primary) {
+      super(primary);
+    }
+
+    @Override
+    protected Message createRequest() {
+      return new OriginMessage.CommitRequest(callId, transaction);
+    }
+
+    @Override
+    protected void onReply(Message reply) {
+      if (reply instanceof OriginMessage.CommitReply commitReply) {
+        engine.commitScheduler.recordRoundTrip(engine.clock.readNanos() - sentAtNanos);
+        runInBackground(() -> handleReply(commitReply));
+      } else {
+        rejectReply(reply);
+      }
+    }
+
+    @Override
+    protected void onError(RequestError error) {
+      handleError(error, computeRetryDelayNanos());
+    }
+
+    @Override
+    protected void onLoss(String cause) {
+      handleError(RequestError.of(ErrorCode.INDETERMINATE, cause), drawFailoverDelayNanos());
+    }
+
+    @Override
+    protected boolean onSlow() {
+      engine.router.reportSlowPrimary();
+      return isFinished();
+    }
+  }
+}

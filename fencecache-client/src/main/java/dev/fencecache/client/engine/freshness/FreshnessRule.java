@@ -1,0 +1,106 @@
+package dev.fencecache.client.engine.freshness;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.runtime.Clock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The check that every answer passes as the last step before it is returned, whatever its source:
+ *
+ * <pre>answer.validThrough &gt;= max(stalenessFloor(now), sessionFloor(key))</pre>
+ *
+ * <p>Thread-safe.
+ */
+public final class FreshnessRule {
+  /** The result of a check that the answer failed. */
+  public static final long REJECTED = -1;
+
+  private final Clock clock;
+  private final Prober prober;
+
+  public FreshnessRule(Clock clock, Prober prober) {
+    this.clock = clock;
+    this.prober = prober;
+  }
+
+  /**
+   * Returns the answer's proven age in nanoseconds and raises the session's floor, or returns
+   * {@link #REJECTED}.
+   *
+   * @param ownProbe the result of a probe sent after the call began, if there is one
+   * @param earlierFloor at or after a session floor that the key had after the call began
+   */
+  public long accept(
+      SessionState session,
+      Key key,
+      Answer answer,
+      ReadRequirement requirement,
+      @Nullable LogPosition ownProbe,
+      @Nullable LogPosition earlierFloor) {
+    return accept(
+        session,
+        key,
+        answer,
+        requirement,
+        ownProbe,
+        earlierFloor,
+        clock.readNanos(),
+        clock.readWallMillis());
+  }
+
+  /** The same check, at a time that the caller has just read, within the call being answered. */
+  public long accept(
+      SessionState session,
+      Key key,
+      Answer answer,
+      ReadRequirement requirement,
+      @Nullable LogPosition ownProbe,
+      @Nullable LogPosition earlierFloor,
+      long nowNanos,
+      long nowWallMillis) {
+    ProbeWindow window = prober.getWindow();
+    LogPosition minimum = requirement.minimum();
+    long ageNanos = computeSampleAgeNanos(window, answer, nowNanos, nowWallMillis);
+    // The strict comparison keeps the clock out of a read with a staleness of zero.
+    boolean fresh =
+        ageNanos < requirement.getMaxSampleAgeNanos()
+            || (ownProbe != null
+                && isProvenThrough(answer, ownProbe)
+                && ageNanos < ProbeWindow.MAX_SAMPLE_AGE_NANOS);
+    return fresh
+            && (minimum == null || isProvenThrough(answer, minimum))
+            && session.tryAccept(
+                key, answer, window, earlierFloor != null && isProvenThrough(answer, earlierFloor))
+        ? addClockError(ageNanos)
+        : REJECTED;
+  }
+
+  /**
+   * Returns the present proven age of an answer that was accepted earlier, or {@link #REJECTED} if
+   * it no longer meets the staleness floor.
+   */
+  public long recheckStaleness(Answer answer, long nowNanos, long nowWallMillis) {
+    long ageNanos = computeSampleAgeNanos(prober.getWindow(), answer, nowNanos, nowWallMillis);
+    return ageNanos < ProbeWindow.MAX_SAMPLE_AGE_NANOS ? addClockError(ageNanos) : REJECTED;
+  }
+
+  private static long computeSampleAgeNanos(
+      ProbeWindow window, Answer answer, long nowNanos, long nowWallMillis) {
+    // The window can hold a sample that was sent after the clocks were read.
+
+    return answer.historyId() == window.historyId
+        ? Math.max(0, window.computeAgeNanos(answer.validThrough(), nowNanos, nowWallMillis))
+        : ProbeWindow.UNKNOWN_AGE;
+  }
+
+  private static boolean isProvenThrough(Answer answer, LogPosition floor) {
+    return answer.historyId() == floor.historyId() && answer.validThrough() >= floor.position();
+  }
+
+  /** Allows for a clock that is 1% slow. */
+  private static long addClockError(long ageNanos) {
+    return ageNanos + ageNanos / 99 + 1;
+  }
+}

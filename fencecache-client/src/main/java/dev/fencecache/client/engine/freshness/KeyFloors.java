@@ -1,0 +1,159 @@
+package dev.fencecache.client.engine.freshness;
+
+import dev.fencecache.client.engine.freshness.SessionToken.KeyFloor;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's floor for every key: an entry for each recently written key, and {@code baseFloor}
+ * for the rest. Entries are indexed by key hash; a collision can only raise a floor.
+ *
+ * <p>Invariant: {@link #getFloor} never falls, because dropping an entry first raises {@code
+ * baseFloor} to it.
+ *
+ * <p>Not thread-safe, but {@link #getFloor} terminates without an exception during a concurrent
+ * update, so it can run under an optimistic lock.
+ */
+final class KeyFloors {
+  private static final long[] EMPTY_TABLE = new long[2];
+  private static final int MIN_CAPACITY = 8;
+  private static final int MAX_SUMMARIZED_ENTRY_COUNT = 128;
+  private static final int MIN_FILTERED_TABLE_LENGTH = 4096;
+  private static final int TABLE_TO_FILTER_RATIO = 128;
+
+  private final int maxEntryCount;
+
+  // Pairs of key hash and position under linear probing, at most half full. Position 0 is free.
+  private long[] table = EMPTY_TABLE;
+
+  // For a large table, a bit per key hash that has an entry. It fits in the processor's cache.
+  private long @Nullable [] filter;
+  private int entryCount;
+  private long baseFloor;
+  private long highestEntryPosition;
+
+  KeyFloors(long baseFloor, int maxEntryCount) {
+    this.baseFloor = baseFloor;
+    this.maxEntryCount = maxEntryCount;
+  }
+
+  long getFloor(long keyHash) {
+    if (isFilteredOut(keyHash)) {
+      return baseFloor;
+    }
+    long[] pairs = table;
+    return Math.max(pairs[findIndex(pairs, keyHash) + 1], baseFloor);
+  }
+
+  /**
+   * Returns a token whose floor for every key is at least this one's, and at least {@code minimum}.
+   */
+  SessionToken createToken(long historyId, long minimum, long stalenessFloor) {
+    long tokenBaseFloor = Math.max(baseFloor, minimum);
+    // The few entries that fit would span so little of a busy session that sorting gains nothing.
+    return entryCount > MAX_SUMMARIZED_ENTRY_COUNT
+        ? new SessionToken(historyId, Math.max(tokenBaseFloor, highestEntryPosition), List.of())
+        : SessionToken.summarize(historyId, tokenBaseFloor, listEntries(), stalenessFloor);
+  }
+
+  /** Loads the key's entry into the processor's cache; the result is arbitrary. */
+  long prefetchEntry(long keyHash) {
+    long[] pairs = table;
+    return isFilteredOut(keyHash) ? 0 : pairs[(int) keyHash & (pairs.length - 2)];
+  }
+
+  void raiseBaseFloor(long position) {
+    baseFloor = Math.max(baseFloor, position);
+  }
+
+  /**
+   * Raises a key's floor to at least {@code position}.
+   *
+   * @param stalenessFloor entries at or below it are no longer worth their memory
+   */
+  void raiseFloor(long keyHash, long position, long stalenessFloor) {
+    if (position <= stalenessFloor) {
+      raiseBaseFloor(position);
+    } else if (position > getFloor(keyHash)) {
+      if (entryCount >= Math.min(table.length / 4, maxEntryCount)) {
+        dropEntriesThrough(
+            entryCount < maxEntryCount
+                ? stalenessFloor
+                : Math.max(stalenessFloor, findMedianPosition()));
+      }
+      putEntry(keyHash, position);
+    }
+  }
+
+  private List<KeyFloor> listEntries() {
+    var entries = new ArrayList<KeyFloor>(entryCount);
+    for (int index = 0; index < table.length; index += 2) {
+      if (table[index + 1] != 0) {
+        entries.add(new KeyFloor(table[index], table[index + 1]));
+      }
+    }
+    return entries;
+  }
+
+  private void dropEntriesThrough(long position) {
+    long[] oldTable = table;
+    int retainedCount = 0;
+    for (int index = 1; index < oldTable.length; index += 2) {
+      if (oldTable[index] <= position) {
+        raiseBaseFloor(oldTable[index]);
+      } else {
+        retainedCount++;
+      }
+    }
+    table = new long[2 * Math.max(MIN_CAPACITY, Integer.highestOneBit(retainedCount * 6))];
+    filter =
+        table.length < MIN_FILTERED_TABLE_LENGTH
+            ? null
+            : new long[table.length / TABLE_TO_FILTER_RATIO];
+    entryCount = 0;
+    for (int index = 0; index < oldTable.length; index += 2) {
+      if (oldTable[index + 1] > position) {
+        putEntry(oldTable[index], oldTable[index + 1]);
+      }
+    }
+  }
+
+  private long findMedianPosition() {
+    long[] positions = listEntries().stream().mapToLong(KeyFloor::position).toArray();
+    Arrays.sort(positions);
+    return positions[(positions.length - 1) / 2];
+  }
+
+  private void putEntry(long keyHash, long position) {
+    int index = findIndex(table, keyHash);
+    if (table[index + 1] == 0) {
+      entryCount++;
+    }
+    highestEntryPosition = Math.max(highestEntryPosition, position);
+    table[index] = keyHash;
+    table[index + 1] = position;
+    if (filter != null) {
+      filter[getWordIndex(filter, keyHash)] |= 1L << keyHash;
+    }
+  }
+
+  private boolean isFilteredOut(long keyHash) {
+    long[] words = filter;
+    return words != null && (words[getWordIndex(words, keyHash)] & (1L << keyHash)) == 0;
+  }
+
+  private static int getWordIndex(long[] words, long keyHash) {
+    return (int) (keyHash >>> 6) & (words.length - 1);
+  }
+
+  private static int findIndex(long[] pairs, long keyHash) {
+    int mask = pairs.length - 2;
+    int index = (int) keyHash & mask;
+    while (pairs[index + 1] != 0 && pairs[index] != keyHash) {
+      index = (index + 2) & mask;
+    }
+    return index;
+  }
+}

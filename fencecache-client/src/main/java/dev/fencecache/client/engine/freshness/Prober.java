@@ -1,0 +1,188 @@
+package dev.fencecache.client.engine.freshness;
+
+import dev.fencecache.client.engine.ClientSettings;
+import dev.fencecache.client.engine.routing.Router;
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.link.FailoverProber;
+import dev.fencecache.core.link.HistoryTracker;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Probes periodically and on demand, and publishes the samples as a {@link ProbeWindow}. Confined
+ * to the event loop, except {@link #getWindow}.
+ */
+public final class Prober {
+  private static final List<Role> SOURCE_ROLES =
+      List.of(Role.RELAY, Role.PRIMARY_GROUP, Role.CACHE, Role.REPLICA);
+
+  /** Longer than a failover of the primary. */
+  private static final long OUTAGE_NANOS = Duration.ofMillis(2500).toNanos();
+
+  /** The order and time at which a probe was sent. */
+  public record Ticket(long sequence, long sentAtNanos, long sentAtWallMillis) {}
+
+  /** Waits for a probe. */
+  public interface Waiter {
+    /** Receives the result, in the current history, of a probe sent after the wait began. */
+    void onProbe(LogPosition result);
+  }
+
+  private final NodeContext context;
+  private final long intervalNanos;
+  private final FailoverProber source;
+  private final HistoryTracker historyTracker;
+
+  // For each waiter, the lowest sequence of a probe that was sent after it arrived.
+  private final Map<Waiter, Long> waiters = new LinkedHashMap<>();
+
+  private volatile ProbeWindow window = ProbeWindow.EMPTY;
+  private @Nullable Timer timer;
+  private long nextSequence;
+  private long firstSequenceOfHistory;
+  private long newestSampleSequence;
+  private long unansweredNanos;
+  private boolean probeRequested;
+  private boolean closed;
+
+  public Prober(NodeContext context, ClientSettings settings) {
+    this.context = context;
+    this.intervalNanos = settings.probeInterval().toNanos();
+    this.source = new FailoverProber(context, Router.EMPTY_VIEW, SOURCE_ROLES);
+    this.historyTracker = new HistoryTracker(context, this::probeUnlessClosed, this::adoptHistory);
+  }
+
+  public ProbeWindow getWindow() {
+    return window;
+  }
+
+  /** Sets the nodes to probe. The first view starts the probes. */
+  public void updateView(ClusterView view) {
+    source.updateView(view);
+    if (timer == null) {
+      timer = context.scheduleRepeating(intervalNanos, this::sendPeriodicProbe);
+      historyTracker.verifyHistory();
+    }
+  }
+
+  public void close() {
+    closed = true;
+    if (timer != null) {
+      timer.cancel();
+    }
+    source.close();
+  }
+
+  /** Returns whether probes have failed for so long that a caller should not wait for one. */
+  public boolean isInOutage() {
+    return unansweredNanos > OUTAGE_NANOS + intervalNanos;
+  }
+
+  /**
+   * Returns {@code message} with the reason why the primary refuses probes, if any. Thread-safe.
+   */
+  public String appendRefusalReason(String message) {
+    return source.appendRefusalReason(message);
+  }
+
+  public void addWaiter(Waiter waiter) {
+    waiters.putIfAbsent(waiter, nextSequence);
+    requestProbe();
+  }
+
+  public void removeWaiter(Waiter waiter) {
+    if (!waiters.isEmpty()) {
+      waiters.remove(waiter);
+    }
+  }
+
+  /** Reports that a node named another history. Only a probe sent from now on can confirm that. */
+  public void reportHistoryMismatch() {
+    historyTracker.verifyHistory();
+  }
+
+  /** Must be called before the probe is sent, so that no delay can make its sample look newer. */
+  public Ticket issueTicket() {
+    return new Ticket(
+        nextSequence++, context.getClock().readNanos(), context.getClock().readWallMillis());
+  }
+
+  /** Records the result of the probe that was sent after {@code ticket} was issued. */
+  public void recordProbe(Ticket ticket, LogPosition result) {
+    unansweredNanos = 0;
+    ProbeWindow current = window;
+    if (ticket.sequence() < firstSequenceOfHistory) {
+      return;
+    }
+    if (result.historyId() != current.historyId) {
+      reportHistoryMismatch();
+      return;
+    }
+    if (ticket.sequence() >= newestSampleSequence) {
+      newestSampleSequence = ticket.sequence();
+      window =
+          current.addSample(
+              ticket.sentAtNanos(),
+              ticket.sentAtWallMillis(),
+              result.position(),
+              context.getClock().readNanos());
+    }
+    var answered = new ArrayList<Waiter>();
+    for (Map.Entry<Waiter, Long> entry : waiters.entrySet()) {
+      if (entry.getValue() > ticket.sequence()) {
+        break;
+      }
+      answered.add(entry.getKey());
+    }
+    answered.forEach(waiters::remove);
+    answered.forEach(waiter -> waiter.onProbe(result));
+  }
+
+  private void adoptHistory(LogPosition openingProbe) {
+    window = ProbeWindow.open(openingProbe);
+    firstSequenceOfHistory = nextSequence;
+    requestProbe();
+  }
+
+  /** Sends one probe for all the callers of this event loop iteration. */
+  private void requestProbe() {
+    if (!probeRequested) {
+      probeRequested = true;
+      context.execute(
+          () -> {
+            probeRequested = false;
+            sendProbe();
+          });
+    }
+  }
+
+  private void probeUnlessClosed(Callback<LogPosition> callback) {
+    if (!closed) {
+      source.probe(callback);
+    }
+  }
+
+  private void sendPeriodicProbe() {
+    // Summing intervals keeps a pause of this process from counting as an outage.
+    unansweredNanos += intervalNanos;
+    sendProbe();
+  }
+
+  private void sendProbe() {
+    Ticket ticket = issueTicket();
+    // After a failure, the next periodic probe serves the waiters.
+    probeUnlessClosed(
+        Callback.of(
+            result -> recordProbe(ticket, result),
+            error -> context.getMetrics().getCounter("probe_failures_total").increment()));
+  }
+}

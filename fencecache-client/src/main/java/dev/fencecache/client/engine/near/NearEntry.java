@@ -1,0 +1,179 @@
+package dev.fencecache.client.engine.near;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An answer in the near cache. While it is attached to a stream, it is proven through that stream's
+ * position. It is detached at most once, and then stays frozen at the position proven so far.
+ *
+ * <p>Any thread may read an entry; only the event loop changes it, apart from its read counts and
+ * the end of its reuse, which prove nothing.
+ */
+final class NearEntry {
+  /** This object, two array headers with padding, and its elements of the eviction arrays. */
+  private static final int OVERHEAD_BYTES = 148;
+
+  /** The {@link #evictionIndex} of an entry that has left the table. */
+  static final int REMOVED = -1;
+
+  // The counts saturate, so that the readers of a popular entry do not write to it.
+  private static final int MAX_READ_COUNT = 7;
+
+  private static final int CACHE_LINE_BYTES = 64;
+  private static final int MAX_PREFETCH_BYTES = 1024;
+
+  final int keyHashCode;
+  final int byteCount;
+  volatile @Nullable NearEntry nextInBucket;
+  int evictionIndex;
+
+  // Updated without synchronization: a lost update affects only evictions and refreshes.
+  private byte recentReadCount;
+  private byte refreshCredit;
+
+  // The answer's fields are inlined to save a cache miss per hit.
+  final byte[] keyBytes;
+  private final short slot;
+  private final long historyId;
+  final byte @Nullable [] value;
+  private final long version;
+  private final long validFrom;
+  private volatile long validThrough;
+  private volatile @Nullable NearStream stream;
+  private volatile long reuseEndNanos;
+
+  /** {@code stream} must have applied no write to the key after {@code answer.validThrough}. */
+  NearEntry(
+      Key key,
+      Answer answer,
+      @Nullable NearStream stream,
+      long reuseEndNanos,
+      @Nullable NearEntry previous) {
+    boolean unchanged =
+        previous != null
+            && previous.version == answer.version()
+            && Arrays.equals(previous.value, answer.value());
+    // Keeping the tenured arrays spares the collector from copying their duplicates.
+    this.keyBytes = previous == null ? key.getBytes() : previous.keyBytes;
+    this.value = previous != null && unchanged ? previous.value : answer.value();
+    this.slot = (short) key.getSlot();
+    this.keyHashCode = key.hashCode();
+    this.byteCount = computeByteCount(key.getBytes(), answer.value());
+    this.historyId = answer.historyId();
+    this.version = answer.version();
+    this.validFrom = answer.validFrom();
+    this.validThrough = answer.validThrough();
+    this.stream = stream;
+    this.reuseEndNanos = reuseEndNanos;
+    if (previous != null) {
+      recentReadCount = previous.recentReadCount;
+      refreshCredit = previous.refreshCredit;
+    }
+  }
+
+  static int computeByteCount(byte[] keyBytes, byte @Nullable [] value) {
+    return OVERHEAD_BYTES + keyBytes.length + (value == null ? 0 : value.length);
+  }
+
+  /** Loads the headers of both arrays into the processor's cache; the result is arbitrary. */
+  int loadArrayHeaders() {
+    return computeByteCount(keyBytes, value);
+  }
+
+  Key createKey() {
+    return Key.wrap(keyBytes);
+  }
+
+  boolean hasKey(Key key) {
+    return keyHashCode == key.hashCode() && Arrays.equals(keyBytes, key.getBytes());
+  }
+
+  /** Loads both ends of this object into the processor's cache; the result is arbitrary. */
+  int loadFields() {
+    return keyHashCode + (stream == null ? 0 : 1);
+  }
+
+  /** Loads the start of the value into the processor's cache; the result is arbitrary. */
+  int loadValueStart() {
+    return loadStart(value);
+  }
+
+  static int loadStart(byte @Nullable [] value) {
+    int sum = 0;
+    if (value != null) {
+      for (int index = 0;
+          index < Math.min(value.length, MAX_PREFETCH_BYTES);
+          index += CACHE_LINE_BYTES) {
+        sum += value[index];
+      }
+    }
+    return sum;
+  }
+
+  Answer toAnswer() {
+    return new Answer(historyId, value, version, validFrom, computeValidThrough());
+  }
+
+  long computeValidThrough() {
+    NearStream attached = stream;
+    long appliedPosition = attached == null ? 0 : attached.getPosition(slot);
+    // The position is a proof only if the entry was still attached after the position was read.
+    return stream == null ? validThrough : Math.max(validThrough, appliedPosition);
+  }
+
+  /** Returns whether a write to the key would detach this entry. */
+  boolean isTracked() {
+    NearStream attached = stream;
+    return attached != null && !attached.hasEnded();
+  }
+
+  boolean isPolledSince(long timeNanos) {
+    NearStream attached = stream;
+    return attached != null && attached.isPolledSince(slot, timeNanos);
+  }
+
+  boolean isReusable(long nowNanos) {
+    return nowNanos - reuseEndNanos < 0;
+  }
+
+  void setReuseEnd(long nanos) {
+    reuseEndNanos = nanos;
+  }
+
+  /** Freezes the entry. Required before it is outdated, and before it leaves the table. */
+  void detach() {
+    validThrough = computeValidThrough();
+    stream = null;
+  }
+
+  void recordRead() {
+    if (recentReadCount < MAX_READ_COUNT) {
+      recentReadCount++;
+    }
+    if (refreshCredit < MAX_READ_COUNT) {
+      refreshCredit++;
+    }
+  }
+
+  boolean trySpendRefreshCredit() {
+    int credit = refreshCredit;
+    if (credit > 0) {
+      refreshCredit = (byte) (credit - 1);
+    }
+    return credit > 0;
+  }
+
+  void grantRefreshCredit(int readCount) {
+    refreshCredit = (byte) Math.min(MAX_READ_COUNT, readCount);
+  }
+
+  /** Returns the number of reads since the last call. */
+  int takeReadCount() {
+    int count = recentReadCount;
+    recentReadCount = 0;
+    return count;
+  }
+}

@@ -1,0 +1,27 @@
+package dev.fencecache.client.engine.operation;
+
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.OverloadedException;
+import dev.fencecache.client.exception.RequestRejectedException;
+import dev.fencecache.client.exception.VersionConflictException;
+import dev.fencecache.core.data.RequestError;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Translates the errors that nodes send. */
+public final class Errors {
+  private Errors() {}
+
+  /** Returns the exception for an error that ends a call, or null if the client should retry. */
+  public static @Nullable FenceCacheException toFinalException(RequestError error) {
+    return switch (error.code()) {
+      case OVERLOADED ->
+          new OverloadedException(
+              error.detail(), Duration.ofMillis(Math.max(1, error.retryAfterMillis())));
+      case CONFLICT -> new VersionConflictException(error.detail());
+      case INVALID_REQUEST, PERMISSION_DENIED, UNSUPPORTED ->
+          new RequestRejectedException(error.code(), error.detail());
+      default -> null;
+    };
+  }
+}

@@ -1,0 +1,209 @@
+package dev.fencecache.client.engine.operation;
+
+import dev.fencecache.client.engine.EngineComponents;
+import dev.fencecache.client.engine.freshness.ProbeWindow;
+import dev.fencecache.client.engine.freshness.Prober;
+import dev.fencecache.client.engine.freshness.SessionState;
+import dev.fencecache.client.engine.loop.DeadlineQueue;
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.HistoryChangedException;
+import dev.fencecache.client.exception.InvalidTokenException;
+import dev.fencecache.core.data.LogPosition;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of a session, from its submission to its single outcome. This class holds what all calls
+ * share: the timeout, retries, and the conditions under which a session may be used. After
+ * submission it is confined to the event loop.
+ */
+public abstract class Operation extends DeadlineQueue.Entry implements Prober.Waiter {
+  /** An inexact position can be handed out two probes before the primary reaches it. */
+  private static final int MAX_TOKEN_PROBE_COUNT = 3;
+
+  public final EngineComponents engine;
+  public final SessionState session;
+  public final long startedAtNanos;
+
+  /** Links operations that are submitted together. */
+  public @Nullable Operation next;
+
+  /** The result of the latest probe that was sent after this operation began. */
+  public @Nullable LogPosition ownProbe;
+
+  private final long timeoutNanos;
+  private String waitReason = "no reply arrived";
+  private @Nullable FenceCacheException delayedFailure;
+  private int probeCount;
+  private boolean finished;
+
+  public Operation(
+      EngineComponents engine, SessionState session, long startedAtNanos, long timeoutNanos) {
+    this.engine = engine;
+    this.session = session;
+    this.startedAtNanos = startedAtNanos;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  protected abstract OperationScheduler getScheduler();
+
+  /** Returns the operation's share of its queue's limit. */
+  protected int getWeight() {
+    return 1;
+  }
+
+  /** Returns whether the operation must fail because its session's history has ended. */
+  protected boolean detectHistoryChange(ProbeWindow window) {
+    return session.takeHistoryChange(window);
+  }
+
+  /** Resumes the operation when the delay of {@link #resumeAfter} has passed. */
+  protected void retry() {
+    resume();
+  }
+
+  /** Answers an operation that its queue has no capacity for, if possible. Thread-safe. */
+  protected boolean tryAnswerLocally() {
+    return false;
+  }
+
+  /** Makes an attempt. The session is verified and in the history of {@code window}. */
+  protected abstract void sendAttempt(ProbeWindow window);
+
+  /** Returns the error for an operation that ends without a definite reply. */
+  protected abstract FenceCacheException createAbortError(String message);
+
+  /** Passes {@code error} to the caller. */
+  protected abstract void deliverFailure(FenceCacheException error);
+
+  public final void start() {
+    engine.deadlines.schedule(this, getDeadlineNanos());
+    resume();
+  }
+
+  /** Makes the next attempt, once the session may be used. */
+  public final void resume() {
+    if (finished) {
+      return;
+    }
+    ProbeWindow window = engine.prober.getWindow();
+    if (window.historyId == LogPosition.NO_HISTORY) {
+      awaitProbe();
+    } else if (verifyToken(window)) {
+      if (detectHistoryChange(window)) {
+        failWithHistoryChange(window);
+      } else {
+        sendAttempt(window);
+      }
+    }
+  }
+
+  public final void resumeAfter(long delayNanos, String reason) {
+    if (!finished && delayedFailure == null) {
+      waitReason = reason;
+      long nowNanos = engine.clock.readNanos();
+      engine.deadlines.schedule(
+          this, nowNanos + Math.min(delayNanos, getDeadlineNanos() - nowNanos));
+    }
+  }
+
+  /** Resumes after a probe that is sent from now on has set {@link #ownProbe}. */
+  public final void awaitProbe() {
+    if (!finished) {
+      waitReason = "no probe of the primary succeeded";
+      engine.prober.addWaiter(this);
+    }
+  }
+
+  public final boolean isFinished() {
+    return finished;
+  }
+
+  /** Ends the operation, and returns whether the caller must deliver its outcome. */
+  public final boolean tryFinish() {
+    if (finished) {
+      return false;
+    }
+    finished = true;
+    engine.deadlines.cancel(this);
+    engine.prober.removeWaiter(this);
+    getScheduler().recordFinish(this);
+    return true;
+  }
+
+  public final void fail(FenceCacheException error) {
+    if (tryFinish()) {
+      deliverFailure(error);
+    }
+  }
+
+  /** Fails after {@code delayNanos}, unless the operation has finished by then. */
+  public final void failAfter(long delayNanos, FenceCacheException error) {
+    resumeAfter(delayNanos, waitReason);
+    delayedFailure = error;
+  }
+
+  public final void failWithHistoryChange(ProbeWindow window) {
+    fail(
+        new HistoryChangedException(
+            "the database moved to history_id="
+                + window.historyId
+                + "; versions that this session wrote or read may have been lost"));
+  }
+
+  @Override
+  public final void onProbe(LogPosition result) {
+    ownProbe = result;
+    probeCount++;
+    waitReason = "no reply arrived";
+    resume();
+  }
+
+  @Override
+  protected final void onDeadline() {
+    if (delayedFailure != null) {
+      fail(delayedFailure);
+    } else if (engine.clock.readNanos() - getDeadlineNanos() < 0) {
+      engine.deadlines.schedule(this, getDeadlineNanos());
+      retry();
+    } else {
+      long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
+      fail(
+          createAbortError(
+              "exceeded timeout_ms="
+                  + timeoutMillis
+                  + ": "
+                  + engine.prober.appendRefusalReason(waitReason)));
+    }
+  }
+
+  public final long getDeadlineNanos() {
+    return startedAtNanos + timeoutNanos;
+  }
+
+  /**
+   * Returns true once the session's token, if any, may be used. Until then none of its positions
+   * leaves the session, so a forged one affects no other caller and no node.
+   */
+  private boolean verifyToken(ProbeWindow window) {
+    LogPosition floor = session.getUnverifiedFloor();
+    if (floor == null) {
+      return true;
+    }
+    boolean sameHistory = floor.historyId() == window.historyId;
+    // Either side of a mismatch can be outdated; a probe sent after the token arrived decides.
+    if (sameHistory ? floor.position() <= window.getNewestPosition() : probeCount > 0) {
+      session.markVerified(window);
+      return true;
+    }
+    if (probeCount < MAX_TOKEN_PROBE_COUNT) {
+      awaitProbe();
+    } else {
+      engine.context.getMetrics().getCounter("refused_tokens_total").increment();
+      fail(
+          new InvalidTokenException(
+              "token has position=" + floor.position() + ", which the primary never handed out"));
+    }
+    return false;
+  }
+}

@@ -1,0 +1,47 @@
+package dev.fencecache.client.engine.operation;
+
+import dev.fencecache.client.engine.EngineComponents;
+import dev.fencecache.client.engine.freshness.ProbeWindow;
+import dev.fencecache.client.engine.freshness.SessionState;
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.FreshnessUnprovenException;
+import dev.fencecache.core.data.LogPosition;
+import org.jspecify.annotations.Nullable;
+
+/** Obtains a position that reads may use as a floor: a token's, once verified, or a new probe's. */
+public final class ProbeOperation extends Operation {
+  private final @Nullable LogPosition tokenFloor;
+  private final ResultCallback<LogPosition> callback;
+
+  public ProbeOperation(
+      EngineComponents engine, SessionState session, ResultCallback<LogPosition> callback) {
+    super(engine, session, engine.clock.readNanos(), engine.timeoutNanos);
+    this.tokenFloor = session.getUnverifiedFloor();
+    this.callback = callback;
+  }
+
+  @Override
+  protected OperationScheduler getScheduler() {
+    return engine.readScheduler;
+  }
+
+  @Override
+  protected void sendAttempt(ProbeWindow window) {
+    LogPosition result = tokenFloor == null ? ownProbe : tokenFloor;
+    if (result == null) {
+      awaitProbe();
+    } else if (tryFinish()) {
+      callback.onResult(result);
+    }
+  }
+
+  @Override
+  protected FenceCacheException createAbortError(String message) {
+    return new FreshnessUnprovenException(message);
+  }
+
+  @Override
+  protected void deliverFailure(FenceCacheException error) {
+    callback.onFailure(error);
+  }
+}

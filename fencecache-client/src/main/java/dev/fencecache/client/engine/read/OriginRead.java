@@ -1,0 +1,331 @@
+package dev.fencecache.client.engine.read;
+
+import dev.fencecache.client.engine.EngineComponents;
+import dev.fencecache.client.engine.freshness.Prober;
+import dev.fencecache.client.engine.loop.DeadlineQueue;
+import dev.fencecache.client.engine.operation.Errors;
+import dev.fencecache.client.engine.routing.Call;
+import dev.fencecache.client.engine.routing.Peer;
+import dev.fencecache.client.engine.routing.ReplicaState;
+import dev.fencecache.client.engine.routing.Router;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.message.OriginMessage.ReadPriority;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one row at or after a floor: from a replica that has reached it, else from the primary. It
+ * ends with exactly one of {@link #onAnswer} and {@link #onFailure}. Confined to the event loop.
+ */
+abstract class OriginRead extends DeadlineQueue.Entry {
+  private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+  private static final int MAX_REPLICA_ATTEMPT_COUNT = 3;
+  private static final int REPLICA_WAIT_MILLIS = 2;
+  private static final int PRIMARY_WAIT_MILLIS = 100;
+
+  /** An origin saves unused capacity for longer than this, so a backoff wastes none. */
+  private static final int MAX_BACKOFF_MILLIS = 25;
+
+  private static final RequestError BACKOFF_ERROR =
+      new RequestError(
+          ErrorCode.OVERLOADED,
+          "the database's read capacity is exhausted",
+          MAX_BACKOFF_MILLIS,
+          null,
+          null);
+
+  final EngineComponents engine;
+  final Key key;
+
+  private final LogPosition floor;
+  private final ReadPriority priority;
+  private final List<ReplicaState> triedReplicas = new ArrayList<>(1);
+  private boolean withProbe;
+  private boolean primaryRequired;
+  private boolean primaryTried;
+  private boolean primaryRefused;
+  private boolean substituteTried;
+  private @Nullable RequestError overloadError;
+  private long startedAtNanos;
+  private int pendingCallCount;
+  private boolean finished;
+
+  OriginRead(EngineComponents engine, Key key, LogPosition floor, ReadPriority priority) {
+    this.engine = engine;
+    this.key = key;
+    this.floor = floor;
+    this.priority = priority;
+  }
+
+  /**
+   * Receives an answer that meets the floor, in the floor's history.
+   *
+   * @param probe the probe that preceded the read, after {@link #startWithProbe}
+   */
+  abstract void onAnswer(SignedAnswer answer, @Nullable LogPosition probe);
+
+  abstract void onFailure(RequestError error);
+
+  final void start() {
+    startedAtNanos = engine.clock.readNanos();
+    engine.deadlines.schedule(this, startedAtNanos + CHECK_INTERVAL_NANOS);
+    continueAfter(RequestError.of(ErrorCode.UNAVAILABLE, "no suitable origin is reachable"));
+  }
+
+  /** Starts a linearizable read: the primary probes first, which a deposed primary cannot. */
+  final void startWithProbe() {
+    withProbe = true;
+    primaryRequired = true;
+    start();
+  }
+
+  @Override
+  protected final void onDeadline() {
+    long nowNanos = engine.clock.readNanos();
+    if (nowNanos - startedAtNanos >= TIMEOUT_NANOS) {
+      fail(RequestError.of(ErrorCode.UNAVAILABLE, "no origin replied"));
+    } else if (primaryRefused
+        && overloadError != null
+        && triedReplicas.stream()
+            .noneMatch(replica -> replica.peer.hasRepliedSince(nowNanos - CHECK_INTERVAL_NANOS))) {
+      // A refusal does not wait for replicas that have gone silent.
+      fail(overloadError);
+    } else {
+      engine.deadlines.schedule(this, nowNanos + CHECK_INTERVAL_NANOS);
+    }
+  }
+
+  private void continueAfter(RequestError error) {
+    if (!trySendNextCall() && pendingCallCount == 0) {
+      fail(overloadError == null ? error : overloadError);
+    }
+  }
+
+  private boolean trySendNextCall() {
+    if (finished || primaryTried) {
+      return false;
+    }
+    return (!primaryRequired && tryCallReplicaOrSubstitute()) || tryCallPrimary();
+  }
+
+  /**
+   * If every replica is slow, the primary substitutes for them with its spare capacity. It cannot
+   * take their whole load, so the reads that it refuses go to a slow replica.
+   */
+  private boolean tryCallReplicaOrSubstitute() {
+    ReplicaState replica =
+        triedReplicas.size() < MAX_REPLICA_ATTEMPT_COUNT ? drawReplica(Peer::isResponsive) : null;
+    if (replica == null) {
+      replica = drawReplica(Router.IS_REACHABLE);
+      if (replica == null || !triedReplicas.isEmpty()) {
+        return false;
+      }
+      Peer primary = substituteTried ? null : engine.router.findPrimary();
+      substituteTried = true;
+      if (primary != null && primary.isResponsive()) {
+        sendCall(new SubstituteCall(primary));
+        return true;
+      }
+    }
+    triedReplicas.add(replica);
+    sendCall(new ReadCall(replica.peer, replica));
+    return true;
+  }
+
+  private boolean tryCallPrimary() {
+    primaryTried = true;
+    Peer primary = engine.router.findPrimary();
+    if (primary == null) {
+      return false;
+    }
+    if (priority != ReadPriority.HIGH && primary.isInBackoff(engine.clock.readNanos())) {
+      engine.counters.backoffRefusals.increment();
+      overloadError = BACKOFF_ERROR;
+      primaryRefused = true;
+      return false;
+    }
+    sendCall(new ReadCall(primary, null));
+    return true;
+  }
+
+  private void sendCall(ReadCall call) {
+    pendingCallCount++;
+    call.peer.sendCall(call);
+  }
+
+  /** Returns a random one of the untried replicas that are likely to meet the floor. */
+  private @Nullable ReplicaState drawReplica(Predicate<Peer> condition) {
+    long nowNanos = engine.clock.readNanos();
+    ReplicaState selected = null;
+    int candidateCount = 0;
+    for (ReplicaState replica : engine.router.getReplicas()) {
+      if (condition.test(replica.peer)
+          && !replica.peer.isInBackoff(nowNanos)
+          && replica.isLikelyToMeet(floor.position(), nowNanos)
+          && !triedReplicas.contains(replica)
+          && engine.context.getRandom().nextInt(++candidateCount) == 0) {
+        selected = replica;
+      }
+    }
+    return selected;
+  }
+
+  private boolean tryFinish() {
+    boolean first = !finished;
+    finished = true;
+    engine.deadlines.cancel(this);
+    return first;
+  }
+
+  private void fail(RequestError error) {
+    if (tryFinish()) {
+      onFailure(error);
+    }
+  }
+
+  private boolean meetsFloor(Answer answer) {
+    return answer.historyId() == floor.historyId() && answer.validThrough() >= floor.position();
+  }
+
+  private class ReadCall extends Call {
+    private final @Nullable ReplicaState replica;
+    private final Prober.@Nullable Ticket ticket = withProbe ? engine.prober.issueTicket() : null;
+
+    ReadCall(Peer origin, @Nullable ReplicaState replica) {
+      super(origin);
+      this.replica = replica;
+    }
+
+    @Override
+    protected Message createRequest() {
+      // Readers can be waiting on the lease of a background read, so it must not queue.
+      int maxWaitMillis =
+          replica == null && priority != ReadPriority.BACKGROUND
+              ? PRIMARY_WAIT_MILLIS
+              : REPLICA_WAIT_MILLIS;
+      return new OriginMessage.ReadRequest(
+          callId, List.of(key), floor, priority, maxWaitMillis, withProbe);
+    }
+
+    @Override
+    protected void onReply(Message message) {
+      if (!(message instanceof OriginMessage.ReadReply reply)
+          || reply.answers().size() != 1
+          || withProbe != (reply.probe() != null)) {
+        rejectReply(message);
+        return;
+      }
+      if (ticket != null && reply.probe() != null) {
+        engine.prober.recordProbe(ticket, reply.probe());
+      }
+      SignedAnswer signed = reply.answers().get(0);
+      if (signed == null || !meetsFloor(signed.answer())) {
+        onError(RequestError.of(ErrorCode.BEHIND, "node=" + peer.member.id() + " has no answer"));
+        return;
+      }
+      recordPosition(signed.answer().validThrough());
+      if (tryFinish()) {
+        long returnedCount = engine.counters.databaseReads.getCount();
+        onAnswer(signed, reply.probe());
+        // An answer that several callers share counts once.
+        if (engine.counters.databaseReads.getCount() > returnedCount) {
+          engine.counters.returnedOriginAnswers.increment();
+        }
+      }
+    }
+
+    @Override
+    protected void onError(RequestError error) {
+      pendingCallCount--;
+      if (error.code() == ErrorCode.HISTORY_MISMATCH) {
+        engine.prober.reportHistoryMismatch();
+      } else if (error.code() == ErrorCode.OVERLOADED && priority != ReadPriority.BACKGROUND) {
+        overloadError = error;
+        peer.startBackoff(
+            TimeUnit.MILLISECONDS.toNanos(Math.min(error.retryAfterMillis(), MAX_BACKOFF_MILLIS)));
+      }
+      if (replica == null) {
+        primaryRefused = true;
+        engine.router.reportPrimaryError(error);
+      } else if (error.code() == ErrorCode.BEHIND) {
+        primaryRequired = true;
+        if (error.sourcePosition() != null) {
+          recordPosition(error.sourcePosition().position());
+        }
+      } else if (Errors.toFinalException(error) == null) {
+        replica.recordUnavailable(engine.clock.readNanos());
+      }
+      continueAfter(error);
+    }
+
+    @Override
+    protected boolean onSlow() {
+      if (replica == null) {
+        engine.router.reportSlowPrimary();
+        return finished;
+      }
+      if (finished || primaryTried) {
+        return true;
+      }
+      if (peer.isResponsive() && !engine.hedgeBudget.tryAcquire()) {
+        return false;
+      }
+      trySendNextCall();
+      return true;
+    }
+
+    private void recordPosition(long position) {
+      if (replica != null) {
+        long nowNanos = engine.clock.readNanos();
+        long lagNanos = engine.prober.getWindow().estimateLagNanos(position, nowNanos);
+        replica.recordPosition(position, lagNanos, nowNanos);
+      }
+    }
+  }
+
+  /** A read at the primary that a slow replica could also serve. */
+  private final class SubstituteCall extends ReadCall {
+    SubstituteCall(Peer primary) {
+      super(primary, null);
+    }
+
+    @Override
+    protected Message createRequest() {
+      return new OriginMessage.ReadRequest(
+          callId, List.of(key), floor, ReadPriority.BACKGROUND, REPLICA_WAIT_MILLIS, false);
+    }
+
+    @Override
+    protected void onReply(Message message) {
+      long nowNanos = engine.clock.readNanos();
+      // If the primary is no faster, the replicas thereby stop counting as slow.
+      engine.router.getReplicaLatency().recordLatency(nowNanos - sentAtNanos, nowNanos);
+      super.onReply(message);
+    }
+
+    @Override
+    protected void onError(RequestError error) {
+      pendingCallCount--;
+      engine.router.reportPrimaryError(error);
+      continueAfter(error);
+    }
+
+    @Override
+    protected boolean onSlow() {
+      trySendNextCall();
+      return true;
+    }
+  }
+}

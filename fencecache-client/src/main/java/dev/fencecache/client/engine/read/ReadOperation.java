@@ -1,0 +1,392 @@
+package dev.fencecache.client.engine.read;
+
+import dev.fencecache.client.engine.EngineComponents;
+import dev.fencecache.client.engine.freshness.FreshnessRule;
+import dev.fencecache.client.engine.freshness.ProbeWindow;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.engine.freshness.SessionState;
+import dev.fencecache.client.engine.loop.BatchClock;
+import dev.fencecache.client.engine.operation.Errors;
+import dev.fencecache.client.engine.operation.Operation;
+import dev.fencecache.client.engine.operation.OperationScheduler;
+import dev.fencecache.client.engine.routing.Call;
+import dev.fencecache.client.engine.routing.LargeValueLink;
+import dev.fencecache.client.engine.routing.Peer;
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.FreshnessUnprovenException;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.OriginMessage.ReadPriority;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one key: from the cache nodes of its preference list, and from an origin if one of them
+ * grants a lease or none can serve. Every answer ends at {@link #offerAnswer}.
+ */
+public final class ReadOperation extends RoutedOperation {
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** How long the refusal of one attempt waits for another attempt to succeed. */
+  private static final long REFUSAL_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+
+  /** After this many rejected answers the primary is asked, whose answer cannot be outdated. */
+  private static final int MAX_REJECTION_COUNT = 3;
+
+  private final ReadRequirement requirement;
+  private final ReadCallback callback;
+
+  // The floor of the first attempt. A session that edits or reads the key faster than it is filled
+  // would otherwise reject every answer.
+  private @Nullable LogPosition firstFloor;
+  private int rejectionCount;
+  private boolean directReadPending;
+
+  // Requests to cache nodes, and fills of their leases, that can still produce an answer.
+  private int pendingAttemptCount;
+
+  // The reads that wait for this one's first answer, linked by Operation.next.
+  private @Nullable Operation followers;
+
+  public ReadOperation(
+      EngineComponents engine,
+      SessionState session,
+      Key key,
+      ReadRequirement requirement,
+      long startedAtNanos,
+      ReadCallback callback) {
+    super(
+        engine,
+        session,
+        key,
+        startedAtNanos,
+        requirement.timeoutNanos() == 0 ? engine.timeoutNanos : requirement.timeoutNanos());
+    this.requirement = requirement;
+    this.callback = callback;
+  }
+
+  @Override
+  protected OperationScheduler getScheduler() {
+    return engine.readScheduler;
+  }
+
+  @Override
+  protected void sendAttempt(ProbeWindow window) {
+    LogPosition minimum = requirement.minimum();
+    if (minimum != null && minimum.historyId() != window.historyId) {
+      failWithHistoryChange(window);
+      return;
+    }
+    long sessionFloor = Math.max(session.getFloor(key), minimum == null ? 0 : minimum.position());
+    if (!isCacheable() || rejectionCount >= MAX_REJECTION_COUNT) {
+      limitWaitDuringOutage();
+      if (!directReadPending) {
+        directReadPending = true;
+        new PrimaryRead(new LogPosition(window.historyId, sessionFloor)).startWithProbe();
+      }
+      return;
+    }
+    long stalenessFloor = findStalenessFloor(window);
+    if (stalenessFloor == ProbeWindow.NO_FLOOR) {
+      limitWaitDuringOutage();
+      awaitProbe();
+      return;
+    }
+    var floor = new LogPosition(window.historyId, Math.max(stalenessFloor, sessionFloor));
+    if (firstFloor == null) {
+      firstFloor = floor;
+      if (engine.readScheduler.coalescer.tryFollow(key, this)) {
+        return;
+      }
+    }
+    ReadPriority priority = sessionFloor > stalenessFloor ? ReadPriority.HIGH : ReadPriority.NORMAL;
+    Peer cacheNode = takeNextCacheNode();
+    if (cacheNode != null) {
+      pendingAttemptCount++;
+      var call = new GetCall(cacheNode, floor, priority);
+      if (engine.largeKeys.containsKey(key)) {
+        cacheNode.sendLargeCall(call);
+      } else {
+        cacheNode.batchCall(call);
+      }
+    } else if (!directReadPending && !tryFallBackOnNearCache()) {
+      bypassCacheNodes(floor, priority);
+    }
+  }
+
+  private void bypassCacheNodes(LogPosition floor, ReadPriority priority) {
+    directReadPending = true;
+    engine.bypassReads.readKey(
+        engine,
+        key,
+        floor,
+        priority,
+        Callback.of(this::handleDirectAnswer, this::handleDirectFailure));
+  }
+
+  @Override
+  protected FenceCacheException createAbortError(String message) {
+    return new FreshnessUnprovenException(message);
+  }
+
+  @Override
+  protected void deliverFailure(FenceCacheException error) {
+    engine.counters.failedReads.increment();
+    callback.onFailure(error);
+    resumeFollowers();
+  }
+
+  boolean tryAddFollower(ReadOperation read) {
+    if (isFinished() || !key.equals(read.key) || !Objects.equals(firstFloor, read.firstFloor)) {
+      return false;
+    }
+    read.next = followers;
+    followers = read;
+    return true;
+  }
+
+  private @Nullable ReadOperation takeFollower() {
+    var follower = (ReadOperation) followers;
+    if (follower != null) {
+      followers = follower.next;
+      follower.next = null;
+    }
+    return follower;
+  }
+
+  /** Lets each follower make its own attempts. */
+  private void resumeFollowers() {
+    for (ReadOperation follower; (follower = takeFollower()) != null; ) {
+      follower.resume();
+    }
+  }
+
+  /** Returns a floor with a margin, so that an answer that meets it is still fresh on arrival. */
+  private long findStalenessFloor(ProbeWindow window) {
+    if (ownProbe != null && ownProbe.historyId() == window.historyId) {
+      return ownProbe.position();
+    }
+    long maxAgeNanos = requirement.getMaxSampleAgeNanos();
+    BatchClock clock = engine.deadlines.clock;
+    return window.findFloor(
+        maxAgeNanos - maxAgeNanos / 16, clock.readNanos(), clock.readWallMillis());
+  }
+
+  private void limitWaitDuringOutage() {
+    if (engine.prober.isInOutage()) {
+      failAfter(
+          REFUSAL_DELAY_NANOS,
+          new FreshnessUnprovenException(
+              engine.prober.appendRefusalReason(
+                  "no probe of the primary has succeeded for seconds")));
+    }
+  }
+
+  /**
+   * Returns {@code answer} to the caller if it passes the freshness rule, and retries if not.
+   *
+   * @param cacheNode the node that had the answer, or null if it came from an origin
+   */
+  private void offerAnswer(Answer answer, @Nullable Peer cacheNode) {
+    for (ReadOperation follower; (follower = takeFollower()) != null; ) {
+      follower.offerAnswer(answer, cacheNode);
+    }
+    if (isFinished()) {
+      return;
+    }
+    long ageNanos = engine.rule.accept(session, key, answer, requirement, ownProbe, firstFloor);
+    if (ageNanos != FreshnessRule.REJECTED && tryFinish()) {
+      if (cacheNode == null) {
+        engine.counters.databaseReads.increment();
+      } else {
+        engine.counters.cacheHits.increment();
+        engine.revalidator.recordHit(engine, cacheNode, key, ageNanos);
+      }
+      if (isCacheable()) {
+        engine.nearCache.offerAnswer(key, answer);
+      }
+      callback.onAnswer(answer, ageNanos);
+      return;
+    }
+    engine.counters.rejectedAnswers.increment();
+    rejectionCount++;
+    forgetTriedNodes();
+    ownProbe = null;
+    resume();
+  }
+
+  private boolean isCacheable() {
+    return !requirement.primaryOnly() && !engine.router.isUncached(key);
+  }
+
+  @Override
+  protected boolean tryAnswerLocally() {
+    return !requirement.primaryOnly() && tryDeliverNearAnswer(/* started= */ false);
+  }
+
+  private boolean tryFallBackOnNearCache() {
+    return isCacheable() && !isFinished() && tryDeliverNearAnswer(/* started= */ true);
+  }
+
+  /** Returns an answer that is too old to be preferred to a node's, if it still passes the rule. */
+  private boolean tryDeliverNearAnswer(boolean started) {
+    Answer answer = engine.nearCache.findAnswer(key);
+    if (answer == null) {
+      return false;
+    }
+    long ageNanos = engine.rule.accept(session, key, answer, requirement, ownProbe, firstFloor);
+    if (ageNanos == FreshnessRule.REJECTED || (started && !tryFinish())) {
+      return false;
+    }
+    engine.counters.nearCacheHits.increment();
+    engine.counters.nearCacheFallbacks.increment();
+    callback.onAnswer(answer, ageNanos);
+    resumeFollowers();
+    return true;
+  }
+
+  private void handleDirectAnswer(Answer answer) {
+    directReadPending = false;
+    offerAnswer(answer, null);
+  }
+
+  private void handleDirectFailure(RequestError error) {
+    directReadPending = false;
+    handleOriginFailure(error);
+  }
+
+  private void handleOriginFailure(RequestError error) {
+    FenceCacheException exception = Errors.toFinalException(error);
+    if (exception != null) {
+      handleRefusal(exception);
+    } else if (!tryFallBackOnNearCache()) {
+      forgetTriedNodes();
+      resumeAfter(RETRY_DELAY_NANOS, error.detail());
+    }
+  }
+
+  private void handleRefusal(FenceCacheException error) {
+    if (tryFallBackOnNearCache()) {
+      return;
+    }
+    if (pendingAttemptCount == 0) {
+      fail(error);
+    } else {
+      failAfter(REFUSAL_DELAY_NANOS, error);
+    }
+  }
+
+  private final class GetCall extends Call implements Callback<Answer> {
+    private final LogPosition floor;
+    private final ReadPriority priority;
+
+    GetCall(Peer cacheNode, LogPosition floor, ReadPriority priority) {
+      super(cacheNode);
+      this.floor = floor;
+      this.priority = priority;
+    }
+
+    @Override
+    protected Message createRequest() {
+      int maxValueBytes = large ? Limits.MAX_VALUE_BYTES : LargeValueLink.MAX_SMALL_VALUE_BYTES;
+      boolean hitOnly = isWarmUpRead(peer);
+      long position = hitOnly ? Math.max(floor.position(), findWarmUpFloor()) : floor.position();
+      return new CacheMessage.Get(callId, key, floor.historyId(), position, maxValueBytes, hitOnly);
+    }
+
+    @Override
+    protected void onReply(Message reply) {
+      if (reply instanceof CacheMessage.Hit hit) {
+        pendingAttemptCount--;
+        if (large && !LargeValueLink.isLarge(hit.answer())) {
+          engine.largeKeys.removeKey(key);
+        }
+        offerAnswer(hit.answer(), peer);
+        engine.readScheduler.refillPipeline(peer);
+      } else if (reply instanceof CacheMessage.LargeValue && !large) {
+        engine.largeKeys.addKey(key);
+        if (!isFinished()) {
+          peer.sendLargeCall(new GetCall(peer, floor, priority));
+        }
+      } else if (reply instanceof CacheMessage.LeaseGrant grant) {
+        if (isBypass(grant)) {
+          engine.counters.bypassReads.increment();
+        }
+        new LeaseFill(engine, peer, key, floor.historyId(), grant, priority, this).start();
+      } else {
+        rejectReply(reply);
+      }
+    }
+
+    /** Returns whether the node's stream had not passed the staleness floor. */
+    private boolean isBypass(CacheMessage.LeaseGrant grant) {
+      return priority == ReadPriority.NORMAL
+          && grant.leaseFloor() == floor.position()
+          && grant.promisedThrough() == floor.position()
+          && floor.position() < engine.prober.getWindow().getNewestPosition();
+    }
+
+    @Override
+    protected void onError(RequestError error) {
+      pendingAttemptCount--;
+      if (error.code() == ErrorCode.HISTORY_MISMATCH) {
+        engine.prober.reportHistoryMismatch();
+      } else if (error.code() == ErrorCode.UNAVAILABLE) {
+        peer.checkHealth();
+      }
+      FenceCacheException exception = Errors.toFinalException(error);
+      if (exception != null) {
+        handleRefusal(exception);
+      } else {
+        resume();
+      }
+    }
+
+    @Override
+    protected boolean onSlow() {
+      if (!isFinished() && !tryJustifyHedge(peer, sentAtNanos)) {
+        return false;
+      }
+      resume();
+      return true;
+    }
+
+    @Override
+    public void onSuccess(Answer filledAnswer) {
+      pendingAttemptCount--;
+      offerAnswer(filledAnswer, null);
+    }
+
+    @Override
+    public void onFailure(RequestError fillError) {
+      pendingAttemptCount--;
+      handleOriginFailure(fillError);
+    }
+  }
+
+  private final class PrimaryRead extends OriginRead {
+    PrimaryRead(LogPosition floor) {
+      super(ReadOperation.this.engine, ReadOperation.this.key, floor, ReadPriority.HIGH);
+    }
+
+    @Override
+    void onAnswer(SignedAnswer answer, @Nullable LogPosition probe) {
+      ownProbe = probe;
+      handleDirectAnswer(answer.answer());
+    }
+
+    @Override
+    void onFailure(RequestError error) {
+      handleDirectFailure(error);
+    }
+  }
+}

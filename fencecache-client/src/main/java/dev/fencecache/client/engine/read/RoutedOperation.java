@@ -1,0 +1,103 @@
+package dev.fencecache.client.engine.read;
+
+import dev.fencecache.client.engine.EngineComponents;
+import dev.fencecache.client.engine.freshness.ProbeWindow;
+import dev.fencecache.client.engine.freshness.SessionState;
+import dev.fencecache.client.engine.operation.Operation;
+import dev.fencecache.client.engine.routing.Peer;
+import dev.fencecache.client.engine.routing.Router;
+import dev.fencecache.core.data.Key;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** An operation on one key. It decides which cache node to ask next, and when to hedge. */
+abstract class RoutedOperation extends Operation {
+  /** A request that is this old is taken to be lost, and is replaced whatever the budget. */
+  private static final long LOST_CALL_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** After this long and two nodes, an origin is asked, so that a refusal still comes promptly. */
+  private static final long MAX_CACHE_TIER_NANOS = Duration.ofMillis(100).toNanos();
+
+  private static final long MAX_WARM_UP_LAG_NANOS = Duration.ofMillis(250).toNanos();
+
+  final Key key;
+
+  // Bit i is set once the node at rank i of the preference list has been asked.
+  private int triedRanks;
+  private int sentAttemptCount;
+
+  RoutedOperation(
+      EngineComponents engine,
+      SessionState session,
+      Key key,
+      long startedAtNanos,
+      long timeoutNanos) {
+    super(engine, session, startedAtNanos, timeoutNanos);
+    this.key = key;
+  }
+
+  /** Returns the node for the next attempt, or null if an origin must be asked. */
+  final @Nullable Peer takeNextCacheNode() {
+    Peer cacheNode = selectCacheNode();
+    if (cacheNode != null && sentAttemptCount++ == 0) {
+      engine.hedgeBudget.recordRead();
+    }
+    return cacheNode;
+  }
+
+  /** Returns whether {@code peer} may lack deletes, and an untried copy could answer instead. */
+  final boolean isWarmUpRead(Peer peer) {
+    return peer.mayLackDeletes() && hasUntriedCopy();
+  }
+
+  /** Returns the recent position through which a warm-up read's answer must be proven. */
+  final long findWarmUpFloor() {
+    ProbeWindow window = engine.prober.getWindow();
+    long floor =
+        window.findFloor(
+            MAX_WARM_UP_LAG_NANOS, engine.clock.readNanos(), engine.clock.readWallMillis());
+    return floor == ProbeWindow.NO_FLOOR ? window.getNewestPosition() : floor;
+  }
+
+  final void forgetTriedNodes() {
+    triedRanks = 0;
+  }
+
+  /** Returns whether a slow call to {@code peer} justifies another attempt. */
+  final boolean tryJustifyHedge(Peer peer, long sentAtNanos) {
+    if (engine.clock.readNanos() - sentAtNanos
+            > (peer.isResponsive() ? LOST_CALL_NANOS : MAX_CACHE_TIER_NANOS)
+        || (!peer.isWorthAwaiting() && !peer.isReachable())) {
+      return true;
+    }
+    // A hedge to a cold node costs a database read, so it needs more evidence than one slow call.
+    return (hasUntriedCopy()
+            || sentAttemptCount == 2
+            || (sentAttemptCount == 1 && !peer.isReachable()))
+        && engine.hedgeBudget.tryAcquire();
+  }
+
+  private boolean hasUntriedCopy() {
+    return engine.router.findResponsiveCopy(engine.router.getPreferenceList(key), triedRanks)
+        != Router.NO_RANK;
+  }
+
+  private @Nullable Peer selectCacheNode() {
+    Peer owner = triedRanks == 0 ? engine.router.findHealthyOwner(key.getSlot()) : null;
+    if (owner != null) {
+      triedRanks = 1;
+      return owner;
+    }
+    if (Integer.bitCount(triedRanks) > 1
+        && engine.clock.readNanos() - startedAtNanos > MAX_CACHE_TIER_NANOS) {
+      return null;
+    }
+    Peer[] nodes = engine.router.getPreferenceList(key);
+    int rank = engine.router.selectReadRank(key, nodes, triedRanks);
+    if (rank == Router.NO_RANK) {
+      return null;
+    }
+    triedRanks |= 1 << rank;
+    return nodes[rank];
+  }
+}

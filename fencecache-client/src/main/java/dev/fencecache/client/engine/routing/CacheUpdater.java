@@ -1,0 +1,98 @@
+package dev.fencecache.client.engine.routing;
+
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.core.flow.TokenBucket;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.runtime.Clock;
+
+/**
+ * Keeps every copy of a key up to date with this client's commits and fills. Confined to the event
+ * loop.
+ */
+public final class CacheUpdater {
+
+  /** Beyond this rate the serving node, too, gets its message with the next read. */
+  private static final int MAX_URGENT_WRITES_PER_SECOND = 200;
+
+  private final Router router;
+  private final TokenBucket urgentWrites;
+
+  public CacheUpdater(Clock clock, Router router) {
+    this.urgentWrites =
+        new TokenBucket(clock, MAX_URGENT_WRITES_PER_SECOND, MAX_URGENT_WRITES_PER_SECOND);
+    this.router = router;
+  }
+
+  /**
+   * Sends each write's numbered delete to the nodes that track its slot, and to the node that now
+   * serves it. Only the latter is urgent. The copies get the new value too, which saves a refill.
+   * The stream covers a delete that is lost.
+   */
+  public void sendInvalidations(Transaction transaction, OriginMessage.CommitReply reply) {
+    for (int index = 0; index < transaction.writes().size(); index++) {
+      sendInvalidation(transaction.writes().get(index), index, reply);
+    }
+  }
+
+  /** Offers the fill that {@code filledNode} received to the key's other copies. */
+  public void copyFill(Key key, SignedAnswer answer, Peer filledNode) {
+    var fill = new CacheMessage.Fill(key, CacheMessage.NO_LEASE, answer);
+    int remainingCopyCount = router.getView().copyCount();
+    for (Peer node : router.getPreferenceList(key)) {
+      if (node.isConnected()
+          && remainingCopyCount-- > 0
+          && !node.equals(filledNode)
+          && node.canSend(fill)) {
+        node.deferMessage(fill);
+      }
+    }
+  }
+
+  private void sendInvalidation(Write write, int index, OriginMessage.CommitReply reply) {
+    Receipt receipt = reply.receipt();
+    var delete =
+        new CacheMessage.Delete(
+            receipt.historyId(),
+            receipt.toRecord(index, write),
+            reply.invalidationSignatures().get(index));
+    // An inexact receipt does not prove that this value is the key's last at its position.
+    CacheMessage.Replace replace =
+        receipt.exact() && !router.isUncached(write.key())
+            ? new CacheMessage.Replace(
+                delete,
+                new SignedAnswer(
+                    receipt.toAnswer(index, write), reply.answerSignatures().get(index)))
+            : null;
+    int remainingCopyCount = router.getView().copyCount();
+    Peer[] nodes = router.getPreferenceList(write.key());
+    int servingRank = router.selectRank(nodes, 0);
+    for (int rank = 0; rank < nodes.length; rank++) {
+      Peer node = nodes[rank];
+      boolean serving = rank == servingRank;
+      if (!node.isConnected()) {
+        continue;
+      }
+      boolean urgent = serving && urgentWrites.tryAcquire(1);
+      boolean keepsValue = remainingCopyCount-- > 0 || serving;
+      if (replace != null && keepsValue && node.canSend(replace)) {
+        sendMessage(node, replace, urgent);
+      } else if (keepsValue || rank < router.getView().getTrackingCount()) {
+        sendMessage(node, delete, urgent);
+      }
+    }
+  }
+
+  private static void sendMessage(Peer node, Message message, boolean immediately) {
+    if (immediately) {
+      node.sendMessage(message);
+    } else {
+      node.deferMessage(message);
+    }
+  }
+}
