@@ -20,6 +20,7 @@ final class CatalogCache {
     if (!loaded.isInstalled()) {
       throw new SQLException("no table is installed; run \"fencecache postgres install\"");
     }
+    loaded.requireCurrentFormat();
     catalog = loaded;
     return loaded;
   }

@@ -96,18 +96,13 @@ public final class DeploymentCheck {
   private void checkPrimary(Connection connection, List<Instance> standbys, List<String> tableNames)
       throws SQLException {
     TableCatalog catalog = TableCatalog.load(connection);
+    catalog.requireCurrentFormat();
     List<String> installedNames =
         catalog.getUserTables().stream().map(CachedTable::getSqlName).toList();
     for (String name : tableNames.isEmpty() ? installedNames : tableNames) {
       checkTable(connection, catalog, name);
     }
     if (catalog.isInstalled()) {
-      if (catalog.isOutdated()) {
-        addFinding(
-            Severity.WARNING,
-            "schema fencecache has the older format_version=%d; \"fencecache postgres install\" upgrades it"
-                .formatted(catalog.formatVersion()));
-      }
       checkGrowth(Sql.queryRow(connection, GROWTH_QUERY));
       for (Exclusion exclusion : Exclusion.loadAll(connection)) {
         addFinding(

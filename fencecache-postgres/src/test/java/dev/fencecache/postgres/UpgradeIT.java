@@ -3,8 +3,6 @@ package dev.fencecache.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.Transaction;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.schema.Installer;
 import java.io.IOException;
@@ -12,48 +10,60 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A schema that an earlier release installed. */
 class UpgradeIT extends PostgresFixture {
-  @BeforeEach
-  void installOldFormat() throws IOException, SQLException {
-    new Installer(connection)
-        .runScript(Files.readString(Path.of("src/test/resources/format-1.sql")));
-  }
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void upgradesUsedSchemaInPlace(int formatVersion) throws IOException, SQLException {
+    installOldFormat(formatVersion);
+    runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
+    runSql("INSERT INTO fencecache.reserved_row VALUES ('a', 'value')");
+    runSql("UPDATE product SET price = 11 WHERE id = 1");
+    runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
+    runSql("DELETE FROM product WHERE id = 2");
+    long oldVersion =
+        queryLong(
+            connection,
+            """
+            SELECT write_number + version_offset FROM fencecache.key_version, fencecache.cached_table
+             WHERE key = 'product:1' AND key_prefix = 'product:'
+            """);
+    assertThat(describeDeployment()).contains("ERROR", "older format_version=" + formatVersion);
 
-  @Test
-  void servesOldFormatAndKeepsHistoryWhileInstallUpgradesIt() throws SQLException {
+    installTables();
+
     TestOrigin origin = startPrimaryOrigin();
-    LogPosition start = origin.probe();
-    Transaction transaction =
-        TestOrigin.createTransaction(TestOrigin.createWrite("product:1", "{\"price\": 11}"));
-    Receipt receipt = origin.startCommit(transaction).join();
-    runSql("UPDATE product SET price = 21 WHERE id = 2");
-    assertThat(origin.listInvalidations(start)).containsExactly("product:1", "product:2");
-    assertThat(describeDeployment()).contains("older format_version=1");
-
-    installTable("product");
-
     LogPosition upgraded = origin.probe();
-    assertThat(upgraded.historyId()).isEqualTo(start.historyId());
     assertThat(describeDeployment()).doesNotContain("format_version", "ERROR");
     assertThat(origin.readText("product:1")).contains("11");
-    assertThat(origin.startCommit(transaction).join().versions()).isEqualTo(receipt.versions());
-    runSql("DELETE FROM product WHERE id = 2");
-    origin.commit(TestOrigin.createWrite("__fencecache:a", "value"));
-    assertThat(origin.listInvalidations(upgraded)).containsExactly("product:2", "__fencecache:a");
+    assertThat(origin.readText("product:2")).isNull();
+    assertThat(origin.readText("__fencecache:a")).isEqualTo("value");
+    long version = origin.read("product:1").version();
+    assertThat(version).isGreaterThanOrEqualTo(oldVersion);
+    runSql("INSERT INTO product VALUES (3)");
+    origin.commit(TestOrigin.createWrite("product:1", "{\"price\": 12}", version));
+    assertThat(origin.listInvalidations(upgraded)).containsExactly("product:3", "product:1");
+    assertThat(origin.read("product:1").version()).isGreaterThan(version);
   }
 
-  @Test
-  void uninstallsOldFormat() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void uninstallsOldFormat(int formatVersion) throws IOException, SQLException {
+    installOldFormat(formatVersion);
     var installer = new Installer(connection);
 
     installer.runScript(installer.planUninstall(List.of("product")));
 
     assertThat(describeDeployment()).contains("no table is installed");
     assertThat(queryLong(connection, "SELECT sum(price) FROM product")).isEqualTo(30);
+  }
+
+  private void installOldFormat(int formatVersion) throws IOException, SQLException {
+    Path script = Path.of("src/test/resources/format-" + formatVersion + ".sql");
+    new Installer(connection).runScript(Files.readString(script));
   }
 
   private static String describeDeployment() {

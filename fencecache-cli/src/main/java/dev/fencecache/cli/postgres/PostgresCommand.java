@@ -104,6 +104,9 @@ public final class PostgresCommand {
       @Mixin TargetOptions target,
       @Option(names = "--dry-run", description = "Print the SQL and change nothing.")
           boolean dryRun) {
+    if (target.tableNames.isEmpty()) {
+      throw new IllegalArgumentException("--table is required");
+    }
     runScript(
         target, installer -> installer.planUninstall(target.tableNames), dryRun, "Uninstalled");
   }
@@ -158,9 +161,6 @@ public final class PostgresCommand {
   }
 
   private void runScript(TargetOptions target, Planner planner, boolean dryRun, String result) {
-    if (target.tableNames.isEmpty()) {
-      throw new IllegalArgumentException("--table is required");
-    }
     var url = new JdbcUrl(target.url);
     try (Connection connection = url.openConnection(Duration.ZERO)) {
       var installer = new Installer(connection);
@@ -169,7 +169,13 @@ public final class PostgresCommand {
         console.printLine("%s", script.stripTrailing());
       } else {
         installer.runScript(script);
-        console.printLine("%s %s on %s", result, String.join(", ", target.tableNames), url);
+        console.printLine(
+            "%s %s on %s",
+            result,
+            target.tableNames.isEmpty()
+                ? "the current schema"
+                : String.join(", ", target.tableNames),
+            url);
       }
     } catch (SQLException e) {
       String advice =

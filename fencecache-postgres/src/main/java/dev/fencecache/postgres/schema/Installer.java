@@ -19,8 +19,17 @@ import java.util.Objects;
  * that cannot be met.
  */
 public final class Installer {
-  private static final List<String> UPGRADE_FILES =
-      List.of("format-2.sql", "fingerprint.sql", "log.sql", "commit.sql", "cleanup.sql");
+  /** Element {@code n} converts the tables and types of format {@code n} to the next format. */
+  private static final List<List<String>> MIGRATION_FILES =
+      List.of(
+          List.of("tables.sql"),
+          List.of("format-2.sql"),
+          List.of("format-3.sql", "format-3-commits.sql"));
+
+  /** The functions of the current format. An upgrade drops all older ones. */
+  private static final List<String> FUNCTION_FILES =
+      List.of("fingerprint.sql", "log.sql", "history.sql", "commit.sql", "cleanup.sql");
+
   private static final String PUBLISH_DEFINITIONS =
       "UPDATE fencecache.installation SET definition_id = gen_random_uuid();\n";
 
@@ -48,11 +57,18 @@ public final class Installer {
     TableCatalog catalog = TableCatalog.load(connection);
     var parts = new ArrayList<String>();
     var tables = new ArrayList<>(catalog.tables());
-    if (!catalog.isInstalled()) {
-      parts.add(readResource("tables.sql"));
+    if (!catalog.isInstalled() && requests.isEmpty()) {
+      throw new IllegalArgumentException("nothing is installed, so --table is required");
     }
     if (catalog.isOutdated()) {
-      UPGRADE_FILES.forEach(fileName -> parts.add(readResource(fileName)));
+      if (catalog.isInstalled()) {
+        parts.add(readResource("drop-functions.sql"));
+      }
+      MIGRATION_FILES.stream()
+          .skip(catalog.formatVersion())
+          .flatMap(List::stream)
+          .forEach(fileName -> parts.add(readResource(fileName)));
+      FUNCTION_FILES.forEach(fileName -> parts.add(readResource(fileName)));
       tables.forEach(table -> parts.add(TableScripts.createTriggerFunction(table)));
     }
     if (!catalog.isInstalled()) {

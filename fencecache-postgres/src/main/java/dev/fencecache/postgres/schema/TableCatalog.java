@@ -22,7 +22,7 @@ public record TableCatalog(long formatVersion, String definitionId, List<CachedT
   /** The catalog of a database in which nothing is installed. */
   public static final TableCatalog EMPTY = new TableCatalog(0, "", List.of());
 
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   /** The table and the primary key that a key names. */
   public record RowAddress(CachedTable table, String primaryKey) {}
@@ -56,9 +56,18 @@ public record TableCatalog(long formatVersion, String definitionId, List<CachedT
     return !tables.isEmpty();
   }
 
-  /** An older schema has the same interface, so origins can use it until it is upgraded. */
+  /** An older schema can only be upgraded or uninstalled. */
   public boolean isOutdated() {
     return formatVersion < FORMAT_VERSION;
+  }
+
+  /** Throws if the schema is installed in an older format. */
+  public void requireCurrentFormat() throws SQLException {
+    if (isInstalled() && isOutdated()) {
+      throw new SQLException(
+          "schema fencecache has the older format_version=%d; upgrade it with \"fencecache postgres install --url URL\""
+              .formatted(formatVersion));
+    }
   }
 
   /** Returns the tables other than {@link CachedTable#RESERVED}. */

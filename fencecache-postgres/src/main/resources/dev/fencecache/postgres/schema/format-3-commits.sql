@@ -1,0 +1,1 @@
+-- The tables and types of format 3 that commits, histories and failover use.
