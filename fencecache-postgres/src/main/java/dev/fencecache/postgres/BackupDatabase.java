@@ -90,7 +90,7 @@ final class BackupDatabase implements ManagedDatabase, ConnectionHandler {
       return;
     }
     String primaryId = link.getMember().id();
-    if (message instanceof ControlMessage.ProbeReply(long _, LogPosition head)) {
+    if (message instanceof ControlMessage.ProbeReply(long _, LogPosition head, _)) {
       passiveState = new DatabaseState(Mode.FOLLOWER, head.historyId(), head.position(), primaryId);
     } else if (guard.isReachable(primaryId)) {
       return;

@@ -1,6 +1,7 @@
 package dev.fencecache.core.codec;
 
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.HandshakeMessage;
 import java.util.UUID;
@@ -42,15 +43,23 @@ final class ControlMessageCodec {
     codec.registerType(
         6,
         ControlMessage.ProbeRequest.class,
-        (out, message) -> out.writeLong(message.callId()),
-        in -> new ControlMessage.ProbeRequest(in.readLong()));
+        (out, message) -> out.writeLong(message.callId()).writeLong(message.knownHistoryId()),
+        in -> new ControlMessage.ProbeRequest(in.readLong(), in.readLong()));
     codec.registerType(
         7,
         ControlMessage.ProbeReply.class,
         (out, message) ->
             out.writeLong(message.callId())
-                .writeObject(message.position(), DataCodec::writePosition),
-        in -> new ControlMessage.ProbeReply(in.readLong(), DataCodec.readPosition(in)));
+                .writeObject(message.position(), DataCodec::writePosition)
+                .writeNullable(
+                    message.forks(),
+                    (writer, forks) -> writer.writeList(forks, DataCodec::writePosition)),
+        in ->
+            new ControlMessage.ProbeReply(
+                in.readLong(),
+                DataCodec.readPosition(in),
+                in.readNullable(
+                    reader -> reader.readList(Lineage.MAX_FORK_COUNT, DataCodec::readPosition))));
     codec.registerType(
         8,
         ControlMessage.WatchView.class,

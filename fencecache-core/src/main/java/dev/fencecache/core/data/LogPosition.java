@@ -1,7 +1,8 @@
 package dev.fencecache.core.data;
 
 /**
- * A position in one history of the database. Positions of different histories are not comparable.
+ * A position in one history of the database. Positions of different histories are comparable only
+ * through a {@link Lineage}.
  *
  * @param historyId an unordered identifier, never {@link #NO_HISTORY} for a real history
  * @param position at least 0; every write has a position of at least 1

@@ -3,6 +3,7 @@ package dev.fencecache.core.database;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
@@ -21,6 +22,15 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Database {
   DatabaseState getState();
+
+  /**
+   * Returns the lineage of the history of {@link #getState}; it is used only on the primary. An
+   * instance that may lack a position that was handed out must start a new history. That history
+   * gives no version of a lost write to another write.
+   */
+  default Lineage getLineage() {
+    return Lineage.of(getState().historyId());
+  }
 
   /** Registers the listener that runs after {@link #getState} changes. Calls can be coalesced. */
   void setStateListener(Runnable listener);

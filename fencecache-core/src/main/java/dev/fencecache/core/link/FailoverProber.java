@@ -4,6 +4,7 @@ import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.database.Callback;
@@ -55,6 +56,7 @@ public final class FailoverProber implements ProbeSource {
   private List<List<Member>> tiers = List.of();
   private @Nullable Member preferredMember;
   private @Nullable Timer roundTimer;
+  private Lineage lineage = Lineage.NONE;
   private volatile String refusalSuffix = "";
   private int activeTierCount;
   private boolean relayAnsweredPing;
@@ -91,6 +93,11 @@ public final class FailoverProber implements ProbeSource {
   @Override
   public void probe(Callback<LogPosition> callback) {
     batcher.probe(callback);
+  }
+
+  /** Returns the lineage of the latest reply: within a probe's callback, that of its result. */
+  public Lineage getLineage() {
+    return lineage;
   }
 
   public void updateView(ClusterView view) {
@@ -200,6 +207,12 @@ public final class FailoverProber implements ProbeSource {
   }
 
   private void handleReply(Candidate source, ControlMessage.ProbeReply reply) {
+    if (reply.forks() != null) {
+      lineage = new Lineage(reply.position().historyId(), reply.forks());
+    } else if (reply.position().historyId() != lineage.historyId()) {
+      // A reply from another history has replaced the lineage that the request named.
+      return;
+    }
     Member member = source.link.getMember();
     long nowNanos = context.getClock().readNanos();
     List<Caller> answered = removeCallers(caller -> caller.firstCallId() <= reply.callId());
@@ -280,7 +293,7 @@ public final class FailoverProber implements ProbeSource {
         link.reconnect();
       }
       lastCallId = nextCallId++;
-      link.send(new ControlMessage.ProbeRequest(lastCallId));
+      link.send(new ControlMessage.ProbeRequest(lastCallId, lineage.historyId()));
     }
 
     @Override

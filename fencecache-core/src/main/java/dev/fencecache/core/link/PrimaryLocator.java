@@ -4,6 +4,7 @@ import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.database.Callback;
@@ -53,6 +54,11 @@ public final class PrimaryLocator implements ProbeSource {
   @Override
   public void probe(Callback<LogPosition> callback) {
     prober.probe(callback);
+  }
+
+  /** See {@link FailoverProber#getLineage}. */
+  public Lineage getLineage() {
+    return prober.getLineage();
   }
 
   /**

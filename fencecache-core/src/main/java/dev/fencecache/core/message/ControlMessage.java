@@ -1,9 +1,12 @@
 package dev.fencecache.core.message;
 
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Messages that origins, relays and cache nodes all serve. */
 public sealed interface ControlMessage extends Message {
@@ -22,11 +25,31 @@ public sealed interface ControlMessage extends Message {
    */
   record RefillProgress(long callId, SlotSet servedSlots) implements ControlMessage {}
 
-  /** Asks for the result of a database probe that starts after this request arrives. */
-  record ProbeRequest(long callId) implements ControlMessage, ReaderMessage {}
+  /**
+   * Asks for the result of a database probe that starts after this request arrives.
+   *
+   * @param knownHistoryId the history whose lineage the sender has
+   */
+  record ProbeRequest(long callId, long knownHistoryId) implements ControlMessage, ReaderMessage {
+    /** Creates the request of a sender that has no lineage. */
+    public ProbeRequest(long callId) {
+      this(callId, LogPosition.NO_HISTORY);
+    }
+  }
 
-  /** A position at or after every write committed before the {@link ProbeRequest} was sent. */
-  record ProbeReply(long callId, LogPosition position) implements ControlMessage {}
+  /**
+   * A position at or after every write committed before the {@link ProbeRequest} was sent.
+   *
+   * @param forks the {@link Lineage#forks} of the position's history, or null if that is the
+   *     request's {@code knownHistoryId}
+   */
+  record ProbeReply(long callId, LogPosition position, @Nullable List<LogPosition> forks)
+      implements ControlMessage {
+    /** Creates a reply from a history without ancestors. */
+    public ProbeReply(long callId, LogPosition position) {
+      this(callId, position, List.of());
+    }
+  }
 
   /**
    * Asks for a {@link ViewUpdate} whenever the node's view is newer than {@code knownVersion} (-1

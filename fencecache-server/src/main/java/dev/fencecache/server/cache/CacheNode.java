@@ -56,7 +56,7 @@ public final class CacheNode implements ConnectionHandler {
             context,
             this::probeForMonitoring,
             position -> service != null && service.hasReached(position));
-    control = new ControlService(context, view, prober);
+    control = new ControlService(context, view, prober, prober::getLineage);
     historyTracker = new HistoryTracker(context, prober, this::adoptHistory);
     context.getMetrics().registerGauge("memory_limit_bytes", () -> (double) memory.byteSize());
   }

@@ -2,6 +2,8 @@ package dev.fencecache.server.control;
 
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Lineage;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.link.ProbeSource;
@@ -11,8 +13,11 @@ import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the {@link ControlMessage} requests for an origin, a relay or a cache node, and holds the
@@ -20,6 +25,7 @@ import java.util.function.Consumer;
  */
 public final class ControlService {
   private final ProbeSource probeSource;
+  private final Supplier<Lineage> lineageSupplier;
   private final Counter probeRequestCounter;
   // The view version that each watcher is known to have.
   private final Map<Connection, Long> watcherVersions = new LinkedHashMap<>();
@@ -31,8 +37,14 @@ public final class ControlService {
    *
    * @param probeSource called once per request, so it must batch, as {@link
    *     dev.fencecache.core.link.ProbeBatcher} and the probers built on it do
+   * @param lineageSupplier called within the callback of each probe
    */
-  public ControlService(NodeContext context, ClusterView view, ProbeSource probeSource) {
+  public ControlService(
+      NodeContext context,
+      ClusterView view,
+      ProbeSource probeSource,
+      Supplier<Lineage> lineageSupplier) {
+    this.lineageSupplier = lineageSupplier;
     this.view = view;
     this.probeSource = probeSource;
     this.probeRequestCounter = context.getMetrics().getCounter("probe_requests_total");
@@ -63,7 +75,7 @@ public final class ControlService {
     long callId = message.callId();
     switch (message) {
       case ControlMessage.Ping _ -> connection.send(new ControlMessage.Pong(callId));
-      case ControlMessage.ProbeRequest _ -> serveProbe(connection, callId, probeSource);
+      case ControlMessage.ProbeRequest request -> serveProbe(connection, request, probeSource);
       case ControlMessage.WatchView(long knownVersion) -> {
         watcherVersions.put(connection, knownVersion);
         sendViewIfNewer(connection, knownVersion);
@@ -78,18 +90,32 @@ public final class ControlService {
     }
   }
 
-  /** Answers the probe request {@code callId} from {@code source}, which must batch. */
-  public void serveProbe(Connection connection, long callId, ProbeSource source) {
+  /** Answers {@code request} from {@code source}, which must batch. */
+  public void serveProbe(
+      Connection connection, ControlMessage.ProbeRequest request, ProbeSource source) {
+    long callId = request.callId();
     probeRequestCounter.increment();
     source.probe(
         Callback.of(
-            position -> connection.send(new ControlMessage.ProbeReply(callId, position)),
+            position ->
+                connection.send(
+                    new ControlMessage.ProbeReply(
+                        callId, position, selectForks(request, position))),
             error -> connection.send(new ControlMessage.Failure(callId, error))));
   }
 
   /** Releases the state of a closed connection. */
   public void removeConnection(Connection connection) {
     watcherVersions.remove(connection);
+  }
+
+  private @Nullable List<LogPosition> selectForks(
+      ControlMessage.ProbeRequest request, LogPosition position) {
+    if (position.historyId() == request.knownHistoryId()) {
+      return null;
+    }
+    Lineage lineage = lineageSupplier.get();
+    return lineage.historyId() == position.historyId() ? lineage.forks() : List.of();
   }
 
   private void sendViewIfNewer(Connection connection, long knownVersion) {

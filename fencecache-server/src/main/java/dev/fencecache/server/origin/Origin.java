@@ -52,7 +52,7 @@ public final class Origin implements ConnectionHandler {
     this.database = database;
     this.gate = new RequestGate(context, database);
     this.probeBatcher = new ProbeBatcher(context, database::probe);
-    this.control = new ControlService(context, view, this::probeDatabase);
+    this.control = new ControlService(context, view, this::probeDatabase, database::getLineage);
     this.floorWaiter = new FloorWaiter(context, database, gate, probeBatcher);
     this.reads =
         new ReadService(

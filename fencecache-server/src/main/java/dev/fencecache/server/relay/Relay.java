@@ -69,7 +69,7 @@ public final class Relay implements ConnectionHandler {
     this.locator = new PrimaryLocator(context, view, this::followPrimary);
     this.cacheNodeProbes = new ProbeBatcher(context, locator, CACHE_NODE_PROBE_INTERVAL);
     this.history = new HistoryTracker(context, locator, probe -> startHistory(probe.historyId()));
-    this.control = new ControlService(context, view, locator);
+    this.control = new ControlService(context, view, locator, locator::getLineage);
     this.subscriptions = new SubscriptionTable(context);
     this.freshness = new FreshnessMonitor(context, locator, this::hasReached);
     Metrics metrics = context.getMetrics();
@@ -107,7 +107,7 @@ public final class Relay implements ConnectionHandler {
       case StreamMessage.Unsubscribe request ->
           subscriptions.removeSubscription(connection, request.callId());
       case ControlMessage.ProbeRequest request when cacheNodeIds.contains(connection.getPeerId()) ->
-          control.serveProbe(connection, request.callId(), cacheNodeProbes);
+          control.serveProbe(connection, request, cacheNodeProbes);
       default -> control.handleMessage(connection, message);
     }
   }
