@@ -9,8 +9,7 @@ import java.util.stream.Stream;
 
 /** The JVM options of each role. journal/jvm-options.md has the measurements behind them. */
 public final class JvmOptions {
-  /** The options of every child JVM. */
-  public static final List<String> COMMON =
+  private static final List<String> COMMON =
       List.of(
           "-XX:-UsePerfData",
           "-XX:+ExitOnOutOfMemoryError",
@@ -33,14 +32,6 @@ public final class JvmOptions {
               Stream.of("-XX:+UseSerialGC", "-Xmx512m", "-XX:ActiveProcessorCount=1"))
           .toList();
 
-  /** Thresholds of the optimizing compiler that only the request path reaches. */
-  private static final List<String> LATE_OPTIMIZATION_OPTIONS =
-      List.of(
-          "-XX:Tier4InvocationThreshold=15000",
-          "-XX:Tier4MinInvocationThreshold=3000",
-          "-XX:Tier4CompileThreshold=40000",
-          "-XX:Tier4BackEdgeThreshold=300000");
-
   /** Less inlining and loop optimization: half the compilation time, for nearly the same speed. */
   private static final List<String> FAST_COMPILATION_OPTIONS =
       List.of(
@@ -62,11 +53,8 @@ public final class JvmOptions {
 
   public static List<String> create(ClusterConfig config, Role role) {
     var options = new ArrayList<>(COMMON);
-    boolean origin = role == Role.PRIMARY_GROUP || role == Role.REPLICA;
-    if (origin || SharedHost.isCrowded(config)) {
+    if (role == Role.PRIMARY_GROUP || role == Role.REPLICA) {
       options.addAll(FAST_COMPILATION_OPTIONS);
-    }
-    if (origin) {
       options.addAll(STORE_OPTIMIZATION_OPTIONS);
     }
 
@@ -93,7 +81,7 @@ public final class JvmOptions {
                   "-Xms64m",
                   // What survives one collection is long-lived; copying it again lengthens pauses.
                   "-XX:MaxTenuringThreshold=1",
-                  SharedHost.isCrowded(config) ? "-Xmn6m" : "-Xmn16m",
+                  "-Xmn16m",
                   // A replayed profile keeps each method at the tier that it reached in training.
                   "-XX:+UnlockDiagnosticVMOptions",
                   "-XX:-AOTReplayTraining",
@@ -102,18 +90,7 @@ public final class JvmOptions {
                   "-Xmx512m",
                   "-XX:ActiveProcessorCount=1");
         });
-    if (role != Role.CACHE && SharedHost.isCrowded(config)) {
-      // By default, one collection can take a quarter of the machine.
-      options.add("-XX:ConcGCThreads=2");
-    }
     if (role == Role.CACHE) {
-      // Each JVM compiles the same code. With many nodes per processor, the optimizing compiler
-      // occupies the machine for minutes, and no node receives enough requests to repay it.
-      if (SharedHost.isTooCrowdedToOptimize(config)) {
-        options.add("-XX:TieredStopAtLevel=1");
-      } else if (SharedHost.isCrowded(config)) {
-        options.addAll(LATE_OPTIMIZATION_OPTIONS);
-      }
       options.addAll(AotCache.getOptions(TRAINING_OPTIONS, config.tls()));
       options.add(
           "-D"
@@ -121,7 +98,6 @@ public final class JvmOptions {
               + "="
               + config.computeCacheThreads(Runtime.getRuntime().availableProcessors()));
     }
-    options.add(SharedHost.formatProcessorCountOption());
     options.addAll(config.jvmOptions().getOrDefault(role, List.of()));
     return options;
   }

@@ -7,7 +7,6 @@ import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Topology;
-import dev.fencecache.launcher.process.Confinement;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.launcher.process.PortReservation;
 import dev.fencecache.server.admin.NodeState;
@@ -139,42 +138,17 @@ public final class LocalCluster implements AutoCloseable {
   public void startNodes(List<String> nodeIds) {
     checkNodeIds(nodeIds);
     var pids = new ConcurrentHashMap<String, Long>();
-    List<String> cacheIds = getNodeIds(Role.CACHE);
-    Confinement confinement = selectConfinement(cacheIds);
     try {
       runConcurrently(
           nodeIds,
           nodeId -> {
             List<String> jvmOptions =
                 JvmOptions.create(getConfig(), getConfig().getMember(nodeId).role());
-            boolean confined = cacheIds.contains(nodeId) || SharedHost.isCrowded(getConfig());
-            pids.put(
-                nodeId,
-                getProcess(nodeId).start(jvmOptions, lifetime, confined ? confinement : null));
+            pids.put(nodeId, getProcess(nodeId).start(jvmOptions, lifetime));
           });
     } finally {
       ProcessList.recordPids(directory, getConfig().members(), pids);
     }
-  }
-
-  /**
-   * In a running cluster, the latency of requests matters more than start-up time, and most of all
-   * while most cache nodes serve.
-   */
-  private @Nullable Confinement selectConfinement(List<String> cacheIds) {
-    long establishedCount = countEstablishedNodes(cacheIds);
-    // Callers can start nodes one by one, so every node that is down counts as starting.
-    if (SharedHost.hasCapacityToStart(getConfig(), cacheIds.size() - establishedCount)) {
-      return null;
-    }
-    if (2 * establishedCount > cacheIds.size()) {
-      return Confinement.QUARTER;
-    }
-    return countEstablishedNodes(getNodeIds(Role.RELAY)) > 0 ? Confinement.HALF : null;
-  }
-
-  private long countEstablishedNodes(List<String> nodeIds) {
-    return nodeIds.stream().filter(id -> getProcess(id).hasRunFor(Duration.ofSeconds(5))).count();
   }
 
   /** Throws {@link IllegalStateException}, with the end of its log, if a node exits or is late. */
@@ -241,11 +215,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Sends SIGKILL and waits for the exit. */
   public void killNode(String nodeId) {
-    NodeProcess process = getProcess(nodeId);
-    if (getNodeIds(Role.CACHE).contains(nodeId)) {
-      process.findHandle().ifPresent(Confinement::confineBeforeKill);
-    }
-    process.kill();
+    getProcess(nodeId).kill();
   }
 
   /** Deletes the files of a node that is not running. */

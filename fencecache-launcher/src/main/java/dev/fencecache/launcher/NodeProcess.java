@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.launcher.node.NodeMain;
-import dev.fencecache.launcher.process.Confinement;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.launcher.process.Signals;
@@ -15,10 +14,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The operating system process of one local node, across its restarts. Thread-safe. */
@@ -59,13 +56,8 @@ final class NodeProcess {
                         .endsWith(String.join(" ", listArguments())));
   }
 
-  /**
-   * Starts the process unless it is running, and returns its pid.
-   *
-   * @param confinement the CPUs that the node uses until it serves, or null for all
-   */
-  synchronized long start(
-      List<String> jvmOptions, Lifetime lifetime, @Nullable Confinement confinement) {
+  /** Starts the process unless it is running, and returns its pid. */
+  synchronized long start(List<String> jvmOptions, Lifetime lifetime) {
     Optional<ProcessHandle> running = findHandle();
     if (running.isPresent()) {
       return running.get().pid();
@@ -83,12 +75,8 @@ final class NodeProcess {
     try {
       Files.createDirectories(logFile.resolveSibling(""));
       Files.createDirectories(directory.getNodeDirectory(nodeId));
-      Function<ProcessBuilder, Process> starter =
-          lifetime == Lifetime.OWNED ? OwnedProcesses::start : NodeProcess::startDetached;
       handle =
-          (confinement == null
-                  ? starter.apply(builder)
-                  : confinement.startProcess(builder, starter))
+          (lifetime == Lifetime.OWNED ? OwnedProcesses.start(builder) : startDetached(builder))
               .toHandle();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -96,13 +84,6 @@ final class NodeProcess {
     child = true;
     paused = false;
     return handle.pid();
-  }
-
-  boolean hasRunFor(Duration duration) {
-    return findHandle()
-        .flatMap(process -> process.info().startInstant())
-        .filter(startTime -> startTime.plus(duration).isBefore(Instant.now()))
-        .isPresent();
   }
 
   /** Sends SIGTERM and waits for the exit; kills the process if that times out. */

@@ -16,7 +16,6 @@ import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Topology;
-import dev.fencecache.launcher.process.CpuScheduling;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.workload.database.DatabaseClient;
@@ -87,16 +86,15 @@ public final class BenchmarkCluster implements AutoCloseable {
   /** Pins the database to its CPUs, and the other nodes to {@code serverCpuCount} CPUs. */
   public void pinNodes(int serverCpuCount) {
     listProcesses(Role.PRIMARY_GROUP)
-        .forEach(process -> CpuScheduling.pinProcess(process, layout.getDatabaseCpus()));
+        .forEach(process -> CpuAffinity.pinProcess(process, layout.getDatabaseCpus()));
     listProcesses(Role.RELAY, Role.CACHE, Role.GATEWAY)
-        .forEach(
-            process -> CpuScheduling.pinProcess(process, layout.getServerCpus(serverCpuCount)));
+        .forEach(process -> CpuAffinity.pinProcess(process, layout.getServerCpus(serverCpuCount)));
   }
 
   /** For a warm-up: compiler threads have the lowest priority and starve on a saturated CPU. */
   public void unpinNodes() {
     listProcesses(Role.values())
-        .forEach(process -> CpuScheduling.pinProcess(process, layout.getAllCpus()));
+        .forEach(process -> CpuAffinity.pinProcess(process, layout.getAllCpus()));
   }
 
   public LocalCluster getLocalCluster() {

@@ -1,6 +1,5 @@
 package dev.fencecache.benchmarks.harness;
 
-import dev.fencecache.launcher.process.CpuScheduling;
 import java.util.Arrays;
 import java.util.BitSet;
 
@@ -9,7 +8,7 @@ public final class CpuLayout {
   private static final int MAX_CLIENT_CPU_COUNT = 4;
   private static final int MAX_DATABASE_CPU_COUNT = 8;
 
-  private final int[] cpus = CpuScheduling.getAllowedCpus().stream().toArray();
+  private final int[] cpus = CpuAffinity.getAllowedCpus().stream().toArray();
 
   public int getClientCpuCount() {
     return Math.clamp(cpus.length / 2, 1, MAX_CLIENT_CPU_COUNT);

@@ -1,6 +1,7 @@
 package dev.fencecache.benchmarks.operations;
 
 import dev.fencecache.benchmarks.harness.BenchmarkCluster;
+import dev.fencecache.benchmarks.harness.CpuAffinity;
 import dev.fencecache.benchmarks.harness.CpuLayout;
 import dev.fencecache.benchmarks.harness.CpuMeter;
 import dev.fencecache.benchmarks.harness.Dataset;
@@ -12,7 +13,6 @@ import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.Permission;
-import dev.fencecache.launcher.process.CpuScheduling;
 import dev.fencecache.transport.NettyRuntime;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -72,7 +72,7 @@ public final class ConnectionsBenchmark implements ConnectionHandler {
       load.runReads(WARMUP_READS_PER_S, duration.multipliedBy(2));
       load.runReads(readsPerS, duration);
       cluster.pinNodes(1);
-      CpuScheduling.pinProcess(ProcessHandle.current(), layout.getClientCpus());
+      CpuAffinity.pinProcess(ProcessHandle.current(), layout.getClientCpus());
       for (int runIndex = 0; runIndex < RUN_COUNT; runIndex++) {
         output.accept(load.measureReads(readsPerS, duration));
       }

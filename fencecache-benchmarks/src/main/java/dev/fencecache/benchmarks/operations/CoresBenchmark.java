@@ -1,13 +1,13 @@
 package dev.fencecache.benchmarks.operations;
 
 import dev.fencecache.benchmarks.harness.BenchmarkCluster;
+import dev.fencecache.benchmarks.harness.CpuAffinity;
 import dev.fencecache.benchmarks.harness.CpuLayout;
 import dev.fencecache.benchmarks.harness.CpuMeter;
 import dev.fencecache.benchmarks.harness.Dataset;
 import dev.fencecache.benchmarks.peers.HitLoad;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.cluster.Role;
-import dev.fencecache.launcher.process.CpuScheduling;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -83,16 +83,14 @@ public final class CoresBenchmark {
   private static void pinProcesses(
       BenchmarkCluster cluster, CpuLayout layout, int coreCount, BitSet clientCpus) {
     BitSet nodeCpus = layout.getServerCpus(coreCount);
-    cluster
-        .listProcesses(Role.CACHE)
-        .forEach(process -> CpuScheduling.pinProcess(process, nodeCpus));
+    cluster.listProcesses(Role.CACHE).forEach(process -> CpuAffinity.pinProcess(process, nodeCpus));
     BitSet otherCpus = layout.getAllCpus();
     otherCpus.andNot(nodeCpus);
     otherCpus.andNot(clientCpus);
     if (!otherCpus.isEmpty()) {
       cluster
           .listProcesses(Role.PRIMARY_GROUP, Role.RELAY, Role.GATEWAY)
-          .forEach(process -> CpuScheduling.pinProcess(process, otherCpus));
+          .forEach(process -> CpuAffinity.pinProcess(process, otherCpus));
     }
   }
 }

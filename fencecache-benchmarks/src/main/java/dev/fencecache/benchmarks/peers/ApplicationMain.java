@@ -72,7 +72,7 @@ public final class ApplicationMain<R> {
       throws IOException {
     RowClient<?> client =
         switch (library) {
-          case FENCECACHE, FENCECACHE_TCP ->
+          case FENCECACHE ->
               new FenceCacheRowClient(Deployment.load(Path.of(address)), rows, localEntryCount);
           case LETTUCE, LETTUCE_BATCHING ->
               new LettuceRowClient(

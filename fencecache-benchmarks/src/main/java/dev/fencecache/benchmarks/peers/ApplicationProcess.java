@@ -2,8 +2,8 @@ package dev.fencecache.benchmarks.peers;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.fencecache.benchmarks.harness.CpuAffinity;
 import dev.fencecache.benchmarks.harness.CpuMeter;
-import dev.fencecache.launcher.process.CpuScheduling;
 import dev.fencecache.launcher.process.JavaCommand;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.server.admin.Json;
@@ -38,7 +38,6 @@ final class ApplicationProcess implements AutoCloseable {
             "-XX:ActiveProcessorCount=" + settings.layout().getClientCpuCount(),
             "-XX:-UsePerfData",
             "-Xlog:disable",
-            "-Dfencecache.shared_memory=" + (library.transport == Transport.SHARED_MEMORY),
             "-Dio.netty.leakDetection.level=disabled");
     process =
         OwnedProcesses.start(
@@ -56,7 +55,7 @@ final class ApplicationProcess implements AutoCloseable {
   }
 
   void pinProcess(BitSet cpus) {
-    CpuScheduling.pinProcess(process.toHandle(), cpus);
+    CpuAffinity.pinProcess(process.toHandle(), cpus);
   }
 
   /** Returns a contender that is charged for this process and {@code servers}. */

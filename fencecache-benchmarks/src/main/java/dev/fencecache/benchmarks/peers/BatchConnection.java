@@ -2,10 +2,6 @@ package dev.fencecache.benchmarks.peers;
 
 import dev.fencecache.benchmarks.harness.BenchmarkCluster;
 import dev.fencecache.benchmarks.harness.Dataset;
-import dev.fencecache.core.message.HandshakeMessage;
-import dev.fencecache.core.message.Message;
-import dev.fencecache.transport.SharedMemoryFile;
-import dev.fencecache.transport.SharedMemoryStream;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.EOFException;
@@ -15,7 +11,6 @@ import java.net.StandardSocketOptions;
 import java.nio.channels.SocketChannel;
 import java.util.function.IntConsumer;
 import java.util.function.ObjIntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A connection with one batch of requests in flight. The caller busy-polls it, because waking a
@@ -25,21 +20,16 @@ final class BatchConnection implements AutoCloseable {
   private static final int READ_BYTES = 64 * 1024;
 
   private final WireProtocol protocol;
-  private final Transport transport;
   private final Dataset rows;
   private final SocketChannel channel;
   private final ByteBuf output = Unpooled.directBuffer();
   private final ByteBuf input = Unpooled.directBuffer();
-  private @Nullable SharedMemoryStream sharedMemory;
-  private @Nullable SharedMemoryFile sharedFile;
-  private boolean upgraded;
   private int[] ids = {};
   private int replyCount;
   private long sentAtNanos;
 
   BatchConnection(Endpoint endpoint, Transport transport, Dataset rows) {
     this.protocol = endpoint.protocol();
-    this.transport = transport;
     this.rows = rows;
     try {
       channel = SocketChannel.open(endpoint.getAddress(transport));
@@ -51,10 +41,6 @@ final class BatchConnection implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     protocol.writeHandshake(output);
-  }
-
-  boolean usesItsTransport() {
-    return upgraded || transport != Transport.SHARED_MEMORY;
   }
 
   void sendGets(int[] batchIds) {
@@ -83,9 +69,7 @@ final class BatchConnection implements AutoCloseable {
       if (reply == WireProtocol.Reply.HIT) {
         hitConsumer.accept(id);
       }
-      if (reply == WireProtocol.Reply.HANDSHAKE) {
-        continueHandshake(NodeProtocol.readFrame(input));
-      } else if (reply != WireProtocol.Reply.INCOMPLETE) {
+      if (reply != WireProtocol.Reply.INCOMPLETE) {
         replyCount++;
       } else if (transferBytes() == 0) {
         if (System.nanoTime() - sentAtNanos > BenchmarkCluster.TIMEOUT.toNanos()) {
@@ -111,10 +95,6 @@ final class BatchConnection implements AutoCloseable {
   public void close() {
     output.release();
     input.release();
-    sharedMemory = null;
-    if (sharedFile != null) {
-      sharedFile.release();
-    }
     try {
       channel.close();
     } catch (IOException e) {
@@ -122,44 +102,7 @@ final class BatchConnection implements AutoCloseable {
     }
   }
 
-  private void continueHandshake(Message message) {
-    if (message instanceof HandshakeMessage.Wakeup) {
-      upgraded = true;
-    } else if (message instanceof HandshakeMessage.SharedMemoryOffer offer
-        && transport == Transport.SHARED_MEMORY) {
-      while (output.isReadable()) {
-        transferBytes();
-      }
-      try {
-        sharedFile = SharedMemoryFile.claim(offer.fileId());
-        sharedMemory = new SharedMemoryStream(sharedFile.memory(), false, this::sendWakeup);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      sendWakeup();
-    }
-  }
-
-  private void sendWakeup() {
-    ByteBuf frame = Unpooled.buffer(Long.BYTES);
-    NodeProtocol.writeFrame(frame, new HandshakeMessage.Wakeup());
-    try {
-      while (frame.isReadable()) {
-        frame.readBytes(channel, frame.readableBytes());
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
   private int transferBytes() {
-    if (sharedMemory != null && output.isReadable()) {
-      return sharedMemory.writeBytes(output) ? 1 : 0;
-    }
-    if (sharedMemory != null && upgraded) {
-      return sharedMemory.readBytes(
-          input.discardReadBytes().ensureWritable(READ_BYTES), READ_BYTES);
-    }
     try {
       int byteCount =
           output.isReadable()

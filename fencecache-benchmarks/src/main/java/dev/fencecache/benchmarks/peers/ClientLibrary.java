@@ -2,8 +2,7 @@ package dev.fencecache.benchmarks.peers;
 
 /** The client libraries that are compared. */
 enum ClientLibrary {
-  FENCECACHE(Comparison.OUR_NAME, Transport.SHARED_MEMORY),
-  FENCECACHE_TCP(Comparison.OUR_NAME, Transport.TCP),
+  FENCECACHE(Comparison.OUR_NAME, Transport.TCP),
   LETTUCE("Lettuce + Valkey", Transport.TCP),
   LETTUCE_BATCHING("Lettuce (flush consolidation) + Valkey", Transport.TCP),
   LETTUCE_UNIX_SOCKET("Lettuce (flush consolidation) + Valkey", Transport.UNIX_SOCKET),

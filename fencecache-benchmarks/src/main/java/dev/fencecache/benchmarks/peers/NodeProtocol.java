@@ -41,7 +41,7 @@ final class NodeProtocol implements WireProtocol {
         || input.readableBytes() < Integer.BYTES + input.getInt(input.readerIndex())) {
       return Reply.INCOMPLETE;
     }
-    ByteBuf frame = input.readSlice(input.markReaderIndex().readInt());
+    ByteBuf frame = input.readSlice(input.readInt());
     int valueBytes = frame.readableBytes() - ReadCodec.HIT_HEADER_BYTES;
     // As with the peers' protocols, the value is verified in place.
     if (frame.getByte(0) == ReadCodec.HIT_TYPE_ID
@@ -49,18 +49,12 @@ final class NodeProtocol implements WireProtocol {
       valueConsumer.accept(frame.nioBuffer(ReadCodec.HIT_HEADER_BYTES, valueBytes));
       return Reply.HIT;
     }
-    if (CODEC.decodeMessage(frame) instanceof HandshakeMessage) {
-      input.resetReaderIndex();
-      return Reply.HANDSHAKE;
-    }
-    return Reply.NO_VALUE;
+    return CODEC.decodeMessage(frame) instanceof HandshakeMessage
+        ? readReply(input, valueConsumer)
+        : Reply.NO_VALUE;
   }
 
-  static Message readFrame(ByteBuf input) {
-    return CODEC.decodeMessage(input.readSlice(input.readInt()));
-  }
-
-  static void writeFrame(ByteBuf output, Message message) {
+  private static void writeFrame(ByteBuf output, Message message) {
     int startIndex = output.writerIndex();
     CODEC.encodeMessage(message, output.writeInt(0));
     output.setInt(startIndex, output.writerIndex() - startIndex - Integer.BYTES);

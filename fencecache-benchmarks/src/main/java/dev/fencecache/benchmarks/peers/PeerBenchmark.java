@@ -111,11 +111,8 @@ public final class PeerBenchmark {
     try {
       var contenders = new ArrayList<Contender>();
       for (ClientLibrary library : ClientLibrary.values()) {
-        // Jedis's own client-side cache refuses to work with Valkey. A second application of ours
-        // would
-        // invalidate the first one's near cache between its runs.
-        if (localEntryCount > 0
-            && (library == ClientLibrary.JEDIS || library == ClientLibrary.FENCECACHE_TCP)) {
+        // Jedis's own client-side cache refuses to work with Valkey.
+        if (localEntryCount > 0 && library == ClientLibrary.JEDIS) {
           continue;
         }
         boolean ours = library.label.startsWith(Comparison.OUR_NAME);
@@ -159,10 +156,9 @@ public final class PeerBenchmark {
       return compareHitRates(
           kind,
           List.of(
-              new HitLoad(node, Transport.SHARED_MEMORY, rows),
+              new HitLoad(node, Transport.TCP, rows),
               new HitLoad(valkey.getEndpoint(), Transport.UNIX_SOCKET, rows),
               new HitLoad(localMemcached.getEndpoint(), Transport.UNIX_SOCKET, rows),
-              new HitLoad(node, Transport.TCP, rows),
               new HitLoad(valkey.getEndpoint(), Transport.TCP, rows),
               new HitLoad(memcached.getEndpoint(), Transport.TCP, rows)),
           depth);

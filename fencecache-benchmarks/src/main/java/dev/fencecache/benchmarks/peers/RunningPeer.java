@@ -1,8 +1,8 @@
 package dev.fencecache.benchmarks.peers;
 
+import dev.fencecache.benchmarks.harness.CpuAffinity;
 import dev.fencecache.benchmarks.harness.Dataset;
 import dev.fencecache.launcher.config.FileOperations;
-import dev.fencecache.launcher.process.CpuScheduling;
 import dev.fencecache.launcher.process.PortReservation;
 import dev.fencecache.workload.peer.PeerProgram;
 import dev.fencecache.workload.peer.PeerServer;
@@ -57,7 +57,7 @@ final class RunningPeer implements AutoCloseable {
     }
     server =
         new PeerServer(name, command, address, settings.outputDirectory().resolve(name + ".log"));
-    CpuScheduling.pinProcess(server.getHandle(), settings.layout().getServerCpus(1));
+    CpuAffinity.pinProcess(server.getHandle(), settings.layout().getServerCpus(1));
     protocol = valkey ? TextProtocol.RESP : TextProtocol.MEMCACHED;
     endpoint = new Endpoint(name, server.getHandle(), port, socketFile, protocol);
   }

@@ -1,12 +1,9 @@
 package dev.fencecache.benchmarks.peers;
 
-/**
- * How a benchmark's client reaches its server. Each system runs on TCP and on its best local one.
- */
+/** How a benchmark's client reaches its server. Only the peers offer Unix sockets. */
 enum Transport {
   TCP("TCP"),
-  UNIX_SOCKET("Unix socket"),
-  SHARED_MEMORY("shared memory");
+  UNIX_SOCKET("Unix socket");
 
   private final String label;
 

@@ -9,7 +9,6 @@ interface WireProtocol {
   enum Reply {
     INCOMPLETE,
     /** The next frame, which was not consumed, is a cache node's handshake message. */
-    HANDSHAKE,
     HIT,
     NO_VALUE
   }

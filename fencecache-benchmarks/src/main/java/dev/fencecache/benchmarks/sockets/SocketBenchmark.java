@@ -1,7 +1,7 @@
 package dev.fencecache.benchmarks.sockets;
 
+import dev.fencecache.benchmarks.harness.CpuAffinity;
 import dev.fencecache.benchmarks.harness.CpuLayout;
-import dev.fencecache.launcher.process.CpuScheduling;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -51,7 +51,7 @@ public final class SocketBenchmark {
     return CompletableFuture.supplyAsync(
         () -> {
           try (socket) {
-            CpuScheduling.pinCurrentThread(cpus);
+            CpuAffinity.pinCurrentThread(cpus);
             return exchangeBatches(socket, isClient);
           } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -1,12 +1,9 @@
 package dev.fencecache.launcher.node;
 
-import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.InjectedFaults;
-import dev.fencecache.launcher.SharedHost;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
-import dev.fencecache.launcher.process.Confinement;
 import dev.fencecache.launcher.status.ClusterMonitor;
 import dev.fencecache.launcher.status.StatusPage;
 import dev.fencecache.server.admin.AdminServer;
@@ -25,8 +22,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -38,12 +33,8 @@ final class Node implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
   private static final long READINESS_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
 
-  /** Cache nodes that restart at the same time can saturate the CPUs of a confined member. */
-  private static final long MAX_MEMBER_CONFINEMENT_SECONDS = 20;
-
   private final long startNanos = System.nanoTime();
   private final AtomicReference<NodeState> state = new AtomicReference<>(NodeState.STARTING);
-  private final CountDownLatch servingLatch = new CountDownLatch(1);
   private final Deployment deployment;
   private final MemberConfig member;
   private final NettyRuntime runtime;
@@ -66,7 +57,6 @@ final class Node implements AutoCloseable {
             deployment.createNodeTransportSettings(nodeId).withCodec(StoreCodec.createCodec()));
     try {
       runtime.setFaults(faults);
-      SharedHost.configureNodePacing(runtime, deployment.config(), member.role());
       server = serverFactory.apply(new NodeEnvironment(deployment, member, runtime, dataDirectory));
       runtime.execute(this::checkReadiness);
 
@@ -79,21 +69,6 @@ final class Node implements AutoCloseable {
   void startAdminServer() {
     registerGauges();
     adminServer = deployment.startAdminServer(member, member.adminPort(), createRoutes());
-  }
-
-  /** Applies the scheduler hints of a node that has its own process. Blocks until it serves. */
-  void tuneScheduling() throws InterruptedException {
-    if (member.role() != Role.CACHE) {
-      // A member's catch-up is urgent, because its group tolerates no further failure meanwhile.
-      Confinement.endIdlePriority();
-    }
-    if (member.role() == Role.PRIMARY_GROUP
-        && !servingLatch.await(MAX_MEMBER_CONFINEMENT_SECONDS, TimeUnit.SECONDS)) {
-      Confinement.endConfinement();
-    }
-    servingLatch.await();
-    Confinement.recordServing();
-    SharedHost.tuneNodeScheduling(runtime, deployment.config(), member);
   }
 
   NodeState getState() {
@@ -119,7 +94,6 @@ final class Node implements AutoCloseable {
     if (!server.isReady()) {
       runtime.schedule(READINESS_INTERVAL_NANOS, this::checkReadiness);
     } else if (state.compareAndSet(NodeState.STARTING, NodeState.SERVING)) {
-      servingLatch.countDown();
       LOGGER.info(
           "node_id={} is serving at address={}", member.id(), member.formatAddress(member.port()));
     }

@@ -56,14 +56,13 @@ public final class NodeMain {
                   },
                   "shutdown"));
       node.startAdminServer();
-      node.tuneScheduling();
     } catch (IllegalArgumentException e) {
       getLogger().error("The node cannot start: {}", e.getMessage());
       Runtime.getRuntime().halt(2);
     } catch (UncheckedIOException e) {
       getLogger().error("The node cannot start: {}", e.getMessage());
       Runtime.getRuntime().halt(1);
-    } catch (InterruptedException | RuntimeException e) {
+    } catch (RuntimeException e) {
       haltProcess(e);
     }
     new CompletableFuture<Void>().join();

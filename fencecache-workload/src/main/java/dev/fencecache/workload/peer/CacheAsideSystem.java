@@ -18,6 +18,7 @@ import dev.fencecache.workload.format.TargetRole;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.SystemClient;
 import dev.fencecache.workload.process.ManagedProcess;
+import dev.fencecache.workload.system.ClientEnvironment;
 import dev.fencecache.workload.system.MemoryBudget;
 import dev.fencecache.workload.system.SystemUnderTest;
 import dev.fencecache.workload.traffic.Table;
@@ -111,12 +112,9 @@ public final class CacheAsideSystem implements SystemUnderTest {
   }
 
   @Override
-  public SystemClient connectClient(
-      Workload workload,
-      MemoryBudget memory,
-      Deployment deployment,
-      NettyRuntime runtime,
-      int clientIndex) {
+  public SystemClient connectClient(ClientEnvironment environment) {
+    Deployment deployment = environment.deployment();
+    NettyRuntime runtime = environment.runtime();
     try {
       Member[] members =
           Json.parse(
@@ -127,7 +125,7 @@ public final class CacheAsideSystem implements SystemUnderTest {
           new DatabaseClient(runtime, deployment.config().toView()),
           protocol,
           List.of(members),
-          workload);
+          environment.workload());
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

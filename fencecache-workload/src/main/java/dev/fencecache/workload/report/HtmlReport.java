@@ -24,7 +24,8 @@ final class HtmlReport {
       """;
   private static final String COLUMN_NOTES =
       """
-      Phases in parentheses are warm-up. worst s: the worst second. gen: how late the load generator
+      Phases in parentheses are warm-up. excluded: requests of killed, restarting or paused
+      clients. worst s: the worst second. gen: how late the load generator
       ran, which is included in the latencies. writes: acknowledged within 100 ms. stale: the stalest
       answer. vis: from a commit to the last read that missed it. inval lag, repl lag: the highest
       invalidation and replica lag. bypass: reads that went around the cache. primary/s: peak reads

@@ -16,6 +16,7 @@ public final class TextReport {
   private static final List<Column> COLUMNS =
       List.of(
           new Column("reads", "%.0f", phase -> (double) phase.readRequestCount()),
+          new Column("excluded", "%.0f", phase -> (double) phase.excludedRequestCount()),
           new Column("on time %", "%.3f", phase -> toPercent(phase.onTimeShare())),
           new Column(
               "worst s %", "%.1f", phase -> Math.floor(1000 * phase.worstSecondOnTimeShare()) / 10),
@@ -116,6 +117,15 @@ public final class TextReport {
                 phase.errorLatencyMs().p99(),
                 100 * usefulShare));
       }
+    }
+    long excludedCount =
+        report.phases().stream().mapToLong(PhaseReport::excludedRequestCount).sum();
+    if (excludedCount > 0) {
+      details.add(
+          String.format(
+              Locale.ROOT,
+              "%,d requests of killed, restarting or paused clients are excluded from the score",
+              excludedCount));
     }
     report.problems().forEach(problem -> details.add("problem: " + problem));
     report.warnings().forEach(warning -> details.add("warning: " + warning));

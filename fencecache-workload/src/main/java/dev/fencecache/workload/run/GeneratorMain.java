@@ -5,7 +5,6 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.ClusterDirectory;
-import dev.fencecache.launcher.SharedHost;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.server.admin.NodeState;
 import dev.fencecache.server.admin.NodeStatus;
@@ -19,6 +18,7 @@ import dev.fencecache.workload.log.SharedRing;
 import dev.fencecache.workload.plan.RunPlan;
 import dev.fencecache.workload.process.ManagedProcess;
 import dev.fencecache.workload.process.TargetResolver;
+import dev.fencecache.workload.system.ClientEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -76,17 +76,16 @@ public final class GeneratorMain {
   private void generateLoad(
       RunPlan plan, Deployment deployment, int clientIndex, SharedRing ring, boolean restarted) {
     Workload workload = plan.options().parseWorkload();
-    SharedHost.configureClientPacing(runtime, deployment.config());
     faultsReceived.join();
     SystemClient client =
         plan.options()
             .system()
             .createSystem()
-            .connectClient(workload, plan.memory(), deployment, runtime, clientIndex);
+            .connectClient(
+                new ClientEnvironment(
+                    workload, plan.memory(), deployment, runtime, clientIndex, restarted));
     TransactionWriter sqlWriter =
         plan.options().database().createSqlWriter(workload, deployment).orElse(client);
-    // A thread inherits its creator's CPUs, so this follows the start of all other threads.
-    SharedHost.tuneClientScheduling(runtime, deployment.config(), clientIndex);
     GeneratorProtocol.writeLine(System.out, GeneratorProtocol.READY, "");
     var generator =
         new LoadGenerator(

@@ -2,7 +2,6 @@ package dev.fencecache.workload.run;
 
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.launcher.ClusterDirectory;
-import dev.fencecache.launcher.JvmOptions;
 import dev.fencecache.launcher.process.JavaCommand;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
@@ -161,24 +160,20 @@ final class GeneratorProcess implements ManagedProcess {
   private synchronized void launchProcess(boolean restarted) {
     long liveBytes = 2 * memory.clientBytes();
     long allocationBytes = (128L << 20) + Math.min(512L << 20, 4 * memory.clientBytes());
+    // Only the collector and sizes that any application chooses; nothing tunes the client library.
     var jvmOptions =
         new ArrayList<>(
             List.of(
                 "-XX:+UseZGC",
                 "-XX:ConcGCThreads=1",
                 "-XX:CICompilerCount=2",
-                // Compiles branches that have not run yet, so that a first failure deoptimizes
-                // less.
-                "-XX:PerMethodTrapLimit=0",
-                "-XX:PerBytecodeTrapLimit=0",
-                "-XX:-ProfileExceptionHandlers",
-                "-XX:-UseTypeSpeculation",
+                "-XX:-UsePerfData",
+                "-XX:+ExitOnOutOfMemoryError",
                 "-XX:+AlwaysPreTouch",
                 "-Xms" + (liveBytes + allocationBytes),
                 "-XX:SoftMaxHeapSize=" + (liveBytes + Math.max(384L << 20, allocationBytes)),
                 "-Xmx" + (liveBytes + (2L << 30)),
                 "-XX:+DisplayVMOutputToStderr"));
-    jvmOptions.addAll(JvmOptions.COMMON);
     Stream.of(System.getenv().getOrDefault(JVM_OPTIONS_VARIABLE, "").split(" ", -1))
         .filter(option -> !option.isEmpty())
         .forEach(jvmOptions::add);

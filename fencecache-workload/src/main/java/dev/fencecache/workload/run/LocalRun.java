@@ -1,5 +1,6 @@
 package dev.fencecache.workload.run;
 
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.ClusterConfig;
@@ -23,6 +24,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A whole run on one machine: a fresh cluster, the table, the phases, the check and the reports.
@@ -37,7 +39,9 @@ public final class LocalRun {
   public static RunReport runWorkload(RunOptions options, Path outputDirectory, PrintWriter output)
       throws IOException {
     RunPlan plan = RunPlan.createPlan(options);
-    ClusterConfig.Builder settings = plan.configureCluster(ClusterConfig.builder());
+    ClusterConfig.Builder settings =
+        plan.configureCluster(
+            ClusterConfig.builder().jvmOptions(selectJvmOptions(options.parseWorkload())));
     Path dataDirectory = outputDirectory.resolve("cluster");
     if (Files.exists(dataDirectory) && !Files.exists(dataDirectory.resolve(RunPlan.FILE_NAME))) {
       throw new IllegalArgumentException(
@@ -68,6 +72,26 @@ public final class LocalRun {
       }
       return report;
     }
+  }
+
+  /**
+   * If cache nodes outnumber the processors, their optimizing compilers would occupy the machine
+   * for minutes with the same code, and one concurrent collection would take a quarter of it.
+   */
+  private static Map<Role, List<String>> selectJvmOptions(Workload workload) {
+    if (workload.topology().cacheCount() <= Runtime.getRuntime().availableProcessors()) {
+      return Map.of();
+    }
+    List<String> collectorOptions = List.of("-XX:ConcGCThreads=2");
+    return Map.of(
+        Role.CACHE,
+        List.of("-XX:TieredStopAtLevel=1"),
+        Role.PRIMARY_GROUP,
+        collectorOptions,
+        Role.REPLICA,
+        collectorOptions,
+        Role.RELAY,
+        collectorOptions);
   }
 
   private static MachineSummary runCluster(

@@ -1,9 +1,7 @@
 package dev.fencecache.workload.system;
 
 import dev.fencecache.client.FenceCacheClient;
-import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.Topology;
-import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.SystemClient;
 import dev.fencecache.workload.traffic.KeyFormat;
@@ -35,24 +33,19 @@ final class FenceCacheSystem implements SystemUnderTest {
   }
 
   @Override
-  public SystemClient connectClient(
-      Workload workload,
-      MemoryBudget memory,
-      Deployment deployment,
-      NettyRuntime runtime,
-      int clientIndex) {
-    // A client that restarts during an outage keeps waiting; the runner bounds its lifetime.
+  public SystemClient connectClient(ClientEnvironment environment) {
+    Workload workload = environment.workload();
     FenceCacheClient client =
         FenceCacheClient.builder()
-            .seeds(deployment.config().toView())
-            .runtime(runtime)
-            .nearCacheBytes(memory.clientBytes())
+            .seeds(environment.deployment().config().toView())
+            .runtime(environment.runtime())
+            .nearCacheBytes(environment.memory().clientBytes())
             .timeout(workload.getTimeout())
-            .connectTimeout(CONNECT_TIMEOUT)
+            .connectTimeout(environment.restarted() ? Duration.ZERO : CONNECT_TIMEOUT)
             .build();
     return new FenceCacheSystemClient(
         client,
         new KeyFormat(workload.keyspace().keyFormat()),
-        workload.topology().countSessions(clientIndex));
+        workload.topology().countSessions(environment.clientIndex()));
   }
 }

@@ -1,9 +1,7 @@
 package dev.fencecache.workload.system;
 
 import dev.fencecache.launcher.ClusterDirectory;
-import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.Topology;
-import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.SystemClient;
 import dev.fencecache.workload.process.ManagedProcess;
@@ -29,11 +27,5 @@ public interface SystemUnderTest {
   /** Kills the servers that {@link #startServers} started. */
   default void stopServers() {}
 
-  /** Connects the client process {@code clientIndex}, whose faults apply to {@code runtime}. */
-  SystemClient connectClient(
-      Workload workload,
-      MemoryBudget memory,
-      Deployment deployment,
-      NettyRuntime runtime,
-      int clientIndex);
+  SystemClient connectClient(ClientEnvironment environment);
 }
