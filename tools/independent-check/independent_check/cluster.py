@@ -67,6 +67,8 @@ class Cluster:
 
     def start_nodes(self, *options: str) -> None:
         settings = {"uncached_prefixes": [UNCACHED_PREFIX], "fault_injection": True}
+        # Only the callers that use TLS present credentials.
+        settings["authentication"] = self.settings.get("tls", False)
         path = self.directory / "settings.json"
         path.write_text(json.dumps(DEFAULT_SETTINGS | self.settings | settings))
         self.run_command("up", "--config", str(path), "--relays=2", "--gateways=2", *options)

@@ -104,6 +104,9 @@ public final class UpCommand implements Runnable {
     if (!requested.hasMembers()) {
       requested.members(existing.members());
     }
+    if (!requested.hasAuthenticationSetting()) {
+      requested.authentication(existing.authentication());
+    }
     if (!matchesNodeCounts(existing)
         || !requested.publishedVersion(existing.publishedVersion()).build().equals(existing)
         || !clusterOptions.getPostgresOptions().matchesUrls(directory.getConfigFile())) {

@@ -1,6 +1,7 @@
 package dev.fencecache.cli.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -66,6 +67,7 @@ class PostgresCommandsIT {
                   "1");
           var standby = server.createStandby(ports.getPorts().getLast())) {
         assertThat(readValue(cluster, "product:42")).contains("{\"id\":42,\"title\":\"Lamp\"}");
+        assertAnonymousClientIsRefused(cluster);
         server.runSql("UPDATE product SET title = 'Desk'");
         assertThat(readValue(cluster, "product:42")).contains("Desk");
         cluster.runCommand("put", "product:43", "{\"title\": \"Chair\"}").assertSuccess();
@@ -207,5 +209,11 @@ class PostgresCommandsIT {
               file ->
                   assertThat(file).content(StandardCharsets.ISO_8859_1).doesNotContain(password));
     }
+  }
+
+  private static void assertAnonymousClientIsRefused(TestCluster cluster) {
+    String[] seeds = cluster.loadDeployment().listSeeds().toArray(String[]::new);
+    assertThatThrownBy(() -> FenceCacheClient.builder().seeds(seeds).build().close())
+        .hasMessageContaining("credential");
   }
 }

@@ -2,6 +2,7 @@ package dev.fencecache.launcher.config;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.fencecache.core.data.Limits;
 import java.util.List;
 import java.util.regex.Matcher;
@@ -17,6 +18,10 @@ public record ByteSize(long byteCount) {
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static ByteSize fromJson(JsonNode value) {
+    return parse(value.isTextual() ? value.textValue() : value.toString());
+  }
+
   public static ByteSize parse(String text) {
     Matcher matcher = SYNTAX.matcher(text.strip());
     if (!matcher.matches()) {

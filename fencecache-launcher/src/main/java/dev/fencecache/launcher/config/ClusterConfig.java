@@ -293,7 +293,10 @@ public record ClusterConfig(
       return this;
     }
 
-    /** The default is true if TLS is enabled or any member listens beyond loopback. */
+    /**
+     * The default is true if TLS is enabled, any member listens beyond loopback, or the database is
+     * PostgreSQL, whose own access control an anonymous caller would bypass.
+     */
     public Builder authentication(boolean value) {
       authentication = value;
       return this;
@@ -325,6 +328,10 @@ public record ClusterConfig(
       return this;
     }
 
+    public boolean hasAuthenticationSetting() {
+      return authentication != null;
+    }
+
     public boolean hasMembers() {
       return !members.isEmpty();
     }
@@ -345,7 +352,8 @@ public record ClusterConfig(
           storeMinLog,
           storeFailureTimeoutMs,
           gateway,
-          Objects.requireNonNullElse(authentication, beyondLoopback || tlsEnabled),
+          Objects.requireNonNullElse(
+              authentication, beyondLoopback || tlsEnabled || postgres != null),
           tlsEnabled,
           faultInjection,
           jvmOptions,

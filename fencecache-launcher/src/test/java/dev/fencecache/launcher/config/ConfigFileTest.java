@@ -123,4 +123,36 @@ class ConfigFileTest {
   private ClusterConfig readConfig(String text) throws IOException {
     return ConfigFile.read(Files.writeString(directory.resolve("fencecache.json"), text));
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"8589934592", "\"8589934592\"", "\"8GiB\""})
+  void acceptsEverySizeAsNumberOrString(String size) throws IOException {
+    String sizes =
+        "\"cache_memory\": X, \"store_heap\": X, \"store_min_log\": X".replace("X", size);
+
+    ClusterConfig config = readConfig(MINIMAL_CONFIG.replace("\"copy_count\": 1", sizes));
+
+    assertThat(List.of(config.cacheMemory(), config.storeHeap(), config.storeMinLog()))
+        .containsOnly(new ByteSize(8L << 30));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-1", "1.5", "true", "[]"})
+  void namesInvalidSize(String size) {
+    String text = MINIMAL_CONFIG.replace("\"copy_count\": 1", "\"cache_memory\": " + size);
+
+    assertThatThrownBy(() -> readConfig(text)).hasMessageContaining("cache_memory: size=" + size);
+  }
+
+  @Test
+  void enablesAuthenticationOnLoopbackInFrontOfPostgres() {
+    ClusterConfig config =
+        ClusterConfig.builder()
+            .postgres(new PostgresConfig(List.of()))
+            .members(new Topology(1, 0, 0, 0, 0).createLoopbackMembers(List.of(1, 2).iterator()))
+            .build();
+
+    assertThat(config.authentication()).isTrue();
+    assertThat(config.tls()).isFalse();
+  }
 }
