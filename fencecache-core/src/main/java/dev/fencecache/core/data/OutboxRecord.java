@@ -8,4 +8,13 @@ package dev.fencecache.core.data;
  */
 public record OutboxRecord(long position, Key key, long slotSequence) {
   public static final long UNNUMBERED = 0;
+
+  /** Returns whether this record reports a write to {@code other}, by name or by prefix. */
+  public boolean coversKey(Key other) {
+    if (key.getSlot() != other.getSlot()) {
+      return false;
+    }
+    byte[] prefix = PrefixKeys.findPrefix(key);
+    return key.equals(other) || (prefix != null && other.startsWith(prefix));
+  }
 }

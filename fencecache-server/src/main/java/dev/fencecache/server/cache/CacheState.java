@@ -3,6 +3,7 @@ package dev.fencecache.server.cache;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.PrefixKeys;
 import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
@@ -139,6 +140,12 @@ final class CacheState {
       getSequence(slot).markCompleteThrough(record.slotSequence());
     } else {
       invalidateKey(record.key().getHash(), record.position());
+      byte[] prefix = PrefixKeys.findPrefix(record.key());
+      if (prefix != null) {
+        // Fences are kept by hash, so only the floor can stop older fills of the prefix's keys.
+        fences.raiseFenceFloor(slot, record.position());
+        entries.invalidatePrefix(slot, prefix, record.position());
+      }
       getSequence(slot).markApplied(record.slotSequence());
     }
   }

@@ -8,9 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.PrefixKeys;
 import dev.fencecache.core.data.Signature;
 import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.message.CacheMessage;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -112,6 +114,28 @@ class CacheFreshnessTest {
 
     assertFirstVersionIsRejected(holder);
     assertThat(node.sendGet(OTHER_KEY, 0).getLease().leaseFloor()).isEqualTo(2);
+  }
+
+  @Test
+  void prefixInvalidationKeepsEntriesOfOtherPrefixes() {
+    Key sibling =
+        IntStream.iterate(0, id -> id + 1)
+            .mapToObj(id -> Key.of(KEY + "/" + id))
+            .filter(key -> key.getSlot() == OTHER_KEY.getSlot())
+            .findFirst()
+            .orElseThrow();
+    node.fillWithoutLease(OTHER_KEY, 1);
+    node.fillWithoutLease(sibling, 1);
+    var holder = node.sendGet(KEY, 1);
+
+    PrefixKeys.createKeys(KEY.getBytes()).forEach(key -> upstream.commitWrite(key, null));
+    fixture.deliverStream();
+    node.fillWithoutLease(KEY, holder.getLease().leaseFloor());
+
+    assertThat(node.sendGet(OTHER_KEY, 0).getAnswer().validThrough())
+        .isEqualTo(upstream.getPosition());
+    assertThat(node.sendGet(sibling, 0).getLease().leaseFloor()).isGreaterThan(1);
+    assertThat(node.sendGet(KEY, 0).getLease().leaseFloor()).isGreaterThan(1);
   }
 
   @Test

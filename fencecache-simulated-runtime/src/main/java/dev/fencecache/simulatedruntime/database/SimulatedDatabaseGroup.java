@@ -6,6 +6,7 @@ import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.PrefixKeys;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.RequestId;
@@ -116,11 +117,17 @@ public final class SimulatedDatabaseGroup {
     return new Receipt(history.getHistoryId(), position, exact, versions, sequences);
   }
 
-  /** Commits {@code writes} with an "every key" batch in place of their outbox records. */
+  /** Commits {@code writes} with "every key" or a prefix in place of their outbox records. */
   public void commitBulkWrites(List<Write> writes) {
     long position = Math.max(head, lastWritePosition) + 1;
-    history.markEveryKey(position);
-    Arrays.setAll(slotCounts, slot -> slotCounts[slot] + 1);
+    if (random.nextBoolean()) {
+      history.markEveryKey(position);
+      Arrays.setAll(slotCounts, slot -> slotCounts[slot] + 1);
+    } else {
+      for (Key key : PrefixKeys.createKeys(findCommonPrefix(writes))) {
+        appendWrite(new Write(key, null, Write.ANY_VERSION), position, ++slotCounts[key.getSlot()]);
+      }
+    }
     writes.forEach(write -> appendWrite(write, position, OutboxRecord.UNNUMBERED));
     advanceHead(position);
   }
@@ -150,6 +157,17 @@ public final class SimulatedDatabaseGroup {
           receipts.computeIfAbsent(
               transaction.requestId(), id -> commitWrites(transaction.writes())));
     }
+  }
+
+  private static byte[] findCommonPrefix(List<Write> writes) {
+    byte[] first = writes.get(0).key().getBytes();
+    int length =
+        writes.stream()
+            .mapToInt(write -> Arrays.mismatch(first, write.key().getBytes()))
+            .filter(index -> index >= 0)
+            .min()
+            .orElse(first.length - 1);
+    return Arrays.copyOf(first, length);
   }
 
   private boolean hasExpectedVersion(Write write) {

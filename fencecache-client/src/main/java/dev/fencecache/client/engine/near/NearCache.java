@@ -8,6 +8,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.PrefixKeys;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.message.CacheMessage;
@@ -196,7 +197,9 @@ public final class NearCache {
     if (batchStream == null || batch.historyId() != historyId) {
       return;
     }
-    if (batch.everyKey()) {
+    if (batch.everyKey()
+        || batch.records().stream()
+            .anyMatch(record -> PrefixKeys.findPrefix(record.key()) != null)) {
       startStream(new LogPosition(historyId, batch.completeThrough()));
       return;
     }

@@ -162,13 +162,28 @@ public final class EntryStore {
     }
   }
 
+  /**
+   * Removes the slot's entries with {@code prefix} that are not proven through {@code position}.
+   */
+  public void invalidatePrefix(int slot, byte[] prefix, long position) {
+    removeEntries(
+        slot,
+        address ->
+            records.getValidThrough(address) < position && records.hasKeyPrefix(address, prefix));
+  }
+
   public void clearSlot(int slot) {
-    for (int cellIndex = 0; index.getEntryCount(slot) > 0; ) {
+    removeEntries(slot, _ -> true);
+  }
+
+  private void removeEntries(int slot, LongPredicate condition) {
+    for (int cellIndex = 0; cellIndex < index.getCellCount(slot); ) {
       long address = index.getAddress(slot, cellIndex);
-      if (address == NO_ENTRY) {
-        cellIndex++;
-      } else {
+      if (address != NO_ENTRY && condition.test(address)) {
+        // The removal can shift a later entry into this cell.
         removeEntry(address);
+      } else {
+        cellIndex++;
       }
     }
     index.freeTableIfEmpty(slot);

@@ -113,6 +113,11 @@ record Records(StoreMemory memory) {
         && memory.matchesBytes(address + KEY_OFFSET, keyBytes);
   }
 
+  boolean hasKeyPrefix(long address, byte[] prefix) {
+    return getKeyLength(address) >= prefix.length
+        && memory.matchesBytes(address + KEY_OFFSET, prefix);
+  }
+
   Key readKey(long address) {
     return Key.wrap(memory.getBytes(address + KEY_OFFSET, getKeyLength(address)));
   }
