@@ -7,6 +7,7 @@ import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.core.codec.MalformedMessageException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.database.Callback;
@@ -34,12 +35,18 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
   // A watch has no other traffic, so only a renewal reveals that its peer's host has restarted.
   private static final long WATCH_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
+  private static final int MAX_CHECKED_RECORD_COUNT = 1024;
+
   private final NodeContext context;
   private final Database database;
   private final RequestGate gate;
   private final AdmissionController admission;
   private final ControlService control;
   private List<PeerLink> links = List.of();
+  // Every write to the member list at or before this position has caused a load.
+  private long checkedPosition;
+  // The database's position one watch interval ago.
+  private long duePosition;
   private boolean loading;
   private boolean loadRequired;
 
@@ -59,13 +66,40 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
   void start() {
     updateWatchedMembers();
     context.scheduleRepeating(WATCH_INTERVAL_NANOS, this::renewWatches);
+    context.scheduleRepeating(WATCH_INTERVAL_NANOS, this::checkOverdueRecords);
   }
 
   void loadViewIfWritten(OutboxBatch batch) {
     if (batch.everyKey()
-        || batch.records().stream().anyMatch(record -> record.key().equals(ClusterView.ROW_KEY))) {
+        || batch.records().stream().anyMatch(record -> record.coversKey(ClusterView.ROW_KEY))) {
       loadView();
     }
+    if (batch.after() <= checkedPosition) {
+      checkedPosition = Math.max(checkedPosition, batch.completeThrough());
+    }
+  }
+
+  /** Reads the records that no relay has received: those of a backlog or a truncated range. */
+  private void checkOutboxThrough(long position) {
+    if (checkedPosition >= position || gate.checkPrimary() != null) {
+      return;
+    }
+    database.readOutbox(
+        new LogPosition(database.getState().historyId(), checkedPosition),
+        MAX_CHECKED_RECORD_COUNT,
+        Callback.of(
+            batch -> {
+              loadViewIfWritten(batch);
+              if (batch.completeThrough() > batch.after()) {
+                context.schedule(0, () -> checkOutboxThrough(position));
+              }
+            },
+            _ -> loadView()));
+  }
+
+  private void checkOverdueRecords() {
+    checkOutboxThrough(duePosition);
+    duePosition = database.getState().position();
   }
 
   void loadView() {
@@ -117,6 +151,7 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
 
   @Override
   public void onAdmitted(int readCount) {
+    checkedPosition = database.getState().position();
     database.read(
         List.of(ClusterView.ROW_KEY),
         Callback.of(answers -> publishView(answers.getFirst()), this::onRefused));

@@ -68,6 +68,23 @@ class OriginTest {
   }
 
   @Test
+  void adoptsMemberListWhoseRecordNoRelayReceived() {
+    cluster.runMillis(500);
+    primary.send(new ControlMessage.WatchView(-1));
+    cluster.runMillis(10);
+    ClusterView view = primary.getMessages(ControlMessage.ViewUpdate.class).getFirst().view();
+    var next = new ClusterView(view.version() + 1, view.members(), 1, List.of());
+
+    byte[] row = ClusterViewCodec.encodeView(next);
+    cluster.group.commitWrites(List.of(new Write(ClusterView.ROW_KEY, row, Write.ANY_VERSION)));
+    cluster.group.truncateLog();
+    cluster.runMillis(5000);
+
+    assertThat(primary.getMessages(ControlMessage.ViewUpdate.class).getLast().view())
+        .isEqualTo(next);
+  }
+
+  @Test
   void reachesInexactReceiptOnDemandButSignsNoValueForIt() {
     cluster = new OriginCluster(PositionModel.UPPER_BOUND);
     primary = cluster.connectPeer("primary-1");
