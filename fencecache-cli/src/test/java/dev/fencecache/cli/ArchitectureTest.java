@@ -1,8 +1,11 @@
 package dev.fencecache.cli;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.constructors;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
@@ -10,6 +13,8 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.lang.ArchRule;
+import dev.fencecache.client.engine.freshness.FreshAnswer;
+import dev.fencecache.client.engine.freshness.FreshnessRule;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -92,6 +97,27 @@ class ArchitectureTest {
             .check(PRODUCT_CLASSES);
       }
     }
+  }
+
+  @Test
+  void hasNoCycleBetweenClientPackages() {
+    slices()
+        .matching("dev.fencecache.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(PRODUCT_CLASSES.that(resideInAPackage("dev.fencecache.client..")));
+  }
+
+  @Test
+  void constructsFreshAnswersOnlyInTheFreshnessRule() {
+    constructors()
+        .that()
+        .areDeclaredIn(FreshAnswer.class)
+        .should()
+        .onlyBeCalled()
+        .byClassesThat()
+        .belongToAnyOf(FreshnessRule.class)
+        .check(PRODUCT_CLASSES);
   }
 
   @Test

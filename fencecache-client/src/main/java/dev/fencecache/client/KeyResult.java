@@ -1,8 +1,8 @@
 package dev.fencecache.client;
 
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.FenceCacheException;
-import dev.fencecache.core.data.Answer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +20,13 @@ public final class KeyResult {
    * @throws FenceCacheException the key's error, if it has one
    */
   public ReadResult getResult() {
-    Answer answer = outcome.answer();
+    FreshAnswer answer = outcome.freshAnswer();
     if (answer == null) {
       FenceCacheException error = Objects.requireNonNull(outcome.error());
       error.fillInStackTrace();
       throw error;
     }
-    return new ReadResult(answer, outcome.ageNanos());
+    return new ReadResult(answer);
   }
 
   /** Returns why the key has no result, or null if it has one. */

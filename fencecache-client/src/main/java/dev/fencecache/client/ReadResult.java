@@ -1,5 +1,6 @@
 package dev.fencecache.client;
 
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.core.data.Answer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -10,9 +11,9 @@ public final class ReadResult {
   private final Answer answer;
   private final long ageNanos;
 
-  ReadResult(Answer answer, long ageNanos) {
-    this.answer = answer;
-    this.ageNanos = ageNanos;
+  ReadResult(FreshAnswer fresh) {
+    this.answer = fresh.getAnswer();
+    this.ageNanos = fresh.getAgeNanos();
   }
 
   /** Returns whether the row exists. */

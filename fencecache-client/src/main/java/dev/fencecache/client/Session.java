@@ -1,12 +1,12 @@
 package dev.fencecache.client;
 
 import dev.fencecache.client.engine.ClientEngine;
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.FenceCacheException;
-import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Receipt;
 import java.util.ArrayList;
@@ -197,13 +197,11 @@ public sealed class Session permits FenceCacheClient {
 
   private ReadResult awaitRead(Key key, ReadOptions options) {
     guard.checkBlockingAllowed();
-    var future = new ReadFuture(guard, /* awaited= */ true);
-    engine.read(state, key, options.requirement, future);
-    return future.await();
+    return startRead(key, options).await();
   }
 
   private ClientFuture<ReadResult> startRead(Key key, ReadOptions options) {
-    var future = new ReadFuture(guard, /* awaited= */ false);
+    var future = new ReadFuture(guard);
     engine.read(state, key, options.requirement, future);
     return future;
   }
@@ -236,21 +234,14 @@ public sealed class Session permits FenceCacheClient {
   }
 
   private static final class ReadFuture extends ClientFuture<ReadResult> implements ReadCallback {
-    private final boolean awaited;
 
-    ReadFuture(EventLoopGuard guard, boolean awaited) {
+    ReadFuture(EventLoopGuard guard) {
       super(guard);
-      this.awaited = awaited;
     }
 
     @Override
-    public boolean isAwaited() {
-      return awaited;
-    }
-
-    @Override
-    public void onAnswer(Answer answer, long ageNanos) {
-      complete(new ReadResult(answer, ageNanos));
+    public void onAnswer(FreshAnswer answer) {
+      complete(new ReadResult(answer));
     }
 
     @Override

@@ -33,7 +33,8 @@ public final class EngineClient implements ClusterClient {
   @Override
   public int readNearCache(
       List<Key> keys, ReadRequirement requirement, Predicate<Answer> consumer) {
-    return engine.readNearCache(session, keys, requirement, consumer);
+    return engine.readNearCache(
+        session, keys, requirement, fresh -> consumer.test(fresh.getAnswer()));
   }
 
   @Override

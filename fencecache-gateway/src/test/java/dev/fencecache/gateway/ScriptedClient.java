@@ -3,6 +3,7 @@ package dev.fencecache.gateway;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.engine.freshness.UncheckedAnswers;
 import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.client.exception.FenceCacheException;
@@ -72,7 +73,7 @@ final class ScriptedClient implements ClusterClient {
           } else {
             Answer answer = findRow(key);
             sessionFloors.merge(key, answer.validFrom(), Math::max);
-            callback.onAnswer(answer, ageNanos);
+            callback.onAnswer(UncheckedAnswers.createAnswer(answer, ageNanos));
           }
         });
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.engine.freshness.UncheckedAnswers;
 import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.core.data.Answer;
@@ -117,7 +118,7 @@ record GatewayTarget(BiConsumer<ConnectionRegistry, Channel> initializer, List<S
 
     @Override
     public void read(Key key, ReadRequirement requirement, ReadCallback callback) {
-      callback.onAnswer(recordRead(key, requirement), 0);
+      callback.onAnswer(UncheckedAnswers.createAnswer(recordRead(key, requirement), 0));
     }
 
     @Override

@@ -1,32 +1,36 @@
 package dev.fencecache.client.engine;
 
 import dev.fencecache.client.engine.commit.CommitOperation;
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.FreshnessRule;
+import dev.fencecache.client.engine.freshness.Prober;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.engine.freshness.SessionToken;
+import dev.fencecache.client.engine.loop.BackgroundQueue;
 import dev.fencecache.client.engine.loop.DeadlineQueue;
+import dev.fencecache.client.engine.near.NearCache;
 import dev.fencecache.client.engine.near.NearCacheFeed;
-import dev.fencecache.client.engine.near.NearCachePrefetcher;
 import dev.fencecache.client.engine.operation.ClientCounters;
-import dev.fencecache.client.engine.operation.Operation;
+import dev.fencecache.client.engine.operation.OperationScheduler;
 import dev.fencecache.client.engine.operation.ProbeOperation;
 import dev.fencecache.client.engine.operation.ResultCallback;
-import dev.fencecache.client.engine.operation.SubmissionQueue;
-import dev.fencecache.client.engine.read.BatchRead;
+import dev.fencecache.client.engine.read.OriginReader;
 import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.client.engine.read.ReadOutcome;
+import dev.fencecache.client.engine.read.Reader;
+import dev.fencecache.client.engine.routing.CacheUpdater;
+import dev.fencecache.client.engine.routing.Router;
 import dev.fencecache.client.engine.routing.ViewWatcher;
 import dev.fencecache.client.exception.InvalidTokenException;
-import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
-import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,53 +45,100 @@ import org.jspecify.annotations.Nullable;
  * throw.
  */
 public final class ClientEngine {
-  private final EngineComponents components;
+  private final NodeContext context;
+  private final Clock clock;
+  private final ClientCounters counters;
+  private final Prober prober;
+  private final FreshnessRule rule;
+  private final Router router;
+  private final CacheUpdater cacheUpdater;
   private final ViewWatcher viewWatcher;
+  private final NearCache nearCache;
   private final NearCacheFeed nearCacheFeed;
-  private final NearCachePrefetcher prefetcher;
+  private final BackgroundQueue nearCacheTasks;
+  // Separate, so that commit replies do not wait for the near cache.
+  private final BackgroundQueue commitTasks;
+  private final OperationScheduler readScheduler;
+  private final OperationScheduler commitScheduler;
+  private final Reader reader;
   private final int maxSessionKeyCount;
-  private final boolean hasNearCache;
 
   /** Creates an engine that learns the view from any of {@code seeds}. */
   public ClientEngine(NodeContext context, List<Member> seeds, ClientSettings settings) {
-    this.components = new EngineComponents(context, settings);
-    this.viewWatcher = new ViewWatcher(context, seeds, this::updateView);
-    this.nearCacheFeed = new NearCacheFeed(components, settings.nearCache());
-    this.prefetcher = components.nearCache.prefetcher;
-    this.hasNearCache = settings.nearCache().maxBytes() > 0;
-    this.maxSessionKeyCount = settings.maxSessionKeyCount();
+    this.context = context;
+    clock = context.getClock();
+    counters = new ClientCounters(context.getMetrics());
+    var deadlines = new DeadlineQueue(context);
+    prober = new Prober(context, settings.probeInterval());
+    rule = new FreshnessRule(clock, prober);
+    router = new Router(context, deadlines, settings.minHedgeDelay());
+    cacheUpdater = new CacheUpdater(clock, router);
+    viewWatcher = new ViewWatcher(context, seeds, this::updateView);
+    nearCacheTasks = new BackgroundQueue(context);
+    nearCache =
+        new NearCache(context, deadlines, prober, router, nearCacheTasks, settings.nearCache());
+    nearCacheFeed =
+        new NearCacheFeed(
+            context,
+            prober,
+            router,
+            nearCache,
+            counters,
+            deadlines,
+            nearCacheTasks,
+            settings.nearCache());
+    commitTasks = new BackgroundQueue(context);
+    readScheduler =
+        new OperationScheduler(
+            context,
+            deadlines,
+            prober,
+            settings.timeout(),
+            "max_pending_read_count",
+            settings.maxPendingReadCount());
+    commitScheduler =
+        new OperationScheduler(
+            context,
+            deadlines,
+            prober,
+            settings.timeout(),
+            "max_pending_commit_bytes",
+            settings.maxPendingCommitBytes());
+    var origins = new OriginReader(context, deadlines, prober, router, counters, cacheUpdater);
+    reader = new Reader(context, prober, readScheduler, rule, router, nearCache, origins, counters);
+    maxSessionKeyCount = settings.maxSessionKeyCount();
   }
 
   /** Starts to connect. Calls that are made before the first probe succeeds wait for it. */
   public void start() {
-    components.context.execute(viewWatcher::start);
-    components.context.execute(nearCacheFeed::start);
+    context.execute(viewWatcher::start);
+    context.execute(nearCacheFeed::start);
   }
 
   /** Fails the calls in progress and all later ones, and closes the connections. */
   public void close() {
-    components.readQueue.close();
-    components.commitQueue.close();
-    components.context.execute(this::closeOnEventLoop);
+    readScheduler.queue.close();
+    commitScheduler.queue.close();
+    context.execute(this::closeOnEventLoop);
   }
 
   public ClientCounters getCounters() {
-    return components.counters;
+    return counters;
   }
 
   /** Returns the current history, or {@link LogPosition#NO_HISTORY} before the first probe. */
   public long getHistoryId() {
-    return components.prober.getWindow().historyId;
+    return prober.getWindow().historyId;
   }
 
   /** Returns {@code message} with the reason why the primary refuses probes, if any. */
   public String appendRefusalReason(String message) {
-    return components.prober.appendRefusalReason(message);
+    return prober.appendRefusalReason(message);
   }
 
   /** Opens a session that starts from this engine's first probe. */
   public SessionState openSession() {
-    return new SessionState(components.prober.getWindow(), maxSessionKeyCount);
+    return new SessionState(prober.getWindow(), maxSessionKeyCount);
   }
 
   /**
@@ -107,7 +158,7 @@ public final class ClientEngine {
 
   /** Returns a token for the session's floors and a {@link ReadRequirement#minimum}. */
   public String exportToken(SessionState session, @Nullable LogPosition minimum) {
-    return session.createToken(components.prober.getWindow(), minimum).format();
+    return session.createToken(prober.getWindow(), minimum).format();
   }
 
   /** Returns a token whose floor for every key is {@code floor}. */
@@ -118,28 +169,7 @@ public final class ClientEngine {
   /** Reads one key. */
   public void read(
       SessionState session, Key key, ReadRequirement requirement, ReadCallback callback) {
-    // A clock read waits for all earlier loads, so one between the lookups would serialize their
-    // cache misses.
-    long nowNanos = components.clock.readNanos();
-    if (hasNearCache) {
-      long nowWallMillis = components.clock.readWallMillis();
-      prefetcher.prefetchKey(session, key);
-      Answer answer = components.findNearAnswer(key, requirement, nowNanos);
-      if (answer != null) {
-        long ageNanos =
-            components.acceptNearAnswer(session, key, answer, requirement, nowNanos, nowWallMillis);
-        if (ageNanos != FreshnessRule.REJECTED) {
-          callback.onAnswer(answer, ageNanos);
-          return;
-        }
-      }
-    }
-    Operation read = components.createRead(session, key, requirement, nowNanos, callback);
-    if (callback.isAwaited()) {
-      components.readScheduler.submitAwaited(read);
-    } else {
-      components.readQueue.submit(read);
-    }
+    reader.readKey(session, key, requirement, callback);
   }
 
   /**
@@ -153,25 +183,8 @@ public final class ClientEngine {
       SessionState session,
       List<Key> keys,
       ReadRequirement requirement,
-      Predicate<Answer> consumer) {
-    if (keys.size() > 1) {
-      prefetcher.prefetchKeys(session, keys);
-    }
-    long nowNanos = components.clock.readNanos();
-    long nowWallMillis = components.clock.readWallMillis();
-    for (int index = 0; index < keys.size(); index++) {
-      Key key = keys.get(index);
-      Answer answer = components.findNearAnswer(key, requirement, nowNanos);
-      if (answer == null
-          || components.acceptNearAnswer(session, key, answer, requirement, nowNanos, nowWallMillis)
-              == FreshnessRule.REJECTED) {
-        return index;
-      }
-      if (!consumer.test(answer)) {
-        return index + 1;
-      }
-    }
-    return keys.size();
+      Predicate<FreshAnswer> consumer) {
+    return reader.readNearCache(session, keys, requirement, consumer);
   }
 
   /** Reads several keys, and delivers an outcome for each, in order. */
@@ -180,19 +193,50 @@ public final class ClientEngine {
       List<Key> keys,
       ReadRequirement requirement,
       Consumer<List<ReadOutcome>> callback) {
-    Limits.checkRange("read_key_count", keys.size(), 0, Limits.MAX_READ_KEY_COUNT);
-    new BatchRead(components, session, keys, requirement, callback).start();
+    reader.readKeys(session, keys, requirement, callback);
   }
 
   /** Commits a transaction, retrying under its request id across a failover. */
   public void commit(
       SessionState session, Transaction transaction, ResultCallback<Receipt> callback) {
-    components.commitQueue.submit(new CommitOperation(components, session, transaction, callback));
+    var commit =
+        new CommitOperation(
+            context,
+            commitScheduler,
+            router,
+            cacheUpdater,
+            nearCache,
+            commitTasks,
+            counters,
+            session,
+            transaction,
+            callback);
+    commitScheduler.queue.submit(List.of(commit));
   }
 
   /** Delivers the result of a probe that is sent after this call. */
   public void probe(ResultCallback<LogPosition> callback) {
-    components.readQueue.submit(new ProbeOperation(components, openSession(), callback));
+    observeCommits(openSession(), callback);
+  }
+
+  /** Like {@link #probe}, and first raises the session's floor for every key to the result. */
+  public void observeCommits(SessionState session, ResultCallback<LogPosition> callback) {
+    submitProbe(session, null, callback);
+  }
+
+  /**
+   * Raises the session's floor for the keys with {@code keyHash} to a trusted position. Does
+   * nothing if the session is in another history. Call it on the event loop.
+   */
+  public void raiseKeyFloor(SessionState session, long keyHash, LogPosition floor) {
+    session.enterFirstHistory(prober.getWindow());
+    session.raiseKeyFloor(keyHash, floor, prober.getWindow());
+  }
+
+  /** Like {@link #raiseKeyFloor}, for every key. */
+  public void raiseBaseFloor(SessionState session, LogPosition floor) {
+    session.enterFirstHistory(prober.getWindow());
+    session.raiseBaseFloor(floor);
   }
 
   /** Delivers a verified position at or after every floor of an untrusted token. */
@@ -204,7 +248,7 @@ public final class ClientEngine {
       callback.onFailure(e);
       return;
     }
-    components.readQueue.submit(new ProbeOperation(components, session, callback));
+    submitProbe(session, session.getUnverifiedFloor(), callback);
   }
 
   /**
@@ -213,8 +257,7 @@ public final class ClientEngine {
    * fails, so an answer that is delivered at once should not be checked again.
    */
   public boolean recheck(SessionState session, Key key, Answer answer) {
-    return components.rule.accept(session, key, answer, ReadRequirement.DEFAULT, null, null)
-        != FreshnessRule.REJECTED;
+    return rule.accept(session, key, answer, ReadRequirement.DEFAULT, null, null) != null;
   }
 
   /**
@@ -222,32 +265,36 @@ public final class ClientEngine {
    * negative number if it no longer meets the staleness floor.
    */
   public long recheckStaleness(Answer answer) {
-    return components.rule.recheckStaleness(
-        answer, components.clock.readNanos(), components.clock.readWallMillis());
+    return rule.computeAgeNanos(answer, clock.readNanos(), clock.readWallMillis());
+  }
+
+  private void submitProbe(
+      SessionState session,
+      @Nullable LogPosition tokenFloor,
+      ResultCallback<LogPosition> callback) {
+    readScheduler.queue.submit(
+        List.of(
+            new ProbeOperation(readScheduler, session, clock.readNanos(), tokenFloor, callback)));
   }
 
   private void updateView(ClusterView view) {
-    if (!view.uncachedPrefixes().equals(components.router.getView().uncachedPrefixes())) {
-      components.nearCache.clear();
+    if (!view.uncachedPrefixes().equals(router.getView().uncachedPrefixes())) {
+      nearCache.clear();
     }
     nearCacheFeed.updateView(view);
-    components.prober.updateView(view);
-    components.router.updateView(view);
+    prober.updateView(view);
+    router.updateView(view);
   }
 
   private void closeOnEventLoop() {
-    components.nearCacheTasks.runAllTasks();
-    components.commitTasks.runAllTasks();
-    for (DeadlineQueue.Entry entry : components.deadlines.listEntries()) {
-      if (entry instanceof Operation operation) {
-        operation.fail(new UnavailableException(SubmissionQueue.CLOSED_MESSAGE));
-      }
-    }
-    components.readScheduler.failBacklog();
-    components.commitScheduler.failBacklog();
+    nearCacheTasks.runAllTasks();
+    commitTasks.runAllTasks();
+
+    readScheduler.failOperations();
+    commitScheduler.failOperations();
     viewWatcher.close();
     nearCacheFeed.close();
-    components.prober.close();
-    components.router.close();
+    prober.close();
+    router.close();
   }
 }

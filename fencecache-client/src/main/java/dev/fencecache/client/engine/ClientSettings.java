@@ -1,5 +1,6 @@
 package dev.fencecache.client.engine;
 
+import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.near.NearCacheSettings;
 import dev.fencecache.core.data.Limits;
 import java.time.Duration;
@@ -23,7 +24,6 @@ public record ClientSettings(
     int maxPendingCommitBytes,
     int maxSessionKeyCount,
     NearCacheSettings nearCache) {
-  public static final Duration MAX_TIMEOUT = Duration.ofHours(1);
 
   public static final ClientSettings DEFAULTS =
       new ClientSettings(
@@ -46,9 +46,12 @@ public record ClientSettings(
 
   /** Throws {@link IllegalArgumentException} unless {@code timeout} is usable for a call. */
   public static void checkTimeout(Duration timeout) {
-    if (timeout.isNegative() || timeout.isZero() || timeout.compareTo(MAX_TIMEOUT) > 0) {
+    if (timeout.isNegative()
+        || timeout.isZero()
+        || timeout.compareTo(ReadRequirement.MAX_TIMEOUT) > 0) {
       throw new IllegalArgumentException(
-          "timeout=%s must be positive and at most %s".formatted(timeout, MAX_TIMEOUT));
+          "timeout=%s must be positive and at most %s"
+              .formatted(timeout, ReadRequirement.MAX_TIMEOUT));
     }
   }
 

@@ -22,6 +22,9 @@ public record ClusterView(
 
   public static final Key ROW_KEY = Key.of(RESERVED_PREFIX + "members");
 
+  /** The view of a client that has not reached a seed. */
+  public static final ClusterView EMPTY = new ClusterView(-1, List.of(), 1, List.of());
+
   public ClusterView {
     members = List.copyOf(members);
     uncachedPrefixes = List.copyOf(uncachedPrefixes);

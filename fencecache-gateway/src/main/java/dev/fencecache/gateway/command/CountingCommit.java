@@ -3,6 +3,7 @@ package dev.fencecache.gateway.command;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.engine.read.ReadCallback;
@@ -165,7 +166,8 @@ final class CountingCommit {
     }
 
     @Override
-    public void onAnswer(Answer answer, long ageNanos) {
+    public void onAnswer(FreshAnswer fresh) {
+      Answer answer = fresh.getAnswer();
       queue.getReadWindow().completeRead(chargedBytes, KeyRead.countValueBytes(answer));
       versions.put(key, answer.version());
       completeRead();

@@ -2,6 +2,7 @@ package dev.fencecache.gateway.command;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
@@ -43,11 +44,12 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
   }
 
   @Override
-  public void onAnswer(Answer newAnswer, long newAgeNanos) {
+  public void onAnswer(FreshAnswer fresh) {
+    Answer newAnswer = fresh.getAnswer();
     command.getQueue().getReadWindow().completeRead(chargedBytes, countValueBytes(newAnswer));
     if (command.tryReserve(countValueBytes(newAnswer))) {
       answer = newAnswer;
-      ageNanos = newAgeNanos;
+      ageNanos = fresh.getAgeNanos();
     }
     command.completeStep();
   }

@@ -2,6 +2,7 @@ package dev.fencecache.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.engine.operation.ResultCallback;
@@ -10,7 +11,6 @@ import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
-import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
@@ -73,12 +73,12 @@ public final class CheckedSession {
         outcomes -> {
           for (int index = 0; index < keys.size(); index++) {
             ReadOutcome outcome = outcomes.get(index);
-            if (outcome.answer() != null) {
+            if (outcome.freshAnswer() != null) {
               client.countCheckedRead();
               checker.checkRead(
                   obligations.get(index),
-                  outcome.answer(),
-                  outcome.ageNanos(),
+                  outcome.freshAnswer().getAnswer(),
+                  outcome.freshAnswer().getAgeNanos(),
                   network.getNowNanos());
             } else {
               recordError(requireNonNull(outcome.error()));
@@ -130,13 +130,13 @@ public final class CheckedSession {
   private static ReadCallback adaptReceiver(Consumer<List<ReadOutcome>> receiver) {
     return new ReadCallback() {
       @Override
-      public void onAnswer(Answer answer, long ageNanos) {
-        receiver.accept(List.of(new ReadOutcome(answer, ageNanos, null)));
+      public void onAnswer(FreshAnswer answer) {
+        receiver.accept(List.of(new ReadOutcome(answer, null)));
       }
 
       @Override
       public void onFailure(FenceCacheException error) {
-        receiver.accept(List.of(new ReadOutcome(null, 0, error)));
+        receiver.accept(List.of(new ReadOutcome(null, error)));
       }
     };
   }

@@ -1,25 +1,31 @@
 package dev.fencecache.client.engine.commit;
 
-import dev.fencecache.client.engine.EngineComponents;
 import dev.fencecache.client.engine.freshness.ProbeWindow;
 import dev.fencecache.client.engine.freshness.SessionState;
+import dev.fencecache.client.engine.loop.BackgroundQueue;
+import dev.fencecache.client.engine.near.NearCache;
+import dev.fencecache.client.engine.operation.ClientCounters;
 import dev.fencecache.client.engine.operation.Errors;
 import dev.fencecache.client.engine.operation.Operation;
 import dev.fencecache.client.engine.operation.OperationScheduler;
 import dev.fencecache.client.engine.operation.ResultCallback;
+import dev.fencecache.client.engine.routing.CacheUpdater;
 import dev.fencecache.client.engine.routing.Call;
 import dev.fencecache.client.engine.routing.Peer;
+import dev.fencecache.client.engine.routing.Router;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -48,12 +54,15 @@ public final class CommitOperation extends Operation {
   /** The cost of a resend or a reply, in the unit of {@link BackgroundQueue}. */
   private static final int COST_PER_WRITE = 8;
 
+  private final NodeContext context;
+  private final Router router;
+  private final CacheUpdater cacheUpdater;
+  private final NearCache nearCache;
+  private final BackgroundQueue backgroundQueue;
+  private final ClientCounters counters;
   private final Transaction transaction;
   private final ResultCallback<Receipt> callback;
   private final int byteCount;
-
-  // Linked in advance: doing so at the first failover would stall the event loop.
-  private final Runnable resumeTask = this::resume;
 
   // Attempts that were sent and have not been refused, so that each may still commit.
   private int unresolvedAttemptCount;
@@ -63,11 +72,23 @@ public final class CommitOperation extends Operation {
   private OriginMessage.@Nullable CommitReply unconfirmedReply;
 
   public CommitOperation(
-      EngineComponents engine,
+      NodeContext context,
+      OperationScheduler scheduler,
+      Router router,
+      CacheUpdater cacheUpdater,
+      NearCache nearCache,
+      BackgroundQueue backgroundQueue,
+      ClientCounters counters,
       SessionState session,
       Transaction transaction,
       ResultCallback<Receipt> callback) {
-    super(engine, session, engine.clock.readNanos(), engine.timeoutNanos);
+    super(scheduler, session, context.getClock().readNanos(), /* timeoutNanos= */ 0);
+    this.context = context;
+    this.router = router;
+    this.cacheUpdater = cacheUpdater;
+    this.nearCache = nearCache;
+    this.backgroundQueue = backgroundQueue;
+    this.counters = counters;
     this.transaction = transaction;
     this.callback = callback;
     int totalBytes = OVERHEAD_BYTES;
@@ -75,11 +96,6 @@ public final class CommitOperation extends Operation {
       totalBytes += write.getByteCount();
     }
     this.byteCount = totalBytes;
-  }
-
-  @Override
-  protected OperationScheduler getScheduler() {
-    return engine.commitScheduler;
   }
 
   @Override
@@ -97,7 +113,7 @@ public final class CommitOperation extends Operation {
 
   @Override
   protected void retry() {
-    runInBackground(resumeTask);
+    runInBackground(this::resume);
   }
 
   @Override
@@ -110,14 +126,14 @@ public final class CommitOperation extends Operation {
       }
       return;
     }
-    long nowNanos = engine.clock.readNanos();
+    long nowNanos = clock.readNanos();
     if (unresolvedAttemptCount == 0) {
       firstUnresolvedAtNanos = nowNanos;
     } else if (nowNanos - firstUnresolvedAtNanos > MAX_RESEND_AGE_NANOS) {
       fail(createAbortError("the database may forget the request id before another attempt"));
       return;
     }
-    Peer primary = engine.router.findPrimary();
+    Peer primary = router.findPrimary();
     if (primary == null) {
       resumeAfter(drawFailoverDelayNanos(), "the primary is unreachable");
     } else {
@@ -133,7 +149,7 @@ public final class CommitOperation extends Operation {
 
   @Override
   protected void deliverFailure(FenceCacheException error) {
-    engine.counters.failedCommits.increment();
+    counters.failedCommits.increment();
     if (unresolvedAttemptCount == 0) {
       callback.onFailure(error);
       return;
@@ -145,11 +161,11 @@ public final class CommitOperation extends Operation {
   }
 
   private void runInBackground(Runnable action) {
-    engine.commitTasks.addTask(COST_PER_WRITE * transaction.writes().size(), action);
+    backgroundQueue.addTask(COST_PER_WRITE * transaction.writes().size(), action);
   }
 
   private long computeRetryDelayNanos() {
-    long elapsedNanos = engine.clock.readNanos() - startedAtNanos;
+    long elapsedNanos = clock.readNanos() - startedAtNanos;
     return Math.max(MIN_RETRY_DELAY_NANOS, Math.min(MAX_RETRY_DELAY_NANOS, elapsedNanos / 2));
   }
 
@@ -158,24 +174,23 @@ public final class CommitOperation extends Operation {
    * invalidations would otherwise delay reads in the whole cluster.
    */
   private long drawFailoverDelayNanos() {
-    int excessCount = engine.commitScheduler.getUnfinishedCount() - MAX_UNSPREAD_COMMIT_COUNT;
+    int excessCount = scheduler.getUnfinishedCount() - MAX_UNSPREAD_COMMIT_COUNT;
     long spreadNanos =
         Math.min(MAX_FAILOVER_SPREAD_NANOS, FAILOVER_SPREAD_PER_COMMIT_NANOS * excessCount);
-    long maxDelayNanos = Math.min(spreadNanos, (getDeadlineNanos() - engine.clock.readNanos()) / 2);
-    return MIN_FAILOVER_DELAY_NANOS
-        + engine.context.getRandom().nextLong(Math.max(1, maxDelayNanos));
+    long maxDelayNanos = Math.min(spreadNanos, (getDeadlineNanos() - clock.readNanos()) / 2);
+    return MIN_FAILOVER_DELAY_NANOS + context.getRandom().nextLong(Math.max(1, maxDelayNanos));
   }
 
   private void handleReply(OriginMessage.CommitReply reply) {
     // Also after the timeout: the write is committed, and its invalidation is still useful.
-    engine.cacheUpdater.sendInvalidations(transaction, reply);
-    ProbeWindow window = engine.prober.getWindow();
+    cacheUpdater.sendInvalidations(transaction, reply);
+    ProbeWindow window = prober.getWindow();
     if (reply.receipt().historyId() == window.historyId) {
       acknowledgeCommit(reply, window);
     } else {
       // Acknowledging now would let the next read be served from a history without this write.
       unconfirmedReply = reply;
-      engine.prober.reportHistoryMismatch();
+      prober.reportHistoryMismatch();
       awaitProbe();
     }
   }
@@ -184,12 +199,13 @@ public final class CommitOperation extends Operation {
     if (!isFinished() && detectHistoryChange(window)) {
       failWithHistoryChange(window);
     } else if (tryFinish()) {
+      var position = new LogPosition(window.historyId, reply.receipt().position());
       for (int index = 0; index < transaction.writes().size(); index++) {
         Write write = transaction.writes().get(index);
-        engine.nearCache.applyWrite(write, index, reply.receipt());
-        session.recordWrite(write.key(), reply.receipt().position(), window);
+        nearCache.applyWrite(write, index, reply.receipt());
+        session.raiseKeyFloor(write.key().getHash(), position, window);
       }
-      engine.counters.commits.increment();
+      counters.commits.increment();
       callback.onResult(reply.receipt());
     }
   }
@@ -210,8 +226,8 @@ public final class CommitOperation extends Operation {
       fail(exception);
       return;
     }
-    engine.router.reportPrimaryError(error);
-    engine.counters.commitRetries.increment();
+    router.reportPrimaryError(error);
+    counters.commitRetries.increment();
     resumeAfter(
         Math.max(retryDelayNanos, TimeUnit.MILLISECONDS.toNanos(error.retryAfterMillis())),
         error.detail());
@@ -230,7 +246,7 @@ public final class CommitOperation extends Operation {
     @Override
     protected void onReply(Message reply) {
       if (reply instanceof OriginMessage.CommitReply commitReply) {
-        engine.commitScheduler.recordRoundTrip(engine.clock.readNanos() - sentAtNanos);
+
         runInBackground(() -> handleReply(commitReply));
       } else {
         rejectReply(reply);
@@ -249,7 +265,7 @@ public final class CommitOperation extends Operation {
 
     @Override
     protected boolean onSlow() {
-      engine.router.reportSlowPrimary();
+      router.reportSlowPrimary();
       return isFinished();
     }
   }

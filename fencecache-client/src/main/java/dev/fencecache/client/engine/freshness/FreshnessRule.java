@@ -14,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  * <p>Thread-safe.
  */
 public final class FreshnessRule {
-  /** The result of a check that the answer failed. */
-  public static final long REJECTED = -1;
 
   private final Clock clock;
   private final Prober prober;
@@ -26,13 +24,13 @@ public final class FreshnessRule {
   }
 
   /**
-   * Returns the answer's proven age in nanoseconds and raises the session's floor, or returns
-   * {@link #REJECTED}.
+   * Returns {@code answer} with its proven age and raises the session's floor, or returns null if
+   * the answer fails the check.
    *
    * @param ownProbe the result of a probe sent after the call began, if there is one
    * @param earlierFloor at or after a session floor that the key had after the call began
    */
-  public long accept(
+  public @Nullable FreshAnswer accept(
       SessionState session,
       Key key,
       Answer answer,
@@ -51,7 +49,7 @@ public final class FreshnessRule {
   }
 
   /** The same check, at a time that the caller has just read, within the call being answered. */
-  public long accept(
+  public @Nullable FreshAnswer accept(
       SessionState session,
       Key key,
       Answer answer,
@@ -73,17 +71,24 @@ public final class FreshnessRule {
             && (minimum == null || isProvenThrough(answer, minimum))
             && session.tryAccept(
                 key, answer, window, earlierFloor != null && isProvenThrough(answer, earlierFloor))
-        ? addClockError(ageNanos)
-        : REJECTED;
+        ? new FreshAnswer(answer, addClockError(ageNanos))
+        : null;
   }
 
   /**
-   * Returns the present proven age of an answer that was accepted earlier, or {@link #REJECTED} if
-   * it no longer meets the staleness floor.
+   * Returns {@code accepted} with its present age, or null if it no longer meets the staleness
+   * floor.
    */
-  public long recheckStaleness(Answer answer, long nowNanos, long nowWallMillis) {
+  public @Nullable FreshAnswer recheckStaleness(
+      FreshAnswer accepted, long nowNanos, long nowWallMillis) {
+    long ageNanos = computeAgeNanos(accepted.getAnswer(), nowNanos, nowWallMillis);
+    return ageNanos < 0 ? null : new FreshAnswer(accepted.getAnswer(), ageNanos);
+  }
+
+  /** Returns the proven age of {@code answer}, or -1 if it does not meet the staleness floor. */
+  public long computeAgeNanos(Answer answer, long nowNanos, long nowWallMillis) {
     long ageNanos = computeSampleAgeNanos(prober.getWindow(), answer, nowNanos, nowWallMillis);
-    return ageNanos < ProbeWindow.MAX_SAMPLE_AGE_NANOS ? addClockError(ageNanos) : REJECTED;
+    return ageNanos < ProbeWindow.MAX_SAMPLE_AGE_NANOS ? addClockError(ageNanos) : -1;
   }
 
   private static long computeSampleAgeNanos(

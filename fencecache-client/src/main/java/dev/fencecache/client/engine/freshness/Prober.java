@@ -1,7 +1,5 @@
 package dev.fencecache.client.engine.freshness;
 
-import dev.fencecache.client.engine.ClientSettings;
-import dev.fencecache.client.engine.routing.Router;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.LogPosition;
@@ -54,10 +52,10 @@ public final class Prober {
   private boolean probeRequested;
   private boolean closed;
 
-  public Prober(NodeContext context, ClientSettings settings) {
+  public Prober(NodeContext context, Duration interval) {
     this.context = context;
-    this.intervalNanos = settings.probeInterval().toNanos();
-    this.source = new FailoverProber(context, Router.EMPTY_VIEW, SOURCE_ROLES);
+    this.intervalNanos = interval.toNanos();
+    this.source = new FailoverProber(context, ClusterView.EMPTY, SOURCE_ROLES);
     this.historyTracker = new HistoryTracker(context, this::probeUnlessClosed, this::adoptHistory);
   }
 

@@ -16,7 +16,8 @@ public final class SessionState {
   private final int maxKeyCount;
 
   private long historyId;
-  private KeyFloors floors;
+  // Volatile, so that an optimistic reader never sees a partly constructed object.
+  private volatile KeyFloors floors;
 
   // While this is set, the session accepts no answer.
   private @Nullable LogPosition unverifiedFloor;
@@ -84,11 +85,27 @@ public final class SessionState {
     }
   }
 
-  /** Records the session's own write at {@code position}, in the session's history. */
-  public void recordWrite(Key key, long position, ProbeWindow window) {
+  /**
+   * Raises the floor of the keys with {@code keyHash}, unless {@code floor} is of another history.
+   */
+  public void raiseKeyFloor(long keyHash, LogPosition floor, ProbeWindow window) {
     long stamp = lock.writeLock();
     try {
-      floors.raiseFloor(key.getHash(), position, window.getOldestPosition());
+      if (floor.historyId() == historyId) {
+        floors.raiseFloor(keyHash, floor.position(), window.getOldestPosition());
+      }
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  /** Raises the floor of every key, unless {@code floor} is of another history. */
+  public void raiseBaseFloor(LogPosition floor) {
+    long stamp = lock.writeLock();
+    try {
+      if (floor.historyId() == historyId) {
+        floors.raiseBaseFloor(floor.position());
+      }
     } finally {
       lock.unlockWrite(stamp);
     }
@@ -129,6 +146,13 @@ public final class SessionState {
       lock.unlockWrite(stamp);
     }
     return hadHistory;
+  }
+
+  /** Moves a session that was opened before the first probe to the history of {@code window}. */
+  public void enterFirstHistory(ProbeWindow window) {
+    if (historyId == LogPosition.NO_HISTORY) {
+      takeHistoryChange(window);
+    }
   }
 
   public boolean isInHistoryOf(ProbeWindow window) {

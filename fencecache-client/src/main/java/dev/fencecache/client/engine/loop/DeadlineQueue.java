@@ -1,5 +1,6 @@
 package dev.fencecache.client.engine.loop;
 
+import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ public final class DeadlineQueue {
     protected abstract void onDeadline();
   }
 
-  public final BatchClock clock;
+  public final Clock clock;
 
   private final NodeContext context;
   private final List<Entry> heap = new ArrayList<>();
@@ -38,7 +39,7 @@ public final class DeadlineQueue {
 
   public DeadlineQueue(NodeContext context) {
     this.context = context;
-    this.clock = new BatchClock(context.getClock());
+    this.clock = context.getClock();
   }
 
   /** Sets or replaces the deadline of {@code entry}. */

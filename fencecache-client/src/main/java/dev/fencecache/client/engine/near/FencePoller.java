@@ -1,7 +1,8 @@
 package dev.fencecache.client.engine.near;
 
-import dev.fencecache.client.engine.EngineComponents;
 import dev.fencecache.client.engine.freshness.ProbeWindow;
+import dev.fencecache.client.engine.freshness.Prober;
+import dev.fencecache.client.engine.loop.BackgroundQueue;
 import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.client.engine.routing.Call;
 import dev.fencecache.client.engine.routing.Peer;
@@ -12,6 +13,8 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.runtime.Clock;
+import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -43,16 +46,33 @@ final class FencePoller extends DeadlineQueue.Entry {
 
   private static final int SLOTS_PER_TASK = 256;
 
-  private final EngineComponents engine;
+  private final DeadlineQueue deadlines;
+  private final Prober prober;
+  private final Router router;
+  private final NearCache nearCache;
+  private final BackgroundQueue backgroundQueue;
+  private final Clock clock;
   private final Counter pollCounter;
   private boolean enabled;
   private boolean polling;
   private long polledAtNanos;
 
-  FencePoller(EngineComponents engine) {
-    this.engine = engine;
-    this.polledAtNanos = engine.clock.readNanos();
-    this.pollCounter = engine.context.getMetrics().getCounter("near_cache_polls_total");
+  FencePoller(
+      NodeContext context,
+      DeadlineQueue deadlines,
+      Prober prober,
+      Router router,
+      NearCache nearCache,
+      BackgroundQueue backgroundQueue) {
+
+    this.deadlines = deadlines;
+    this.prober = prober;
+    this.router = router;
+    this.nearCache = nearCache;
+    this.backgroundQueue = backgroundQueue;
+    this.clock = context.getClock();
+    this.polledAtNanos = clock.readNanos();
+    this.pollCounter = context.getMetrics().getCounter("near_cache_polls_total");
   }
 
   boolean isPolling() {
@@ -61,7 +81,7 @@ final class FencePoller extends DeadlineQueue.Entry {
 
   /** Allows polls if they cost less than {@code recordCount} records per {@code periodNanos}. */
   void setBudget(long recordCount, long periodNanos) {
-    long nodeCount = engine.router.getView().getMembers(Role.CACHE).size();
+    long nodeCount = router.getView().getMembers(Role.CACHE).size();
     enabled = recordCount > REQUEST_COST * nodeCount * periodNanos / INTERVAL_NANOS;
   }
 
@@ -74,16 +94,16 @@ final class FencePoller extends DeadlineQueue.Entry {
 
   @Override
   protected void onDeadline() {
-    NearStream stream = engine.nearCache.getStream();
-    ProbeWindow window = engine.prober.getWindow();
+    NearStream stream = nearCache.getStream();
+    ProbeWindow window = prober.getWindow();
     polling = false;
-    if (!enabled || stream == null || engine.nearCache.getHistoryId() != window.historyId) {
+    if (!enabled || stream == null || nearCache.getHistoryId() != window.historyId) {
       return;
     }
-    long nowNanos = engine.clock.readNanos();
+    long nowNanos = clock.readNanos();
     if (window.estimateLagNanos(stream.getCommonPosition(), nowNanos) > MIN_LAG_NANOS) {
       polling = true;
-      engine.deadlines.schedule(this, nowNanos + INTERVAL_NANOS);
+      deadlines.schedule(this, nowNanos + INTERVAL_NANOS);
     }
     if (polling || nowNanos - polledAtNanos > IDLE_INTERVAL_NANOS) {
       polledAtNanos = nowNanos;
@@ -97,20 +117,20 @@ final class FencePoller extends DeadlineQueue.Entry {
         node -> {
           var call = new PollCall(node, stream, window);
           // This task follows all those that add slots.
-          engine.nearCacheTasks.addTask(REQUEST_COST, call::sendRequest);
+          backgroundQueue.addTask(REQUEST_COST, call::sendRequest);
           return call;
         };
     for (int slot = 0; slot < Key.SLOT_COUNT; slot += SLOTS_PER_TASK) {
       int firstSlot = slot;
-      engine.nearCacheTasks.addTask(REQUEST_COST, () -> assignSlots(firstSlot, calls, callFactory));
+      backgroundQueue.addTask(REQUEST_COST, () -> assignSlots(firstSlot, calls, callFactory));
     }
   }
 
   private void assignSlots(
       int firstSlot, Map<Peer, PollCall> calls, Function<Peer, PollCall> callFactory) {
     for (int slot = firstSlot; slot < firstSlot + SLOTS_PER_TASK; slot++) {
-      Peer[] nodes = engine.router.getPreferenceList(slot);
-      int rank = engine.router.selectRank(nodes, 0);
+      Peer[] nodes = router.getPreferenceList(slot);
+      int rank = router.selectRank(nodes, 0);
       if (rank != Router.NO_RANK) {
         calls.computeIfAbsent(nodes[rank], callFactory).addSlot(slot);
       }
@@ -149,8 +169,7 @@ final class FencePoller extends DeadlineQueue.Entry {
       for (int index = 0; index < slotCount; index++) {
         positions[index] = stream.getPosition(slots[index]);
       }
-      long minPosition =
-          window.findFloor(MAX_NODE_LAG_NANOS, sentAtNanos, engine.clock.readWallMillis());
+      long minPosition = window.findFloor(MAX_NODE_LAG_NANOS, sentAtNanos, clock.readWallMillis());
       return new CacheMessage.RecentFencesRequest(
           callId, window.historyId, minPosition, slots, positions);
     }
@@ -160,7 +179,7 @@ final class FencePoller extends DeadlineQueue.Entry {
       if (reply instanceof CacheMessage.RecentFences fences
           && fences.positions().length == slotCount) {
         pollCounter.increment();
-        engine.nearCache.addFences(stream, slots, fences, sentAtNanos);
+        nearCache.addFences(stream, slots, fences, sentAtNanos);
       } else {
         rejectReply(reply);
       }

@@ -1,8 +1,9 @@
 package dev.fencecache.client.engine.near;
 
-import dev.fencecache.client.engine.EngineComponents;
 import dev.fencecache.client.engine.freshness.Prober;
 import dev.fencecache.client.engine.loop.BackgroundQueue;
+import dev.fencecache.client.engine.loop.DeadlineQueue;
+import dev.fencecache.client.engine.routing.Router;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
@@ -55,13 +56,19 @@ public final class NearCache {
   private @Nullable NearStream stream;
   private long historyId = LogPosition.NO_HISTORY;
 
-  public NearCache(EngineComponents engine, NearCacheSettings settings) {
+  public NearCache(
+      NodeContext context,
+      DeadlineQueue deadlines,
+      Prober prober,
+      Router router,
+      BackgroundQueue backgroundQueue,
+      NearCacheSettings settings) {
     long maxBytes = settings.maxBytes();
-    NodeContext context = engine.context;
-    this.clock = engine.clock;
-    this.prober = engine.prober;
-    this.backgroundQueue = engine.nearCacheTasks;
-    this.refresher = new NearCacheRefresher(engine, settings);
+
+    this.clock = context.getClock();
+    this.prober = prober;
+    this.backgroundQueue = backgroundQueue;
+    this.refresher = new NearCacheRefresher(context, deadlines, prober, router, this, settings);
     fences =
         new NearFences(
             Integer.highestOneBit(

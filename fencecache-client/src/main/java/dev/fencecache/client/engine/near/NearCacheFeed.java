@@ -1,8 +1,11 @@
 package dev.fencecache.client.engine.near;
 
-import dev.fencecache.client.engine.EngineComponents;
 import dev.fencecache.client.engine.freshness.ProbeWindow;
+import dev.fencecache.client.engine.freshness.Prober;
+import dev.fencecache.client.engine.loop.BackgroundQueue;
+import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.client.engine.operation.ClientCounters;
+import dev.fencecache.client.engine.routing.Router;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Key;
@@ -11,6 +14,8 @@ import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.link.StreamListener;
 import dev.fencecache.core.link.StreamSubscriber;
+import dev.fencecache.core.runtime.Clock;
+import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
 import java.time.Duration;
 import java.util.OptionalLong;
@@ -35,7 +40,12 @@ public final class NearCacheFeed {
   private static final long MAX_BACKLOG_NANOS = Duration.ofSeconds(2).toNanos();
   private static final int MAX_BACKLOG_RECORD_COUNT = 4096;
 
-  private final EngineComponents engine;
+  private final NodeContext context;
+  private final Prober prober;
+  private final Router router;
+  private final NearCache nearCache;
+  private final ClientCounters counters;
+  private final Clock clock;
   private final NearCacheSettings settings;
   private final FencePoller poller;
   private @Nullable Timer timer;
@@ -51,15 +61,28 @@ public final class NearCacheFeed {
   // The subscriber has no slots, and only shows when the relays have caught up.
   private boolean skippingBacklog;
 
-  public NearCacheFeed(EngineComponents engine, NearCacheSettings settings) {
-    this.engine = engine;
+  public NearCacheFeed(
+      NodeContext context,
+      Prober prober,
+      Router router,
+      NearCache nearCache,
+      ClientCounters counters,
+      DeadlineQueue deadlines,
+      BackgroundQueue backgroundQueue,
+      NearCacheSettings settings) {
+    this.context = context;
+    this.prober = prober;
+    this.router = router;
+    this.nearCache = nearCache;
+    this.counters = counters;
+    this.clock = context.getClock();
     this.settings = settings;
-    this.poller = new FencePoller(engine);
+    this.poller = new FencePoller(context, deadlines, prober, router, nearCache, backgroundQueue);
   }
 
   public void start() {
     if (settings.maxBytes() > 0) {
-      timer = engine.context.scheduleRepeating(CHECK_INTERVAL_NANOS, this::checkSubscription);
+      timer = context.scheduleRepeating(CHECK_INTERVAL_NANOS, this::checkSubscription);
     }
   }
 
@@ -78,7 +101,7 @@ public final class NearCacheFeed {
 
   /** Counts failed reads too, or an overloaded client would unsubscribe and double its load. */
   private long countReads() {
-    ClientCounters counters = engine.counters;
+
     return counters.nearCacheHits.getCount()
         + counters.cacheHits.getCount()
         + counters.databaseReads.getCount()
@@ -91,7 +114,7 @@ public final class NearCacheFeed {
     long earnedCredit = (readCount - previousReadCount) * settings.maxRecordsPerRead() - FIXED_COST;
     previousReadCount = readCount;
     poller.setBudget(earnedCredit, CHECK_INTERVAL_NANOS);
-    ProbeWindow window = engine.prober.getWindow();
+    ProbeWindow window = prober.getWindow();
     if (subscriber == null || skippingBacklog) {
       // The limit keeps a past bulk transaction from preventing all later subscriptions.
       earnedCredit -=
@@ -109,7 +132,7 @@ public final class NearCacheFeed {
 
   private void checkSubscription() {
     updateCredit();
-    ProbeWindow window = engine.prober.getWindow();
+    ProbeWindow window = prober.getWindow();
     if (recordCredit <= 0 || window.historyId != subscribedHistoryId) {
       unsubscribe();
     }
@@ -124,7 +147,7 @@ public final class NearCacheFeed {
   }
 
   private void checkBacklog(ProbeWindow window, long position) {
-    long lagNanos = window.estimateLagNanos(position, engine.clock.readNanos());
+    long lagNanos = window.estimateLagNanos(position, clock.readNanos());
     double recordCount =
         (double) (window.getNewestPosition() - position) * estimateRecordsPerPosition();
     if (skippingBacklog) {
@@ -134,15 +157,15 @@ public final class NearCacheFeed {
     } else if (lagNanos > MAX_BACKLOG_NANOS && recordCount > MAX_BACKLOG_RECORD_COUNT) {
       subscribe(new LogPosition(window.historyId, position), SlotSet.of());
       if (!poller.isPolling()) {
-        engine.nearCache.endStream();
+        nearCache.endStream();
       }
     }
   }
 
   /** Continues the stream where the polls have brought it, or else starts a new one. */
   private void resumeStream(ProbeWindow window) {
-    NearStream stream = engine.nearCache.getStream();
-    long nowNanos = engine.clock.readNanos();
+    NearStream stream = nearCache.getStream();
+    long nowNanos = clock.readNanos();
     OptionalLong position =
         stream == null
             ? OptionalLong.empty()
@@ -153,7 +176,7 @@ public final class NearCacheFeed {
     if (stream == null || position.isEmpty()) {
       startStream(window);
     } else {
-      engine.nearCache.skipRecords(stream, position.getAsLong());
+      nearCache.skipRecords(stream, position.getAsLong());
       subscribe(new LogPosition(subscribedHistoryId, position.getAsLong()), SlotSet.ALL);
     }
   }
@@ -167,8 +190,8 @@ public final class NearCacheFeed {
         new LogPosition(
             window.historyId, Math.max(window.openingPosition, window.getNewestPosition()));
     subscribe(start, SlotSet.ALL);
-    engine.context.getMetrics().getCounter("near_cache_subscriptions_total").increment();
-    engine.nearCache.startStream(start);
+    context.getMetrics().getCounter("near_cache_subscriptions_total").increment();
+    nearCache.startStream(start);
     receivedRecordCount = 0;
     receivedPositionCount = 0;
   }
@@ -181,8 +204,8 @@ public final class NearCacheFeed {
     skippingBacklog = slots.size() == 0;
     subscriber =
         new StreamSubscriber(
-            engine.context,
-            engine.router.getView().getMembers(Role.RELAY),
+            context,
+            router.getView().getMembers(Role.RELAY),
             start,
             slots,
             skippingBacklog ? new ProgressListener() : new RecordListener());
@@ -192,7 +215,7 @@ public final class NearCacheFeed {
     if (subscriber != null) {
       subscriber.close();
       subscriber = null;
-      engine.nearCache.endStream();
+      nearCache.endStream();
     }
   }
 
@@ -206,7 +229,7 @@ public final class NearCacheFeed {
 
     @Override
     public void onHistoryMismatch() {
-      engine.prober.reportHistoryMismatch();
+      prober.reportHistoryMismatch();
     }
 
     @Override
@@ -218,19 +241,19 @@ public final class NearCacheFeed {
   private final class RecordListener extends ProgressListener {
     @Override
     public void onStreamStart(long position) {
-      engine.nearCache.startStream(new LogPosition(subscribedHistoryId, position));
+      nearCache.startStream(new LogPosition(subscribedHistoryId, position));
     }
 
     @Override
     public void onBatch(OutboxBatch batch) {
       poller.checkLag();
-      engine.nearCache.addBatch(batch);
+      nearCache.addBatch(batch);
       receivedRecordCount += batch.records().size();
       receivedPositionCount += batch.completeThrough() - batch.after();
       recordCredit -= batch.records().size();
       if (recordCredit + (countReads() - previousReadCount) * settings.maxRecordsPerRead() < 0) {
         remainingPauseCount =
-            engine.context.getRandom().nextInt(MIN_PAUSE_CHECK_COUNT, 3 * MIN_PAUSE_CHECK_COUNT);
+            context.getRandom().nextInt(MIN_PAUSE_CHECK_COUNT, 3 * MIN_PAUSE_CHECK_COUNT);
         unsubscribe();
       }
     }

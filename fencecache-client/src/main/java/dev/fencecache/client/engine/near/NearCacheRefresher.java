@@ -1,6 +1,6 @@
 package dev.fencecache.client.engine.near;
 
-import dev.fencecache.client.engine.EngineComponents;
+import dev.fencecache.client.engine.freshness.Prober;
 import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.client.engine.routing.Call;
 import dev.fencecache.client.engine.routing.LargeValueLink;
@@ -11,6 +11,8 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.runtime.Clock;
+import dev.fencecache.core.runtime.NodeContext;
 import java.util.ArrayDeque;
 
 /**
@@ -24,16 +26,31 @@ final class NearCacheRefresher extends DeadlineQueue.Entry {
 
   private record Invalidation(NearEntry entry, long position, long dueAtNanos) {}
 
-  private final EngineComponents engine;
+  private final DeadlineQueue deadlines;
+  private final Prober prober;
+  private final Router router;
+  private final NearCache nearCache;
+  private final Clock clock;
   private final Counter refreshCounter;
   // A refresh is due this long before the entry's reuse ends. The wait until then merges the edits
   // of one key, and lets the writer's value reach the node.
   private final long leadNanos;
   private final ArrayDeque<Invalidation> invalidations = new ArrayDeque<>();
 
-  NearCacheRefresher(EngineComponents engine, NearCacheSettings settings) {
-    this.engine = engine;
-    this.refreshCounter = engine.context.getMetrics().getCounter("near_cache_refreshes_total");
+  NearCacheRefresher(
+      NodeContext context,
+      DeadlineQueue deadlines,
+      Prober prober,
+      Router router,
+      NearCache nearCache,
+      NearCacheSettings settings) {
+
+    this.deadlines = deadlines;
+    this.prober = prober;
+    this.router = router;
+    this.nearCache = nearCache;
+    this.clock = context.getClock();
+    this.refreshCounter = context.getMetrics().getCounter("near_cache_refreshes_total");
     this.leadNanos = settings.reuseDuration().toNanos() / 2;
   }
 
@@ -41,7 +58,7 @@ final class NearCacheRefresher extends DeadlineQueue.Entry {
   void scheduleRefresh(NearEntry entry, long position, long reuseEndNanos) {
     long dueAtNanos = reuseEndNanos - leadNanos;
     if (invalidations.isEmpty()) {
-      engine.deadlines.schedule(this, dueAtNanos);
+      deadlines.schedule(this, dueAtNanos);
     }
     if (invalidations.size() < MAX_QUEUED_COUNT) {
       invalidations.add(new Invalidation(entry, position, dueAtNanos));
@@ -50,13 +67,13 @@ final class NearCacheRefresher extends DeadlineQueue.Entry {
 
   @Override
   protected void onDeadline() {
-    long nowNanos = engine.clock.readNanos();
+    long nowNanos = clock.readNanos();
     while (!invalidations.isEmpty() && invalidations.element().dueAtNanos() - nowNanos <= 0) {
       Invalidation due = invalidations.remove();
       requestRefresh(due.entry(), due.position());
     }
     if (!invalidations.isEmpty()) {
-      engine.deadlines.schedule(this, nowNanos + leadNanos / CHECKS_PER_LEAD_TIME);
+      deadlines.schedule(this, nowNanos + leadNanos / CHECKS_PER_LEAD_TIME);
     }
   }
 
@@ -66,8 +83,8 @@ final class NearCacheRefresher extends DeadlineQueue.Entry {
       return;
     }
     Key key = entry.createKey();
-    Peer[] nodes = engine.router.getPreferenceList(key);
-    int rank = engine.router.findResponsiveCopy(nodes, 0);
+    Peer[] nodes = router.getPreferenceList(key);
+    int rank = router.findResponsiveCopy(nodes, 0);
     if (rank != Router.NO_RANK) {
       nodes[rank].piggybackCall(new RefreshCall(nodes[rank], key, position));
     }
@@ -88,7 +105,7 @@ final class NearCacheRefresher extends DeadlineQueue.Entry {
       return new CacheMessage.Get(
           callId,
           key,
-          engine.prober.getWindow().historyId,
+          prober.getWindow().historyId,
           floor,
           LargeValueLink.MAX_SMALL_VALUE_BYTES,
           /* hitOnly= */ true);
@@ -98,7 +115,7 @@ final class NearCacheRefresher extends DeadlineQueue.Entry {
     protected void onReply(Message reply) {
       if (reply instanceof CacheMessage.Hit hit) {
         refreshCounter.increment();
-        engine.nearCache.refreshEntry(key, hit.answer());
+        nearCache.refreshEntry(key, hit.answer());
       }
     }
 

@@ -15,6 +15,7 @@ public final class ClientCounters {
   public final Counter earlyRevalidations;
   public final Counter nearCacheFallbacks;
   public final Counter rejectedAnswers;
+  public final Counter expiredBatchAnswers;
   public final Counter backoffRefusals;
   public final Counter commits;
   public final Counter failedCommits;
@@ -31,6 +32,7 @@ public final class ClientCounters {
     earlyRevalidations = metrics.getCounter("early_revalidations_total");
     nearCacheFallbacks = metrics.getCounter("near_cache_fallbacks_total");
     rejectedAnswers = metrics.getCounter("rejected_answers_total");
+    expiredBatchAnswers = metrics.getCounter("expired_batch_answers_total");
     backoffRefusals = metrics.getCounter("backoff_refusals_total");
     commits = metrics.getCounter("commits_total", "outcome", "committed");
     failedCommits = metrics.getCounter("commits_total", "outcome", "error");

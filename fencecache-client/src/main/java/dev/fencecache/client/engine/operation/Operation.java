@@ -1,6 +1,5 @@
 package dev.fencecache.client.engine.operation;
 
-import dev.fencecache.client.engine.EngineComponents;
 import dev.fencecache.client.engine.freshness.ProbeWindow;
 import dev.fencecache.client.engine.freshness.Prober;
 import dev.fencecache.client.engine.freshness.SessionState;
@@ -8,7 +7,9 @@ import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.InvalidTokenException;
+import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.runtime.Clock;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -21,15 +22,14 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
   /** An inexact position can be handed out two probes before the primary reaches it. */
   private static final int MAX_TOKEN_PROBE_COUNT = 3;
 
-  public final EngineComponents engine;
-  public final SessionState session;
-  public final long startedAtNanos;
-
-  /** Links operations that are submitted together. */
-  public @Nullable Operation next;
+  protected final OperationScheduler scheduler;
+  protected final Prober prober;
+  protected final Clock clock;
+  protected final SessionState session;
+  protected final long startedAtNanos;
 
   /** The result of the latest probe that was sent after this operation began. */
-  public @Nullable LogPosition ownProbe;
+  protected @Nullable LogPosition ownProbe;
 
   private final long timeoutNanos;
   private String waitReason = "no reply arrived";
@@ -37,15 +37,16 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
   private int probeCount;
   private boolean finished;
 
-  public Operation(
-      EngineComponents engine, SessionState session, long startedAtNanos, long timeoutNanos) {
-    this.engine = engine;
+  /** A {@code timeoutNanos} of 0 selects the timeout of {@code scheduler}. */
+  protected Operation(
+      OperationScheduler scheduler, SessionState session, long startedAtNanos, long timeoutNanos) {
+    this.scheduler = scheduler;
+    this.prober = scheduler.prober;
+    this.clock = scheduler.deadlines.clock;
     this.session = session;
     this.startedAtNanos = startedAtNanos;
-    this.timeoutNanos = timeoutNanos;
+    this.timeoutNanos = timeoutNanos == 0 ? scheduler.timeoutNanos : timeoutNanos;
   }
-
-  protected abstract OperationScheduler getScheduler();
 
   /** Returns the operation's share of its queue's limit. */
   protected int getWeight() {
@@ -76,9 +77,13 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
   /** Passes {@code error} to the caller. */
   protected abstract void deliverFailure(FenceCacheException error);
 
-  public final void start() {
-    engine.deadlines.schedule(this, getDeadlineNanos());
-    resume();
+  final void start() {
+    scheduler.deadlines.schedule(this, getDeadlineNanos());
+    if (clock.readNanos() - getDeadlineNanos() < 0) {
+      resume();
+    } else {
+      waitReason = "the client's event loop was blocked, or its process was paused";
+    }
   }
 
   /** Makes the next attempt, once the session may be used. */
@@ -86,7 +91,19 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
     if (finished) {
       return;
     }
-    ProbeWindow window = engine.prober.getWindow();
+    try {
+      checkSessionAndSend(prober.getWindow());
+    } catch (RuntimeException | Error e) {
+      if (finished) {
+        throw e;
+      }
+      var error = new UnavailableException("the client could not send the request: " + e);
+      error.initCause(e);
+      fail(error);
+    }
+  }
+
+  private void checkSessionAndSend(ProbeWindow window) {
     if (window.historyId == LogPosition.NO_HISTORY) {
       awaitProbe();
     } else if (verifyToken(window)) {
@@ -101,8 +118,8 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
   public final void resumeAfter(long delayNanos, String reason) {
     if (!finished && delayedFailure == null) {
       waitReason = reason;
-      long nowNanos = engine.clock.readNanos();
-      engine.deadlines.schedule(
+      long nowNanos = clock.readNanos();
+      scheduler.deadlines.schedule(
           this, nowNanos + Math.min(delayNanos, getDeadlineNanos() - nowNanos));
     }
   }
@@ -111,7 +128,7 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
   public final void awaitProbe() {
     if (!finished) {
       waitReason = "no probe of the primary succeeded";
-      engine.prober.addWaiter(this);
+      prober.addWaiter(this);
     }
   }
 
@@ -125,9 +142,9 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
       return false;
     }
     finished = true;
-    engine.deadlines.cancel(this);
-    engine.prober.removeWaiter(this);
-    getScheduler().recordFinish(this);
+    scheduler.deadlines.cancel(this);
+    prober.removeWaiter(this);
+    scheduler.recordFinish(this);
     return true;
   }
 
@@ -163,8 +180,8 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
   protected final void onDeadline() {
     if (delayedFailure != null) {
       fail(delayedFailure);
-    } else if (engine.clock.readNanos() - getDeadlineNanos() < 0) {
-      engine.deadlines.schedule(this, getDeadlineNanos());
+    } else if (clock.readNanos() - getDeadlineNanos() < 0) {
+      scheduler.deadlines.schedule(this, getDeadlineNanos());
       retry();
     } else {
       long timeoutMillis = TimeUnit.NANOSECONDS.toMillis(timeoutNanos);
@@ -173,7 +190,7 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
               "exceeded timeout_ms="
                   + timeoutMillis
                   + ": "
-                  + engine.prober.appendRefusalReason(waitReason)));
+                  + prober.appendRefusalReason(waitReason)));
     }
   }
 
@@ -199,7 +216,7 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
     if (probeCount < MAX_TOKEN_PROBE_COUNT) {
       awaitProbe();
     } else {
-      engine.context.getMetrics().getCounter("refused_tokens_total").increment();
+      scheduler.context.getMetrics().getCounter("refused_tokens_total").increment();
       fail(
           new InvalidTokenException(
               "token has position=" + floor.position() + ", which the primary never handed out"));

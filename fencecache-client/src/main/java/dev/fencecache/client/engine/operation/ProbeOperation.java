@@ -1,6 +1,5 @@
 package dev.fencecache.client.engine.operation;
 
-import dev.fencecache.client.engine.EngineComponents;
 import dev.fencecache.client.engine.freshness.ProbeWindow;
 import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.exception.FenceCacheException;
@@ -13,16 +12,19 @@ public final class ProbeOperation extends Operation {
   private final @Nullable LogPosition tokenFloor;
   private final ResultCallback<LogPosition> callback;
 
+  /**
+   * With a null {@code tokenFloor}, sends a probe and raises the session's floor for every key to
+   * it.
+   */
   public ProbeOperation(
-      EngineComponents engine, SessionState session, ResultCallback<LogPosition> callback) {
-    super(engine, session, engine.clock.readNanos(), engine.timeoutNanos);
-    this.tokenFloor = session.getUnverifiedFloor();
+      OperationScheduler scheduler,
+      SessionState session,
+      long startedAtNanos,
+      @Nullable LogPosition tokenFloor,
+      ResultCallback<LogPosition> callback) {
+    super(scheduler, session, startedAtNanos, /* timeoutNanos= */ 0);
+    this.tokenFloor = tokenFloor;
     this.callback = callback;
-  }
-
-  @Override
-  protected OperationScheduler getScheduler() {
-    return engine.readScheduler;
   }
 
   @Override
@@ -31,6 +33,7 @@ public final class ProbeOperation extends Operation {
     if (result == null) {
       awaitProbe();
     } else if (tryFinish()) {
+      session.raiseBaseFloor(result);
       callback.onResult(result);
     }
   }

@@ -1,13 +1,13 @@
 package dev.fencecache.client.engine.read;
 
-import dev.fencecache.client.engine.EngineComponents;
-import dev.fencecache.client.engine.freshness.FreshnessRule;
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.engine.operation.Operation;
 import dev.fencecache.client.exception.FenceCacheException;
-import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.runtime.Clock;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -18,10 +18,11 @@ import java.util.function.Consumer;
  *
  * <p>Used by one thread at a time: the reads of a round are submitted together.
  */
-public final class BatchRead {
+final class BatchRead {
   private static final int KEYS_PER_PREFETCH = 32;
 
-  private final EngineComponents engine;
+  private final Reader reader;
+  private final Clock clock;
   private final SessionState session;
   private final List<Key> keys;
   private final ReadRequirement requirement;
@@ -32,37 +33,34 @@ public final class BatchRead {
   private final ReadOutcome[] outcomes;
   private int pendingCount;
 
-  public BatchRead(
-      EngineComponents engine,
+  BatchRead(
+      Reader reader,
+      Clock clock,
       SessionState session,
       List<Key> keys,
       ReadRequirement requirement,
       Consumer<List<ReadOutcome>> callback) {
-    this.engine = engine;
+    this.reader = reader;
+    this.clock = clock;
     this.session = session;
     this.keys = keys;
     this.requirement = requirement;
     this.callback = callback;
-    this.startedAtNanos = engine.clock.readNanos();
+    this.startedAtNanos = clock.readNanos();
     this.outcomes = new ReadOutcome[keys.size()];
   }
 
-  public void start() {
-    long wallMillis = engine.clock.readWallMillis();
+  void start() {
+    long wallMillis = clock.readWallMillis();
     for (int index = 0; index < outcomes.length; index++) {
       if (index % KEYS_PER_PREFETCH == 0) {
-        engine.nearCache.prefetcher.prefetchKeys(
+        reader.nearCache.prefetcher.prefetchKeys(
             session, keys.subList(index, Math.min(keys.size(), index + KEYS_PER_PREFETCH)));
       }
-      Key key = keys.get(index);
-      Answer answer = engine.findNearAnswer(key, requirement, startedAtNanos);
-      long ageNanos =
-          answer == null
-              ? FreshnessRule.REJECTED
-              : engine.acceptNearAnswer(
-                  session, key, answer, requirement, startedAtNanos, wallMillis);
-      if (ageNanos != FreshnessRule.REJECTED) {
-        outcomes[index] = new ReadOutcome(answer, ageNanos, null);
+      FreshAnswer fresh =
+          reader.findNearAnswer(session, keys.get(index), requirement, startedAtNanos, wallMillis);
+      if (fresh != null) {
+        outcomes[index] = new ReadOutcome(fresh, null);
       }
     }
     runRound();
@@ -70,37 +68,35 @@ public final class BatchRead {
 
   /** Reads the keys that have no valid outcome, or delivers the outcomes if there is none. */
   private void runRound() {
-    long nowNanos = engine.clock.readNanos();
-    long nowWallMillis = engine.clock.readWallMillis();
-    Operation reads = null;
-    for (int index = outcomes.length - 1; index >= 0; index--) {
+    long nowNanos = clock.readNanos();
+    long nowWallMillis = clock.readWallMillis();
+    var reads = new ArrayList<Operation>();
+    for (int index = 0; index < outcomes.length; index++) {
       if (outcomes[index] == null || !tryRenewOutcome(index, nowNanos, nowWallMillis)) {
-        Operation read =
-            engine.createRead(
-                session, keys.get(index), requirement, startedAtNanos, new Element(index));
-        read.next = reads;
-        reads = read;
-        pendingCount++;
+        reads.add(
+            reader.createRead(
+                session, keys.get(index), requirement, startedAtNanos, new Element(index)));
       }
     }
-    if (reads == null) {
+    pendingCount = reads.size();
+    if (reads.isEmpty()) {
       callback.accept(Arrays.asList(outcomes));
     } else {
-      engine.readQueue.submit(reads);
+      reader.scheduler.queue.submit(reads);
     }
   }
 
   private boolean tryRenewOutcome(int index, long nowNanos, long nowWallMillis) {
-    Answer answer = outcomes[index].answer();
-    if (answer == null) {
+    FreshAnswer accepted = outcomes[index].freshAnswer();
+    if (accepted == null) {
       return true;
     }
-    long ageNanos = engine.rule.recheckStaleness(answer, nowNanos, nowWallMillis);
-    if (ageNanos == FreshnessRule.REJECTED) {
-      engine.context.getMetrics().getCounter("expired_batch_answers_total").increment();
+    FreshAnswer renewed = reader.rule.recheckStaleness(accepted, nowNanos, nowWallMillis);
+    if (renewed == null) {
+      reader.counters.expiredBatchAnswers.increment();
       return false;
     }
-    outcomes[index] = new ReadOutcome(answer, ageNanos, null);
+    outcomes[index] = new ReadOutcome(renewed, null);
     return true;
   }
 
@@ -119,13 +115,13 @@ public final class BatchRead {
     }
 
     @Override
-    public void onAnswer(Answer answer, long ageNanos) {
-      setOutcome(index, new ReadOutcome(answer, ageNanos, null));
+    public void onAnswer(FreshAnswer answer) {
+      setOutcome(index, new ReadOutcome(answer, null));
     }
 
     @Override
     public void onFailure(FenceCacheException error) {
-      setOutcome(index, new ReadOutcome(null, 0, error));
+      setOutcome(index, new ReadOutcome(null, error));
     }
   }
 }

@@ -1,20 +1,19 @@
 package dev.fencecache.client.engine.read;
 
-import dev.fencecache.client.engine.EngineComponents;
+import dev.fencecache.client.engine.operation.ClientCounters;
 import dev.fencecache.client.engine.operation.Errors;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
-import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.message.OriginMessage.ReadPriority;
+import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Origin reads made when no cache node is reachable, and so no lease coalesces them. Concurrent
@@ -24,25 +23,30 @@ public final class BypassReads {
   private static final long FAILURE_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
   private final Map<Key, SharedRead> readsByKey = new HashMap<>();
+  private final NodeContext context;
+  private final OriginReader origins;
+  private final ClientCounters counters;
+
+  BypassReads(NodeContext context, OriginReader origins, ClientCounters counters) {
+    this.context = context;
+    this.origins = origins;
+    this.counters = counters;
+  }
 
   /** Delivers an answer that usually meets {@code floor}: a shared read can have an earlier one. */
-  void readKey(
-      EngineComponents engine,
-      Key key,
-      LogPosition floor,
-      ReadPriority priority,
-      Callback<Answer> callback) {
+  void readKey(Key key, LogPosition floor, ReadPriority priority, Callback<Answer> callback) {
+
     SharedRead read = readsByKey.get(key);
     if (read != null && read.canServe(floor, priority)) {
-      engine.counters.coalescedBypassReads.increment();
+      counters.coalescedBypassReads.increment();
       read.callbacks.add(callback);
       return;
     }
-    engine.counters.bypassReads.increment();
-    read = new SharedRead(engine, key, floor, priority);
+    counters.bypassReads.increment();
+    read = new SharedRead(key, floor, priority);
     read.callbacks.add(callback);
     readsByKey.put(key, read);
-    read.start();
+    origins.createRead(key, floor, priority, read).start();
   }
 
   /** A read has high priority if its floor is that of its session. */
@@ -50,12 +54,13 @@ public final class BypassReads {
     return priority == ReadPriority.HIGH ? floor.position() : 0;
   }
 
-  private final class SharedRead extends OriginRead {
+  private final class SharedRead implements Callback<OriginRead.Result> {
     final List<Callback<Answer>> callbacks = new ArrayList<>();
+    private final Key key;
     private final long sessionFloor;
 
-    SharedRead(EngineComponents engine, Key key, LogPosition floor, ReadPriority priority) {
-      super(engine, key, floor, priority);
+    SharedRead(Key key, LogPosition floor, ReadPriority priority) {
+      this.key = key;
       sessionFloor = findSessionFloor(floor, priority);
     }
 
@@ -65,16 +70,16 @@ public final class BypassReads {
     }
 
     @Override
-    void onAnswer(SignedAnswer answer, @Nullable LogPosition probe) {
+    public void onSuccess(OriginRead.Result result) {
       readsByKey.remove(key, this);
-      callbacks.forEach(callback -> callback.onSuccess(answer.answer()));
+      callbacks.forEach(callback -> callback.onSuccess(result.signed().answer()));
     }
 
     @Override
-    void onFailure(RequestError error) {
+    public void onFailure(RequestError error) {
       if (Errors.toFinalException(error) == null) {
         // The callers retry. Until then new ones join this read, which limits the key's read rate.
-        engine.context.schedule(FAILURE_DELAY_NANOS, () -> failCallbacks(error));
+        context.schedule(FAILURE_DELAY_NANOS, () -> failCallbacks(error));
       } else {
         failCallbacks(error);
       }

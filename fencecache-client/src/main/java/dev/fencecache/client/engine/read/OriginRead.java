@@ -1,8 +1,8 @@
 package dev.fencecache.client.engine.read;
 
-import dev.fencecache.client.engine.EngineComponents;
 import dev.fencecache.client.engine.freshness.Prober;
 import dev.fencecache.client.engine.loop.DeadlineQueue;
+import dev.fencecache.client.engine.operation.ClientCounters;
 import dev.fencecache.client.engine.operation.Errors;
 import dev.fencecache.client.engine.routing.Call;
 import dev.fencecache.client.engine.routing.Peer;
@@ -14,9 +14,12 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.message.OriginMessage.ReadPriority;
+import dev.fencecache.core.runtime.Clock;
+import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,10 +28,10 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads one row at or after a floor: from a replica that has reached it, else from the primary. It
- * ends with exactly one of {@link #onAnswer} and {@link #onFailure}. Confined to the event loop.
+ * Reads one row at or after a floor: from a replica that has reached it, else from the primary.
+ * Confined to the event loop.
  */
-abstract class OriginRead extends DeadlineQueue.Entry {
+final class OriginRead extends DeadlineQueue.Entry {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MAX_REPLICA_ATTEMPT_COUNT = 3;
@@ -46,8 +49,21 @@ abstract class OriginRead extends DeadlineQueue.Entry {
           null,
           null);
 
-  final EngineComponents engine;
-  final Key key;
+  /**
+   * An answer that meets the floor, in the floor's history.
+   *
+   * @param probe the probe that preceded the read, after {@link #startWithProbe}
+   */
+  record Result(SignedAnswer signed, @Nullable LogPosition probe) {}
+
+  private final NodeContext context;
+  private final DeadlineQueue deadlines;
+  private final Prober prober;
+  private final Router router;
+  private final ClientCounters counters;
+  private final Clock clock;
+  private final Callback<Result> callback;
+  private final Key key;
 
   private final LogPosition floor;
   private final ReadPriority priority;
@@ -62,25 +78,31 @@ abstract class OriginRead extends DeadlineQueue.Entry {
   private int pendingCallCount;
   private boolean finished;
 
-  OriginRead(EngineComponents engine, Key key, LogPosition floor, ReadPriority priority) {
-    this.engine = engine;
+  OriginRead(
+      NodeContext context,
+      DeadlineQueue deadlines,
+      Prober prober,
+      Router router,
+      ClientCounters counters,
+      Key key,
+      LogPosition floor,
+      ReadPriority priority,
+      Callback<Result> callback) {
+    this.context = context;
+    this.deadlines = deadlines;
+    this.prober = prober;
+    this.router = router;
+    this.counters = counters;
+    this.callback = callback;
+    this.clock = context.getClock();
     this.key = key;
     this.floor = floor;
     this.priority = priority;
   }
 
-  /**
-   * Receives an answer that meets the floor, in the floor's history.
-   *
-   * @param probe the probe that preceded the read, after {@link #startWithProbe}
-   */
-  abstract void onAnswer(SignedAnswer answer, @Nullable LogPosition probe);
-
-  abstract void onFailure(RequestError error);
-
   final void start() {
-    startedAtNanos = engine.clock.readNanos();
-    engine.deadlines.schedule(this, startedAtNanos + CHECK_INTERVAL_NANOS);
+    startedAtNanos = clock.readNanos();
+    deadlines.schedule(this, startedAtNanos + CHECK_INTERVAL_NANOS);
     continueAfter(RequestError.of(ErrorCode.UNAVAILABLE, "no suitable origin is reachable"));
   }
 
@@ -93,7 +115,7 @@ abstract class OriginRead extends DeadlineQueue.Entry {
 
   @Override
   protected final void onDeadline() {
-    long nowNanos = engine.clock.readNanos();
+    long nowNanos = clock.readNanos();
     if (nowNanos - startedAtNanos >= TIMEOUT_NANOS) {
       fail(RequestError.of(ErrorCode.UNAVAILABLE, "no origin replied"));
     } else if (primaryRefused
@@ -103,7 +125,7 @@ abstract class OriginRead extends DeadlineQueue.Entry {
       // A refusal does not wait for replicas that have gone silent.
       fail(overloadError);
     } else {
-      engine.deadlines.schedule(this, nowNanos + CHECK_INTERVAL_NANOS);
+      deadlines.schedule(this, nowNanos + CHECK_INTERVAL_NANOS);
     }
   }
 
@@ -132,7 +154,7 @@ abstract class OriginRead extends DeadlineQueue.Entry {
       if (replica == null || !triedReplicas.isEmpty()) {
         return false;
       }
-      Peer primary = substituteTried ? null : engine.router.findPrimary();
+      Peer primary = substituteTried ? null : router.findPrimary();
       substituteTried = true;
       if (primary != null && primary.isResponsive()) {
         sendCall(new SubstituteCall(primary));
@@ -146,12 +168,12 @@ abstract class OriginRead extends DeadlineQueue.Entry {
 
   private boolean tryCallPrimary() {
     primaryTried = true;
-    Peer primary = engine.router.findPrimary();
+    Peer primary = router.findPrimary();
     if (primary == null) {
       return false;
     }
-    if (priority != ReadPriority.HIGH && primary.isInBackoff(engine.clock.readNanos())) {
-      engine.counters.backoffRefusals.increment();
+    if (priority != ReadPriority.HIGH && primary.isInBackoff(clock.readNanos())) {
+      counters.backoffRefusals.increment();
       overloadError = BACKOFF_ERROR;
       primaryRefused = true;
       return false;
@@ -167,15 +189,15 @@ abstract class OriginRead extends DeadlineQueue.Entry {
 
   /** Returns a random one of the untried replicas that are likely to meet the floor. */
   private @Nullable ReplicaState drawReplica(Predicate<Peer> condition) {
-    long nowNanos = engine.clock.readNanos();
+    long nowNanos = clock.readNanos();
     ReplicaState selected = null;
     int candidateCount = 0;
-    for (ReplicaState replica : engine.router.getReplicas()) {
+    for (ReplicaState replica : router.getReplicas()) {
       if (condition.test(replica.peer)
           && !replica.peer.isInBackoff(nowNanos)
           && replica.isLikelyToMeet(floor.position(), nowNanos)
           && !triedReplicas.contains(replica)
-          && engine.context.getRandom().nextInt(++candidateCount) == 0) {
+          && context.getRandom().nextInt(++candidateCount) == 0) {
         selected = replica;
       }
     }
@@ -185,13 +207,13 @@ abstract class OriginRead extends DeadlineQueue.Entry {
   private boolean tryFinish() {
     boolean first = !finished;
     finished = true;
-    engine.deadlines.cancel(this);
+    deadlines.cancel(this);
     return first;
   }
 
   private void fail(RequestError error) {
     if (tryFinish()) {
-      onFailure(error);
+      callback.onFailure(error);
     }
   }
 
@@ -201,7 +223,7 @@ abstract class OriginRead extends DeadlineQueue.Entry {
 
   private class ReadCall extends Call {
     private final @Nullable ReplicaState replica;
-    private final Prober.@Nullable Ticket ticket = withProbe ? engine.prober.issueTicket() : null;
+    private final Prober.@Nullable Ticket ticket = withProbe ? prober.issueTicket() : null;
 
     ReadCall(Peer origin, @Nullable ReplicaState replica) {
       super(origin);
@@ -228,7 +250,7 @@ abstract class OriginRead extends DeadlineQueue.Entry {
         return;
       }
       if (ticket != null && reply.probe() != null) {
-        engine.prober.recordProbe(ticket, reply.probe());
+        prober.recordProbe(ticket, reply.probe());
       }
       SignedAnswer signed = reply.answers().get(0);
       if (signed == null || !meetsFloor(signed.answer())) {
@@ -237,11 +259,11 @@ abstract class OriginRead extends DeadlineQueue.Entry {
       }
       recordPosition(signed.answer().validThrough());
       if (tryFinish()) {
-        long returnedCount = engine.counters.databaseReads.getCount();
-        onAnswer(signed, reply.probe());
+        long returnedCount = counters.databaseReads.getCount();
+        callback.onSuccess(new Result(signed, reply.probe()));
         // An answer that several callers share counts once.
-        if (engine.counters.databaseReads.getCount() > returnedCount) {
-          engine.counters.returnedOriginAnswers.increment();
+        if (counters.databaseReads.getCount() > returnedCount) {
+          counters.returnedOriginAnswers.increment();
         }
       }
     }
@@ -250,7 +272,7 @@ abstract class OriginRead extends DeadlineQueue.Entry {
     protected void onError(RequestError error) {
       pendingCallCount--;
       if (error.code() == ErrorCode.HISTORY_MISMATCH) {
-        engine.prober.reportHistoryMismatch();
+        prober.reportHistoryMismatch();
       } else if (error.code() == ErrorCode.OVERLOADED && priority != ReadPriority.BACKGROUND) {
         overloadError = error;
         peer.startBackoff(
@@ -258,14 +280,14 @@ abstract class OriginRead extends DeadlineQueue.Entry {
       }
       if (replica == null) {
         primaryRefused = true;
-        engine.router.reportPrimaryError(error);
+        router.reportPrimaryError(error);
       } else if (error.code() == ErrorCode.BEHIND) {
         primaryRequired = true;
         if (error.sourcePosition() != null) {
           recordPosition(error.sourcePosition().position());
         }
       } else if (Errors.toFinalException(error) == null) {
-        replica.recordUnavailable(engine.clock.readNanos());
+        replica.recordUnavailable(clock.readNanos());
       }
       continueAfter(error);
     }
@@ -273,13 +295,13 @@ abstract class OriginRead extends DeadlineQueue.Entry {
     @Override
     protected boolean onSlow() {
       if (replica == null) {
-        engine.router.reportSlowPrimary();
+        router.reportSlowPrimary();
         return finished;
       }
       if (finished || primaryTried) {
         return true;
       }
-      if (peer.isResponsive() && !engine.hedgeBudget.tryAcquire()) {
+      if (peer.isResponsive() && !router.getHedgeBudget().tryAcquire()) {
         return false;
       }
       trySendNextCall();
@@ -288,8 +310,8 @@ abstract class OriginRead extends DeadlineQueue.Entry {
 
     private void recordPosition(long position) {
       if (replica != null) {
-        long nowNanos = engine.clock.readNanos();
-        long lagNanos = engine.prober.getWindow().estimateLagNanos(position, nowNanos);
+        long nowNanos = clock.readNanos();
+        long lagNanos = prober.getWindow().estimateLagNanos(position, nowNanos);
         replica.recordPosition(position, lagNanos, nowNanos);
       }
     }
@@ -309,16 +331,16 @@ abstract class OriginRead extends DeadlineQueue.Entry {
 
     @Override
     protected void onReply(Message message) {
-      long nowNanos = engine.clock.readNanos();
+      long nowNanos = clock.readNanos();
       // If the primary is no faster, the replicas thereby stop counting as slow.
-      engine.router.getReplicaLatency().recordLatency(nowNanos - sentAtNanos, nowNanos);
+      router.getReplicaLatency().recordLatency(nowNanos - sentAtNanos, nowNanos);
       super.onReply(message);
     }
 
     @Override
     protected void onError(RequestError error) {
       pendingCallCount--;
-      engine.router.reportPrimaryError(error);
+      router.reportPrimaryError(error);
       continueAfter(error);
     }
 

@@ -1,14 +1,10 @@
 package dev.fencecache.client.engine.read;
 
-import dev.fencecache.client.engine.EngineComponents;
-import dev.fencecache.client.engine.freshness.FreshnessRule;
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ProbeWindow;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.SessionState;
-import dev.fencecache.client.engine.loop.BatchClock;
 import dev.fencecache.client.engine.operation.Errors;
-import dev.fencecache.client.engine.operation.Operation;
-import dev.fencecache.client.engine.operation.OperationScheduler;
 import dev.fencecache.client.engine.routing.Call;
 import dev.fencecache.client.engine.routing.LargeValueLink;
 import dev.fencecache.client.engine.routing.Peer;
@@ -20,20 +16,18 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
-import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage.ReadPriority;
 import java.time.Duration;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one key: from the cache nodes of its preference list, and from an origin if one of them
  * grants a lease or none can serve. Every answer ends at {@link #offerAnswer}.
  */
-public final class ReadOperation extends RoutedOperation {
+final class ReadOperation extends RoutedOperation {
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
 
   /** How long the refusal of one attempt waits for another attempt to succeed. */
@@ -42,6 +36,7 @@ public final class ReadOperation extends RoutedOperation {
   /** After this many rejected answers the primary is asked, whose answer cannot be outdated. */
   private static final int MAX_REJECTION_COUNT = 3;
 
+  private final Reader reader;
   private final ReadRequirement requirement;
   private final ReadCallback callback;
 
@@ -54,29 +49,18 @@ public final class ReadOperation extends RoutedOperation {
   // Requests to cache nodes, and fills of their leases, that can still produce an answer.
   private int pendingAttemptCount;
 
-  // The reads that wait for this one's first answer, linked by Operation.next.
-  private @Nullable Operation followers;
-
-  public ReadOperation(
-      EngineComponents engine,
+  ReadOperation(
+      Reader reader,
       SessionState session,
       Key key,
       ReadRequirement requirement,
       long startedAtNanos,
       ReadCallback callback) {
     super(
-        engine,
-        session,
-        key,
-        startedAtNanos,
-        requirement.timeoutNanos() == 0 ? engine.timeoutNanos : requirement.timeoutNanos());
+        reader.scheduler, reader.router, session, key, startedAtNanos, requirement.timeoutNanos());
+    this.reader = reader;
     this.requirement = requirement;
     this.callback = callback;
-  }
-
-  @Override
-  protected OperationScheduler getScheduler() {
-    return engine.readScheduler;
   }
 
   @Override
@@ -91,7 +75,7 @@ public final class ReadOperation extends RoutedOperation {
       limitWaitDuringOutage();
       if (!directReadPending) {
         directReadPending = true;
-        new PrimaryRead(new LogPosition(window.historyId, sessionFloor)).startWithProbe();
+        readPrimary(new LogPosition(window.historyId, sessionFloor));
       }
       return;
     }
@@ -104,16 +88,13 @@ public final class ReadOperation extends RoutedOperation {
     var floor = new LogPosition(window.historyId, Math.max(stalenessFloor, sessionFloor));
     if (firstFloor == null) {
       firstFloor = floor;
-      if (engine.readScheduler.coalescer.tryFollow(key, this)) {
-        return;
-      }
     }
     ReadPriority priority = sessionFloor > stalenessFloor ? ReadPriority.HIGH : ReadPriority.NORMAL;
     Peer cacheNode = takeNextCacheNode();
     if (cacheNode != null) {
       pendingAttemptCount++;
       var call = new GetCall(cacheNode, floor, priority);
-      if (engine.largeKeys.containsKey(key)) {
+      if (reader.largeKeys.containsKey(key)) {
         cacheNode.sendLargeCall(call);
       } else {
         cacheNode.batchCall(call);
@@ -123,9 +104,20 @@ public final class ReadOperation extends RoutedOperation {
     }
   }
 
+  private void readPrimary(LogPosition floor) {
+    Callback<OriginRead.Result> receiver =
+        Callback.of(
+            result -> {
+              ownProbe = result.probe();
+              handleDirectAnswer(result.signed().answer());
+            },
+            this::handleDirectFailure);
+    reader.origins.createRead(key, floor, ReadPriority.HIGH, receiver).startWithProbe();
+  }
+
   private void bypassCacheNodes(LogPosition floor, ReadPriority priority) {
     directReadPending = true;
-    engine.bypassReads.readKey(
+    reader.bypassReads.readKey(
         engine,
         key,
         floor,
@@ -140,34 +132,8 @@ public final class ReadOperation extends RoutedOperation {
 
   @Override
   protected void deliverFailure(FenceCacheException error) {
-    engine.counters.failedReads.increment();
+    reader.counters.failedReads.increment();
     callback.onFailure(error);
-    resumeFollowers();
-  }
-
-  boolean tryAddFollower(ReadOperation read) {
-    if (isFinished() || !key.equals(read.key) || !Objects.equals(firstFloor, read.firstFloor)) {
-      return false;
-    }
-    read.next = followers;
-    followers = read;
-    return true;
-  }
-
-  private @Nullable ReadOperation takeFollower() {
-    var follower = (ReadOperation) followers;
-    if (follower != null) {
-      followers = follower.next;
-      follower.next = null;
-    }
-    return follower;
-  }
-
-  /** Lets each follower make its own attempts. */
-  private void resumeFollowers() {
-    for (ReadOperation follower; (follower = takeFollower()) != null; ) {
-      follower.resume();
-    }
   }
 
   /** Returns a floor with a margin, so that an answer that meets it is still fresh on arrival. */
@@ -176,18 +142,17 @@ public final class ReadOperation extends RoutedOperation {
       return ownProbe.position();
     }
     long maxAgeNanos = requirement.getMaxSampleAgeNanos();
-    BatchClock clock = engine.deadlines.clock;
+
     return window.findFloor(
         maxAgeNanos - maxAgeNanos / 16, clock.readNanos(), clock.readWallMillis());
   }
 
   private void limitWaitDuringOutage() {
-    if (engine.prober.isInOutage()) {
+    if (prober.isInOutage()) {
       failAfter(
           REFUSAL_DELAY_NANOS,
           new FreshnessUnprovenException(
-              engine.prober.appendRefusalReason(
-                  "no probe of the primary has succeeded for seconds")));
+              prober.appendRefusalReason("no probe of the primary has succeeded for seconds")));
     }
   }
 
@@ -197,27 +162,25 @@ public final class ReadOperation extends RoutedOperation {
    * @param cacheNode the node that had the answer, or null if it came from an origin
    */
   private void offerAnswer(Answer answer, @Nullable Peer cacheNode) {
-    for (ReadOperation follower; (follower = takeFollower()) != null; ) {
-      follower.offerAnswer(answer, cacheNode);
-    }
+
     if (isFinished()) {
       return;
     }
-    long ageNanos = engine.rule.accept(session, key, answer, requirement, ownProbe, firstFloor);
-    if (ageNanos != FreshnessRule.REJECTED && tryFinish()) {
+    FreshAnswer fresh = reader.rule.accept(session, key, answer, requirement, ownProbe, firstFloor);
+    if (fresh != null && tryFinish()) {
       if (cacheNode == null) {
-        engine.counters.databaseReads.increment();
+        reader.counters.databaseReads.increment();
       } else {
-        engine.counters.cacheHits.increment();
-        engine.revalidator.recordHit(engine, cacheNode, key, ageNanos);
+        reader.counters.cacheHits.increment();
+        reader.revalidator.recordHit(cacheNode, key, fresh.getAgeNanos());
       }
       if (isCacheable()) {
-        engine.nearCache.offerAnswer(key, answer);
+        reader.nearCache.offerAnswer(key, answer);
       }
-      callback.onAnswer(answer, ageNanos);
+      callback.onAnswer(fresh);
       return;
     }
-    engine.counters.rejectedAnswers.increment();
+    reader.counters.rejectedAnswers.increment();
     rejectionCount++;
     forgetTriedNodes();
     ownProbe = null;
@@ -225,7 +188,7 @@ public final class ReadOperation extends RoutedOperation {
   }
 
   private boolean isCacheable() {
-    return !requirement.primaryOnly() && !engine.router.isUncached(key);
+    return !requirement.primaryOnly() && !router.isUncached(key);
   }
 
   @Override
@@ -239,18 +202,17 @@ public final class ReadOperation extends RoutedOperation {
 
   /** Returns an answer that is too old to be preferred to a node's, if it still passes the rule. */
   private boolean tryDeliverNearAnswer(boolean started) {
-    Answer answer = engine.nearCache.findAnswer(key);
+    Answer answer = reader.nearCache.findAnswer(key);
     if (answer == null) {
       return false;
     }
-    long ageNanos = engine.rule.accept(session, key, answer, requirement, ownProbe, firstFloor);
-    if (ageNanos == FreshnessRule.REJECTED || (started && !tryFinish())) {
+    FreshAnswer fresh = reader.rule.accept(session, key, answer, requirement, ownProbe, firstFloor);
+    if (fresh == null || (started && !tryFinish())) {
       return false;
     }
-    engine.counters.nearCacheHits.increment();
-    engine.counters.nearCacheFallbacks.increment();
-    callback.onAnswer(answer, ageNanos);
-    resumeFollowers();
+    reader.counters.nearCacheHits.increment();
+    reader.counters.nearCacheFallbacks.increment();
+    callback.onAnswer(fresh);
     return true;
   }
 
@@ -308,20 +270,20 @@ public final class ReadOperation extends RoutedOperation {
       if (reply instanceof CacheMessage.Hit hit) {
         pendingAttemptCount--;
         if (large && !LargeValueLink.isLarge(hit.answer())) {
-          engine.largeKeys.removeKey(key);
+          reader.largeKeys.removeKey(key);
         }
         offerAnswer(hit.answer(), peer);
-        engine.readScheduler.refillPipeline(peer);
+        scheduler.refillPipeline(peer);
       } else if (reply instanceof CacheMessage.LargeValue && !large) {
-        engine.largeKeys.addKey(key);
+        reader.largeKeys.addKey(key);
         if (!isFinished()) {
           peer.sendLargeCall(new GetCall(peer, floor, priority));
         }
       } else if (reply instanceof CacheMessage.LeaseGrant grant) {
         if (isBypass(grant)) {
-          engine.counters.bypassReads.increment();
+          reader.counters.bypassReads.increment();
         }
-        new LeaseFill(engine, peer, key, floor.historyId(), grant, priority, this).start();
+        reader.origins.fillLease(peer, key, floor.historyId(), grant, priority, this);
       } else {
         rejectReply(reply);
       }
@@ -332,14 +294,14 @@ public final class ReadOperation extends RoutedOperation {
       return priority == ReadPriority.NORMAL
           && grant.leaseFloor() == floor.position()
           && grant.promisedThrough() == floor.position()
-          && floor.position() < engine.prober.getWindow().getNewestPosition();
+          && floor.position() < prober.getWindow().getNewestPosition();
     }
 
     @Override
     protected void onError(RequestError error) {
       pendingAttemptCount--;
       if (error.code() == ErrorCode.HISTORY_MISMATCH) {
-        engine.prober.reportHistoryMismatch();
+        prober.reportHistoryMismatch();
       } else if (error.code() == ErrorCode.UNAVAILABLE) {
         peer.checkHealth();
       }
@@ -370,23 +332,6 @@ public final class ReadOperation extends RoutedOperation {
     public void onFailure(RequestError fillError) {
       pendingAttemptCount--;
       handleOriginFailure(fillError);
-    }
-  }
-
-  private final class PrimaryRead extends OriginRead {
-    PrimaryRead(LogPosition floor) {
-      super(ReadOperation.this.engine, ReadOperation.this.key, floor, ReadPriority.HIGH);
-    }
-
-    @Override
-    void onAnswer(SignedAnswer answer, @Nullable LogPosition probe) {
-      ownProbe = probe;
-      handleDirectAnswer(answer.answer());
-    }
-
-    @Override
-    void onFailure(RequestError error) {
-      handleDirectFailure(error);
     }
   }
 }

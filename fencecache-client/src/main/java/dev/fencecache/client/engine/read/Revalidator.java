@@ -1,7 +1,8 @@
 package dev.fencecache.client.engine.read;
 
-import dev.fencecache.client.engine.EngineComponents;
 import dev.fencecache.client.engine.freshness.ProbeWindow;
+import dev.fencecache.client.engine.freshness.Prober;
+import dev.fencecache.client.engine.operation.ClientCounters;
 import dev.fencecache.client.engine.routing.Call;
 import dev.fencecache.client.engine.routing.Peer;
 import dev.fencecache.core.data.Answer;
@@ -11,6 +12,7 @@ import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -25,28 +27,38 @@ public final class Revalidator {
   private static final int MAX_PENDING_COUNT = 64;
 
   private final Set<Key> pendingKeys = new HashSet<>();
+  private final NodeContext context;
+  private final Prober prober;
+  private final OriginReader origins;
+  private final ClientCounters counters;
 
-  public void recordHit(EngineComponents engine, Peer cacheNode, Key key, long ageNanos) {
+  Revalidator(NodeContext context, Prober prober, OriginReader origins, ClientCounters counters) {
+    this.context = context;
+    this.prober = prober;
+    this.origins = origins;
+    this.counters = counters;
+  }
+
+  public void recordHit(Peer cacheNode, Key key, long ageNanos) {
     if (ageNanos > MIN_AGE_NANOS
-        && ageNanos
-            > engine.context.getRandom().nextLong(MIN_AGE_NANOS, ProbeWindow.MAX_SAMPLE_AGE_NANOS)
+        && ageNanos > context.getRandom().nextLong(MIN_AGE_NANOS, ProbeWindow.MAX_SAMPLE_AGE_NANOS)
         && pendingKeys.size() < MAX_PENDING_COUNT
         && pendingKeys.add(key)) {
-      engine.counters.earlyRevalidations.increment();
+      counters.earlyRevalidations.increment();
       cacheNode.sendCall(new RevalidationCall(engine, cacheNode, key));
     }
   }
 
   private final class RevalidationCall extends Call implements Callback<Answer> {
-    private final EngineComponents engine;
+
     private final Key key;
     private final ProbeWindow window;
 
-    RevalidationCall(EngineComponents engine, Peer cacheNode, Key key) {
+    RevalidationCall(Peer cacheNode, Key key) {
       super(cacheNode);
-      this.engine = engine;
+
       this.key = key;
-      this.window = engine.prober.getWindow();
+      this.window = prober.getWindow();
     }
 
     @Override
@@ -57,15 +69,8 @@ public final class Revalidator {
     @Override
     protected void onReply(Message reply) {
       if (reply instanceof CacheMessage.LeaseGrant grant) {
-        new LeaseFill(
-                engine,
-                peer,
-                key,
-                window.historyId,
-                grant,
-                OriginMessage.ReadPriority.BACKGROUND,
-                this)
-            .start();
+        origins.fillLease(
+            peer, key, window.historyId, grant, OriginMessage.ReadPriority.BACKGROUND, this);
       } else {
         pendingKeys.remove(key);
       }

@@ -1,9 +1,9 @@
 package dev.fencecache.client.engine.read;
 
-import dev.fencecache.client.engine.EngineComponents;
 import dev.fencecache.client.engine.freshness.ProbeWindow;
 import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.engine.operation.Operation;
+import dev.fencecache.client.engine.operation.OperationScheduler;
 import dev.fencecache.client.engine.routing.Peer;
 import dev.fencecache.client.engine.routing.Router;
 import dev.fencecache.core.data.Key;
@@ -20,6 +20,7 @@ abstract class RoutedOperation extends Operation {
 
   private static final long MAX_WARM_UP_LAG_NANOS = Duration.ofMillis(250).toNanos();
 
+  final Router router;
   final Key key;
 
   // Bit i is set once the node at rank i of the preference list has been asked.
@@ -27,12 +28,14 @@ abstract class RoutedOperation extends Operation {
   private int sentAttemptCount;
 
   RoutedOperation(
-      EngineComponents engine,
+      OperationScheduler scheduler,
+      Router router,
       SessionState session,
       Key key,
       long startedAtNanos,
       long timeoutNanos) {
-    super(engine, session, startedAtNanos, timeoutNanos);
+    super(scheduler, session, startedAtNanos, timeoutNanos);
+    this.router = router;
     this.key = key;
   }
 
@@ -40,7 +43,7 @@ abstract class RoutedOperation extends Operation {
   final @Nullable Peer takeNextCacheNode() {
     Peer cacheNode = selectCacheNode();
     if (cacheNode != null && sentAttemptCount++ == 0) {
-      engine.hedgeBudget.recordRead();
+      router.getHedgeBudget().recordRead();
     }
     return cacheNode;
   }
@@ -52,10 +55,8 @@ abstract class RoutedOperation extends Operation {
 
   /** Returns the recent position through which a warm-up read's answer must be proven. */
   final long findWarmUpFloor() {
-    ProbeWindow window = engine.prober.getWindow();
-    long floor =
-        window.findFloor(
-            MAX_WARM_UP_LAG_NANOS, engine.clock.readNanos(), engine.clock.readWallMillis());
+    ProbeWindow window = prober.getWindow();
+    long floor = window.findFloor(MAX_WARM_UP_LAG_NANOS, clock.readNanos(), clock.readWallMillis());
     return floor == ProbeWindow.NO_FLOOR ? window.getNewestPosition() : floor;
   }
 
@@ -65,7 +66,7 @@ abstract class RoutedOperation extends Operation {
 
   /** Returns whether a slow call to {@code peer} justifies another attempt. */
   final boolean tryJustifyHedge(Peer peer, long sentAtNanos) {
-    if (engine.clock.readNanos() - sentAtNanos
+    if (clock.readNanos() - sentAtNanos
             > (peer.isResponsive() ? LOST_CALL_NANOS : MAX_CACHE_TIER_NANOS)
         || (!peer.isWorthAwaiting() && !peer.isReachable())) {
       return true;
@@ -74,26 +75,25 @@ abstract class RoutedOperation extends Operation {
     return (hasUntriedCopy()
             || sentAttemptCount == 2
             || (sentAttemptCount == 1 && !peer.isReachable()))
-        && engine.hedgeBudget.tryAcquire();
+        && router.getHedgeBudget().tryAcquire();
   }
 
   private boolean hasUntriedCopy() {
-    return engine.router.findResponsiveCopy(engine.router.getPreferenceList(key), triedRanks)
-        != Router.NO_RANK;
+    return router.findResponsiveCopy(router.getPreferenceList(key), triedRanks) != Router.NO_RANK;
   }
 
   private @Nullable Peer selectCacheNode() {
-    Peer owner = triedRanks == 0 ? engine.router.findHealthyOwner(key.getSlot()) : null;
+    Peer owner = triedRanks == 0 ? router.findHealthyOwner(key.getSlot()) : null;
     if (owner != null) {
       triedRanks = 1;
       return owner;
     }
     if (Integer.bitCount(triedRanks) > 1
-        && engine.clock.readNanos() - startedAtNanos > MAX_CACHE_TIER_NANOS) {
+        && clock.readNanos() - startedAtNanos > MAX_CACHE_TIER_NANOS) {
       return null;
     }
-    Peer[] nodes = engine.router.getPreferenceList(key);
-    int rank = engine.router.selectReadRank(key, nodes, triedRanks);
+    Peer[] nodes = router.getPreferenceList(key);
+    int rank = router.selectReadRank(key, nodes, triedRanks);
     if (rank == Router.NO_RANK) {
       return null;
     }

@@ -1,6 +1,5 @@
 package dev.fencecache.client.engine.routing;
 
-import dev.fencecache.client.engine.loop.BatchClock;
 import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
@@ -8,6 +7,7 @@ import dev.fencecache.core.flow.TokenBucket;
 import dev.fencecache.core.link.PeerLink;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
@@ -26,7 +26,7 @@ public final class Peer implements ConnectionHandler {
   public final Member member;
   final CongestionEstimator congestion = new CongestionEstimator();
 
-  private final BatchClock clock;
+  private final Clock clock;
   private final DeadlineQueue deadlines;
   private final LatencyEstimator latency;
   private final LatencyEstimator largeLatency;

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Maps keys and roles to peers, following the view. Confined to the event loop. */
 public final class Router {
-  /** The view of a client that has not reached a seed. */
-  public static final ClusterView EMPTY_VIEW = new ClusterView(-1, List.of(), 1, List.of());
 
   public static final int NO_RANK = -1;
 
@@ -41,9 +39,10 @@ public final class Router {
   private final BatchDelayController batchDelay;
   private final TokenBucket earlyRetries;
   private final PrimaryLocator locator;
+  private final HedgeBudget hedgeBudget;
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
-  private ClusterView view = EMPTY_VIEW;
-  private SlotAssignment assignment = new SlotAssignment(EMPTY_VIEW);
+  private ClusterView view = ClusterView.EMPTY;
+  private SlotAssignment assignment = new SlotAssignment(ClusterView.EMPTY);
   private Peer[][] preferenceLists = new Peer[Key.SLOT_COUNT][];
 
   // One more than the index in cacheNodes of each slot's owner, or 0 until its list is computed.
@@ -57,15 +56,20 @@ public final class Router {
   public Router(NodeContext context, DeadlineQueue deadlines, Duration minHedgeDelay) {
     this.context = context;
     this.deadlines = deadlines;
+    this.hedgeBudget = new HedgeBudget(context.getMetrics());
     this.cacheLatency = new LatencyEstimator(minHedgeDelay);
     this.replicaLatency = new LatencyEstimator(minHedgeDelay);
     this.batchDelay = new BatchDelayController(context.getMetrics(), deadlines.clock.readNanos());
     this.earlyRetries = new TokenBucket(context.getClock(), EARLY_RETRIES_PER_SECOND, 2);
-    this.locator = new PrimaryLocator(context, EMPTY_VIEW, this::changePrimary);
+    this.locator = new PrimaryLocator(context, ClusterView.EMPTY, this::changePrimary);
   }
 
   public ClusterView getView() {
     return view;
+  }
+
+  public HedgeBudget getHedgeBudget() {
+    return hedgeBudget;
   }
 
   public void updateView(ClusterView newView) {
@@ -97,7 +101,7 @@ public final class Router {
 
   public void close() {
     locator.close();
-    updateView(EMPTY_VIEW);
+    updateView(ClusterView.EMPTY);
   }
 
   public boolean isUncached(Key key) {

@@ -37,7 +37,7 @@ public final class ViewWatcher implements ConnectionHandler {
   private List<Member> candidates;
   private int candidateIndex;
   private long lastCallId;
-  private long knownVersion = Router.EMPTY_VIEW.version();
+  private long knownVersion = ClusterView.EMPTY.version();
   private @Nullable Timer timer;
 
   public ViewWatcher(NodeContext context, List<Member> seeds, Consumer<ClusterView> listener) {
@@ -85,7 +85,7 @@ public final class ViewWatcher implements ConnectionHandler {
 
   private void checkConnections() {
     long nowNanos = context.getClock().readNanos();
-    boolean hasView = knownVersion > Router.EMPTY_VIEW.version();
+    boolean hasView = knownVersion > ClusterView.EMPTY.version();
     for (Map.Entry<Connection, Long> entry : new ArrayList<>(repliedAtNanos.entrySet())) {
       Connection connection = entry.getKey();
       if (nowNanos - entry.getValue() > SILENCE_TIMEOUT_NANOS
