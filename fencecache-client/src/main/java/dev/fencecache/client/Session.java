@@ -8,6 +8,7 @@ import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -187,6 +188,24 @@ public sealed class Session permits FenceCacheClient {
   }
 
   /**
+   * Makes this session's later reads reflect every write that the database committed before this
+   * call, such as the caller's own in plain SQL. It costs one probe of the primary, and the next
+   * reads can wait briefly for the caches to catch up.
+   *
+   * <p>Call it on the session of the user who wrote. On a client's default session it delays the
+   * next reads of every thread that uses that session.
+   */
+  public void observeDatabaseCommits() {
+    guard.checkBlockingAllowed();
+    startObservation().await();
+  }
+
+  /** The asynchronous form of {@link #observeDatabaseCommits}. */
+  public CompletableFuture<Void> observeDatabaseCommitsAsync() {
+    return startObservation().thenAccept(position -> {});
+  }
+
+  /**
    * Returns a token that covers every call of this session that has completed, for {@link
    * FenceCacheClient#resumeSession} in any process. It is URL-safe text of under 600 characters,
    * and holds log positions and hashes of recently used keys.
@@ -227,8 +246,14 @@ public sealed class Session permits FenceCacheClient {
     return future;
   }
 
+  private ClientFuture<LogPosition> startObservation() {
+    var future = new ResultFuture<LogPosition, LogPosition>(guard, Function.identity());
+    engine.observeCommits(state, future);
+    return future;
+  }
+
   private ClientFuture<CommitResult> startCommit(Transaction transaction) {
-    var future = new CommitFuture(guard);
+    var future = new ResultFuture<Receipt, CommitResult>(guard, CommitResult::new);
     engine.commit(state, transaction.request, future);
     return future;
   }
@@ -250,15 +275,18 @@ public sealed class Session permits FenceCacheClient {
     }
   }
 
-  private static final class CommitFuture extends ClientFuture<CommitResult>
-      implements ResultCallback<Receipt> {
-    CommitFuture(EventLoopGuard guard) {
+  private static final class ResultFuture<R, T> extends ClientFuture<T>
+      implements ResultCallback<R> {
+    private final Function<R, T> converter;
+
+    ResultFuture(EventLoopGuard guard, Function<R, T> converter) {
       super(guard);
+      this.converter = converter;
     }
 
     @Override
-    public void onResult(Receipt receipt) {
-      complete(new CommitResult(receipt));
+    public void onResult(R result) {
+      complete(converter.apply(result));
     }
 
     @Override

@@ -9,7 +9,6 @@ import dev.fencecache.core.text.Utf8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +18,13 @@ import org.jspecify.annotations.Nullable;
  * again returns the first result, for as long as the database remembers the id.
  */
 public final class Transaction {
-  private static final UUID FIRST_GENERATED_ID = UUID.randomUUID();
-  private static final AtomicLong GENERATED_ID_COUNT = new AtomicLong();
 
   final dev.fencecache.core.data.Transaction request;
 
-  private Transaction(RequestId requestId, List<Write> writes) {
-    this.request = new dev.fencecache.core.data.Transaction(requestId, writes);
+  private Transaction(@Nullable RequestId chosenId, List<Write> writes) {
+    this.request =
+        new dev.fencecache.core.data.Transaction(
+            chosenId == null ? generateRequestId() : chosenId, writes, chosenId != null);
   }
 
   /** Returns a builder with no writes. */
@@ -38,10 +37,14 @@ public final class Transaction {
     return new UUID(request.requestId().high(), request.requestId().low());
   }
 
+  /**
+   * Clones of a JVM snapshot share their heap, so no id may follow from it alone. The clock covers
+   * a {@code SecureRandom} provider that does not read the kernel's generator each time.
+   */
   private static RequestId generateRequestId() {
+    UUID random = UUID.randomUUID();
     return new RequestId(
-        FIRST_GENERATED_ID.getMostSignificantBits(),
-        FIRST_GENERATED_ID.getLeastSignificantBits() + GENERATED_ID_COUNT.getAndIncrement());
+        random.getMostSignificantBits(), random.getLeastSignificantBits() ^ System.nanoTime());
   }
 
   /**
@@ -126,7 +129,7 @@ public final class Transaction {
      *     MiB
      */
     public Transaction build() {
-      return new Transaction(requestId == null ? generateRequestId() : requestId, writes);
+      return new Transaction(requestId, writes);
     }
 
     private Builder addWrite(Key key, byte @Nullable [] value, long expectedVersion) {

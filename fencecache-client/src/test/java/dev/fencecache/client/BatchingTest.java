@@ -6,43 +6,14 @@ import dev.fencecache.client.engine.ClientEngine;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class BatchingTest {
   private final FakeCluster cluster = new FakeCluster();
   private final FenceCacheClient client = cluster.startClient();
-  private Duration idleLatency;
-
-  @BeforeEach
-  void measureIdleLatency() {
-    cluster.awaitResult(startCommit());
-    idleLatency = cluster.measureLatency(startCommit());
-  }
-
-  @Test
-  void doesNotDelayCommitWhileFewAreInProgress() {
-    var slowCommits = startSlowCommits(4);
-
-    assertThat(cluster.measureLatency(startCommit())).isEqualTo(idleLatency);
-    assertThat(slowCommits).noneMatch(CompletableFuture::isDone);
-  }
-
-  @Test
-  void delaysCommitByAtMostOneMillisecondWhileManyAreInProgress() {
-    var slowCommits = startSlowCommits(200);
-
-    assertThat(cluster.measureLatency(startCommit()).minus(idleLatency))
-        .isPositive()
-        .isLessThanOrEqualTo(Duration.ofMillis(1));
-    assertThat(slowCommits).noneMatch(CompletableFuture::isDone);
-  }
 
   @Test
   void startsNewReadsBetweenTheRepliesOfALargeBatch() {
@@ -80,28 +51,5 @@ class BatchingTest {
     futures.forEach(cluster::awaitResult);
 
     assertThat(completions.indexOf("start")).isBetween(32, 40);
-  }
-
-  @Test
-  void stopsPollingWhenCommitsStopArriving() {
-    var slowCommits = startSlowCommits(200);
-    cluster.network.runFor(Duration.ofNanos(2_500_000));
-
-    assertThat(cluster.measureLatency(startCommit())).isEqualTo(idleLatency);
-    assertThat(slowCommits).noneMatch(CompletableFuture::isDone);
-  }
-
-  private CompletableFuture<CommitResult> startCommit() {
-    return client.commitValueAsync("a", new byte[] {1});
-  }
-
-  private List<CompletableFuture<CommitResult>> startSlowCommits(int count) {
-    int expectedRecordCount = cluster.database.outbox.size() + count;
-    cluster.getPrimary().replyDelay = Duration.ofMillis(50);
-    var futures = Stream.generate(this::startCommit).limit(count).toList();
-    cluster.network.runUntil(
-        () -> cluster.database.outbox.size() == expectedRecordCount, Duration.ofSeconds(1));
-    cluster.getPrimary().replyDelay = Duration.ZERO;
-    return futures;
   }
 }

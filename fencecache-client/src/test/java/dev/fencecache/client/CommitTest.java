@@ -13,6 +13,8 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.OriginMessage;
 import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -25,6 +27,24 @@ class CommitTest {
 
   private final FakeCluster cluster = new FakeCluster();
   private final FenceCacheClient client = cluster.startClient();
+
+  @Test
+  void drawsEachRequestIdAnewInsteadOfDerivingItFromThePreviousOne() {
+    List<UUID> ids =
+        Stream.generate(() -> Transaction.builder().delete("a").build().getRequestId())
+            .limit(100)
+            .toList();
+
+    assertThat(ids).extracting(UUID::getMostSignificantBits).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void marksOnlyRequestIdsThatTheCallerChose() {
+    Transaction.Builder builder = Transaction.builder().delete("a");
+
+    assertThat(builder.build().request.callerChosenId()).isFalse();
+    assertThat(builder.requestId("order-1").build().request.callerChosenId()).isTrue();
+  }
 
   @Test
   void invalidatesOwnerAfterCommit() {

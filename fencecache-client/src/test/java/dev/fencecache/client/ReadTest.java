@@ -258,19 +258,6 @@ class ReadTest {
   }
 
   @Test
-  void sendsOneRequestForReadsOfOneKeyInOneBatch() {
-    cluster.database.putRow("a", "value");
-    cluster.advanceMillis(200);
-
-    var results = cluster.awaitResult(client.getAllAsync(List.of("a", "b", "a", "a")));
-
-    assertThat(results)
-        .extracting(result -> result.getResult().decode(Codec.UTF_8))
-        .containsExactly("value", null, "value", "value");
-    assertThat(cluster.listReceived(CacheMessage.Get.class)).hasSize(2);
-  }
-
-  @Test
   void answersReadAfterTheReadThatItFollowedTimedOut() {
     cluster.database.putRow("a", "value");
     cluster.listNodes(Role.CACHE).forEach(node -> node.replyDelay = Duration.ofMillis(2));

@@ -35,6 +35,21 @@ class SessionTest {
   }
 
   @Test
+  void readsSqlWriteAfterObservingCommitsWithoutAffectingOtherSessions() {
+    Session writer = client.openSession();
+    cluster.database.putRow("a", "new");
+    revertCachesAndReplicas();
+
+    cluster.awaitResult(writer.observeDatabaseCommitsAsync());
+    String token = writer.exportToken();
+
+    assertThat(cluster.readText(client, "a")).isEqualTo("old");
+    assertThat(cluster.readText(writer, "a")).isEqualTo("new");
+    revertCachesAndReplicas();
+    assertThat(cluster.readText(otherClient.resumeSession(token), "a")).isEqualTo("new");
+  }
+
+  @Test
   void doesNotReturnToValueAfterSeeingItsDelete() {
     cluster.awaitResult(otherClient.commitDeleteAsync("a"));
     assertThat(cluster.readText(client, "a")).isNull();

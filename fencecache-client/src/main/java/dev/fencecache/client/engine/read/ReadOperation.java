@@ -118,11 +118,7 @@ final class ReadOperation extends RoutedOperation {
   private void bypassCacheNodes(LogPosition floor, ReadPriority priority) {
     directReadPending = true;
     reader.bypassReads.readKey(
-        engine,
-        key,
-        floor,
-        priority,
-        Callback.of(this::handleDirectAnswer, this::handleDirectFailure));
+        key, floor, priority, Callback.of(this::handleDirectAnswer, this::handleDirectFailure));
   }
 
   @Override

@@ -45,7 +45,7 @@ public final class Revalidator {
         && pendingKeys.size() < MAX_PENDING_COUNT
         && pendingKeys.add(key)) {
       counters.earlyRevalidations.increment();
-      cacheNode.sendCall(new RevalidationCall(engine, cacheNode, key));
+      cacheNode.sendCall(new RevalidationCall(cacheNode, key));
     }
   }
 
