@@ -1,0 +1,115 @@
+package dev.fencecache.core.data;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The cached value of a view that has references: JSON text from which the referenced values are
+ * left out, and their keys. Immutable.
+ *
+ * <pre>referenceCount:int32 (textOffset:int32 keyLength:int16 key)* text</pre>
+ *
+ * <p>Users' values are arbitrary bytes, so a template is marked outside its value: by a bit of the
+ * answer's version, which every cache stores and the origin signs. No row's version reaches it.
+ */
+public final class ViewTemplate {
+  private static final long VERSION_FLAG = 1L << 62;
+  private static final int REFERENCE_HEADER_BYTES = Integer.BYTES + Short.BYTES;
+  private static final byte[] JSON_NULL = "null".getBytes(US_ASCII);
+
+  private final byte[] encoding;
+  private final int textStart;
+  private final int[] textOffsets;
+  private final List<Key> keys;
+
+  private ViewTemplate(byte[] encoding, int textStart, int[] textOffsets, List<Key> keys) {
+    this.encoding = encoding;
+    this.textStart = textStart;
+    this.textOffsets = textOffsets;
+    this.keys = keys;
+  }
+
+  /** Returns whether the value of an answer with this version is an encoded template. */
+  public static boolean isTemplate(long answerVersion) {
+    return (answerVersion & VERSION_FLAG) != 0;
+  }
+
+  /** Returns the version of the answer that holds a template. */
+  public static long markVersion(long version) {
+    return version | VERSION_FLAG;
+  }
+
+  /** Returns the version that callers see, for any answer. */
+  public static long unmarkVersion(long answerVersion) {
+    return answerVersion & ~VERSION_FLAG;
+  }
+
+  /**
+   * Returns the encoding of a template.
+   *
+   * @param textOffsets where in {@code text} the value of each key belongs, in ascending order
+   */
+  public static byte[] encode(byte[] text, int[] textOffsets, List<Key> keys) {
+    int keyBytes = keys.stream().mapToInt(key -> key.getBytes().length).sum();
+    var encoding =
+        new byte[Integer.BYTES + keys.size() * REFERENCE_HEADER_BYTES + keyBytes + text.length];
+    ByteBuffer buffer = ByteBuffer.wrap(encoding);
+    buffer.putInt(keys.size());
+    for (int index = 0; index < keys.size(); index++) {
+      byte[] key = keys.get(index).getBytes();
+      buffer.putInt(textOffsets[index]).putShort((short) key.length).put(key);
+    }
+    buffer.put(text);
+    return encoding;
+  }
+
+  /** Decodes a result of {@link #encode}, which must not be modified afterwards. */
+  public static ViewTemplate decode(byte[] encoding) {
+    ByteBuffer buffer = ByteBuffer.wrap(encoding);
+    var textOffsets = new int[buffer.getInt()];
+    var keys = new Key[textOffsets.length];
+    for (int index = 0; index < keys.length; index++) {
+      textOffsets[index] = buffer.getInt();
+      var key = new byte[buffer.getShort()];
+      buffer.get(key);
+      keys[index] = Key.wrap(key);
+    }
+    return new ViewTemplate(encoding, buffer.position(), textOffsets, List.of(keys));
+  }
+
+  /** Returns the referenced keys in text order. There can be none, and a key can repeat. */
+  public List<Key> getKeys() {
+    return keys;
+  }
+
+  /** Returns the length of {@link #expand}'s result, so that a limit can be checked before it. */
+  public long computeExpandedLength(List<byte @Nullable []> values) {
+    long length = (long) encoding.length - textStart;
+    for (byte[] value : values) {
+      length += (value == null ? JSON_NULL : value).length;
+    }
+    return length;
+  }
+
+  /**
+   * Returns the complete JSON text.
+   *
+   * @param values the expanded value of each of {@link #getKeys}, or null for "no such row"
+   */
+  public byte[] expand(List<byte @Nullable []> values) {
+    var expanded = new byte[Math.toIntExact(computeExpandedLength(values))];
+    ByteBuffer output = ByteBuffer.wrap(expanded);
+    int start = textStart;
+    for (int index = 0; index < textOffsets.length; index++) {
+      int end = textStart + textOffsets[index];
+      byte[] value = values.get(index);
+      output.put(encoding, start, end - start).put(value == null ? JSON_NULL : value);
+      start = end;
+    }
+    output.put(encoding, start, encoding.length - start);
+    return expanded;
+  }
+}
