@@ -27,5 +27,10 @@
       <groupId>dev.fencecache</groupId>
       <artifactId>fencecache-simulated-runtime</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-gateway</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -1,5 +1,6 @@
 package dev.fencecache.gateway;
 
+import dev.fencecache.gateway.shared.SessionFloors;
 import dev.fencecache.client.engine.ClientEngine;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.SessionState;
@@ -15,7 +16,7 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /** One session of the Java client's engine, which all connections of a gateway share. */
-public final class EngineClient implements ClusterClient {
+public final class EngineClient implements ClusterClient, SessionFloors {
   private final ClientEngine engine;
   private final SessionState session;
 
@@ -50,6 +51,16 @@ public final class EngineClient implements ClusterClient {
   @Override
   public void verifyToken(String token, ResultCallback<LogPosition> callback) {
     engine.verifyToken(token, callback);
+  }
+
+  @Override
+  public void raiseBaseFloor(LogPosition floor) {
+    engine.raiseBaseFloor(session, floor);
+  }
+
+  @Override
+  public void raiseKeyFloor(long keyHash, LogPosition floor) {
+    engine.raiseKeyFloor(session, keyHash, floor);
   }
 
   @Override

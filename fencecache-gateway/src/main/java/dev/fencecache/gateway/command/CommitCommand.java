@@ -1,5 +1,7 @@
 package dev.fencecache.gateway.command;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import dev.fencecache.core.cluster.ClusterView;
 import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.client.exception.FenceCacheException;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class CommitCommand extends Command {
   /** The approximate heap size of a write's objects, beyond its key and value. */
   private static final int WRITE_OVERHEAD_BYTES = 96;
+
+  private static final byte[] RESERVED_PREFIX = ClusterView.RESERVED_PREFIX.getBytes(UTF_8);
 
   private final Transaction transaction;
   private final Set<Key> countedKeys;
@@ -45,10 +49,15 @@ public final class CommitCommand extends Command {
       throw new IllegalArgumentException(
           "a transaction with an ID cannot count deleted rows when it is repeated; use DB.DELETE");
     }
+    // The gateway's own credential may write the roster.
+    if (writes.stream().anyMatch(write -> write.key().startsWith(RESERVED_PREFIX))) {
+      throw new IllegalArgumentException(
+          "the key prefix " + ClusterView.RESERVED_PREFIX + " is reserved");
+    }
     this.countedKeys = countedKeys;
     this.transaction =
         new Transaction(
-            requestId == null ? Arguments.toRequestId(UUID.randomUUID()) : requestId, writes);
+            requestId == null ? Arguments.toRequestId(UUID.randomUUID()) : requestId, writes, /* callerChosenId= */ requestId != null);
     this.token = token;
     this.groupable =
         requestId == null

@@ -69,7 +69,8 @@ final class CommitGroup {
   }
 
   private void commitTogether() {
-    var transaction = new Transaction(commands.getFirst().getTransaction().requestId(), writes);
+    Transaction first = commands.getFirst().getTransaction();
+ var transaction = new Transaction(first.requestId(), writes, first.callerChosenId());
     commitAndCount(
         transaction,
         countedKeys,

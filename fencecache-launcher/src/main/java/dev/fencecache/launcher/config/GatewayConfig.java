@@ -1,5 +1,8 @@
 package dev.fencecache.launcher.config;
 
+import java.util.HashMap;
+import java.util.TreeSet;
+import java.util.List;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.fencecache.gateway.connection.ConnectionLimits;
@@ -14,13 +17,13 @@ import org.jspecify.annotations.Nullable;
  * @param redisWriteModes the mode of each gateway's RESP listener, by node id; the default rejects
  * @param bufferMemory the memory for the requests, answers and replies of all connections
  * @param nearCacheMemory the memory for the near cache of the gateway's client
+ * @param sharedSession whether callers without tokens keep P3 and P4 across gateways
  */
 public record GatewayConfig(
     Map<String, RedisWriteMode> redisWriteModes,
     int maxConnectionCount,
     ByteSize bufferMemory,
-    ByteSize nearCacheMemory) {
-  public static final GatewayConfig DEFAULTS = applyDefaults(null, null, null, null);
+    ByteSize nearCacheMemory, boolean sharedSession) { public static final GatewayConfig DEFAULTS = applyDefaults(null, null, null, null, null);
 
   public GatewayConfig {
     redisWriteModes = Map.copyOf(redisWriteModes);
@@ -32,15 +35,33 @@ public record GatewayConfig(
       @JsonProperty("redis_write_modes") @Nullable Map<String, RedisWriteMode> redisWriteModes,
       @JsonProperty("max_connection_count") @Nullable Integer maxConnectionCount,
       @JsonProperty("buffer_memory") @Nullable ByteSize bufferMemory,
-      @JsonProperty("near_cache_memory") @Nullable ByteSize nearCacheMemory) {
+      @JsonProperty("near_cache_memory") @Nullable ByteSize nearCacheMemory, @JsonProperty("shared_session") @Nullable Boolean sharedSession) {
     return new GatewayConfig(
         Objects.requireNonNullElse(redisWriteModes, Map.of()),
         Objects.requireNonNullElse(
             maxConnectionCount, ConnectionLimits.DEFAULTS.maxConnectionCount()),
         Objects.requireNonNullElse(
             bufferMemory, new ByteSize(ConnectionLimits.DEFAULTS.maxBufferedBytes())),
-        Objects.requireNonNullElse(nearCacheMemory, ByteSize.ofMebibytes(256)));
+        Objects.requireNonNullElse(nearCacheMemory, ByteSize.ofMebibytes(256)), Objects.requireNonNullElse(sharedSession, true)); }
+
+  /** Throws {@link IllegalArgumentException} if a write mode names none of {@code gateways}. */
+  public void checkWriteModes(List<MemberConfig> gateways) {
+    List<String> gatewayIds = gateways.stream().map(MemberConfig::id).toList();
+    for (String nodeId : new TreeSet<>(redisWriteModes.keySet())) {
+      if (!gatewayIds.contains(nodeId)) {
+        throw new IllegalArgumentException(
+            "gateway.redis_write_modes has node_id=%s, which is not one of gateways=%s"
+                .formatted(nodeId, gatewayIds));
+      }
+    }
   }
+
+  GatewayConfig withoutGateway(String nodeId) {
+    var modes = new HashMap<>(redisWriteModes);
+    modes.remove(nodeId);
+    return new GatewayConfig(modes, maxConnectionCount, bufferMemory, nearCacheMemory, sharedSession);
+  }
+
 
   public RedisWriteMode findRedisWriteMode(String nodeId) {
     return redisWriteModes.getOrDefault(nodeId, RedisWriteMode.REJECT);

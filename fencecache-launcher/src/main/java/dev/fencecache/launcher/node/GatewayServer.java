@@ -1,5 +1,8 @@
 package dev.fencecache.launcher.node;
 
+import org.jspecify.annotations.Nullable;
+import dev.fencecache.gateway.shared.SharedSessionClient;
+import dev.fencecache.gateway.shared.SharedSession;
 import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.client.FenceCacheClient;
@@ -16,7 +19,8 @@ import java.time.Duration;
 final class GatewayServer implements RoleServer {
   private final NodeEnvironment environment;
   private final FenceCacheClient client;
-  private final Gateway gateway;
+  private final @Nullable SharedSession sharedSession;
+private final Gateway gateway;
 
   GatewayServer(NodeEnvironment environment) {
     this.environment = environment;
@@ -30,11 +34,17 @@ final class GatewayServer implements RoleServer {
             .nearCacheBytes(config.nearCacheMemory().byteCount())
             .connectTimeout(Duration.ZERO)
             .build();
-    gateway =
-        new Gateway(
+    var local = new EngineClient(client.getEngine());
+    if (config.sharedSession()) {
+      sharedSession = new SharedSession(environment.runtime(), local, local, member.toMember());
+      environment.startListener(sharedSession);
+      environment.runtime().execute(sharedSession::start);
+    } else {
+      sharedSession = null;
+    }
+    gateway = new Gateway(
             environment.runtime(),
-            new EngineClient(client.getEngine()),
-            new GatewaySettings(
+            sharedSession == null ? local : new SharedSessionClient(local, sharedSession), new GatewaySettings(
                 member.resolveBindAddress(requireNonNull(member.respPort())),
                 member.resolveBindAddress(requireNonNull(member.httpPort())),
                 config.findRedisWriteMode(member.id()),
@@ -45,12 +55,13 @@ final class GatewayServer implements RoleServer {
 
   @Override
   public boolean isReady() {
-    return client.getEngine().getHistoryId() != LogPosition.NO_HISTORY;
+    return sharedSession == null ? client.getEngine().getHistoryId() != LogPosition.NO_HISTORY : sharedSession.isReady();
   }
 
   @Override
   public void stop() {
     environment.waitUntilDrained(gateway::drain);
-    client.close();
+    if (sharedSession != null) { environment.waitUntilDrained(sharedSession::leaveRoster); }
+client.close();
   }
 }

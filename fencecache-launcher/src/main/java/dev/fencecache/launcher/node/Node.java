@@ -1,5 +1,7 @@
 package dev.fencecache.launcher.node;
 
+import dev.fencecache.gateway.shared.GatewayMessageCodec;
+import dev.fencecache.core.codec.MessageCodec;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.launcher.config.Deployment;
@@ -51,10 +53,11 @@ final class Node implements AutoCloseable {
     this.deployment = deployment;
     member = deployment.config().getMember(nodeId);
     monitor = new ClusterMonitor(deployment.configFile());
-    runtime =
-        new NettyRuntime(
+    MessageCodec codec = StoreCodec.createCodec();
+ GatewayMessageCodec.registerTypes(codec);
+ runtime = new NettyRuntime(
             nodeId,
-            deployment.createNodeTransportSettings(nodeId).withCodec(StoreCodec.createCodec()));
+            deployment.createNodeTransportSettings(nodeId).withCodec(codec));
     try {
       runtime.setFaults(faults);
       server = serverFactory.apply(new NodeEnvironment(deployment, member, runtime, dataDirectory));

@@ -1,5 +1,6 @@
 package dev.fencecache.server.origin;
 
+import dev.fencecache.core.cluster.GatewayRosterRow;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.core.codec.MalformedMessageException;
@@ -83,10 +84,11 @@ final class CommitService {
   }
 
   private static @Nullable RequestError checkReservedWrite(Connection connection, Write write) {
-    if (!connection.hasPermission(Permission.ADMIN)) {
+    Permission required = write.key().equals(GatewayRosterRow.KEY) ? Permission.NODE : Permission.ADMIN;
+    if (!connection.hasPermission(required)) {
       return RequestError.of(
           ErrorCode.PERMISSION_DENIED,
-          "a key with prefix=" + ClusterView.RESERVED_PREFIX + " requires permission=ADMIN");
+          "a key with prefix=" + ClusterView.RESERVED_PREFIX + " requires permission=" + required);
     }
     if (write.key().equals(ClusterView.ROW_KEY) && write.value() != null) {
       try {

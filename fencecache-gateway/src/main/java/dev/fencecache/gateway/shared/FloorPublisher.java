@@ -1,0 +1,195 @@
+package dev.fencecache.gateway.shared;
+
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.gateway.shared.GatewayMessage.FloorAcknowledgement;
+import dev.fencecache.gateway.shared.GatewayMessage.FloorUpdate;
+import dev.fencecache.gateway.shared.GatewayMessage.KeyFloor;
+import dev.fencecache.gateway.shared.GatewayMessage.LeaseGrant;
+import dev.fencecache.gateway.shared.GatewayMessage.LeaseRequest;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Grants leases to other gateways and sends them floors, during one term. A state is settled once
+ * the holder of every unexpired lease has acknowledged a floor that covers it. One update is in
+ * flight at a time, which batches the next. Confined to the event loop.
+ */
+final class FloorPublisher implements ConnectionHandler {
+  /** Outlasts the holder's lease if its clock is 1% slow and this one is 5% fast. */
+  private static final long LEASE_WAIT_NANOS = FloorSubscription.LEASE_NANOS / 10 * 11;
+
+  /** A lease outlives its connection, because the holder may not know that it has closed. */
+  private static final class Lease {
+    @Nullable Connection connection;
+    long expiresAtNanos;
+    long rosterVersion;
+    long sentSequence;
+    long acknowledgedSequence;
+
+    void sendUpdate(long baseFloor, List<KeyFloor> keyFloors) {
+      sentSequence++;
+      if (connection != null) {
+        connection.send(new FloorUpdate(sentSequence, baseFloor, keyFloors));
+      }
+    }
+
+    void closeConnection() {
+      if (connection != null) {
+        connection.close();
+      }
+    }
+  }
+
+  private record Publication(long baseFloor, List<KeyFloor> keyFloors) {}
+
+  private final NodeContext context;
+  private final Roster firstRoster;
+  private final Runnable settlementListener;
+  private final Counter publishedCounter;
+  private final SettledFloors settled = new SettledFloors();
+  private final Map<Member, Lease> leases = new LinkedHashMap<>();
+  private final Map<Connection, Lease> leasesByConnection = new HashMap<>();
+
+  // Invariant: at or after every settled state. It is the first base floor of each connection.
+  private long highestPosition;
+
+  // At or before the first base floor of every lease.
+  private long commonBaseFloor;
+  private @Nullable Publication pendingPublication;
+
+  FloorPublisher(
+      NodeContext context, Roster firstRoster, long position, Runnable settlementListener) {
+    this.context = context;
+    this.firstRoster = firstRoster;
+    this.settlementListener = settlementListener;
+    this.publishedCounter = context.getMetrics().getCounter("gateway_published_floors_total");
+    this.highestPosition = position;
+    this.commonBaseFloor = position;
+  }
+
+  /**
+   * Records that {@code holder} may be reading without knowledge of this term.
+   *
+   * @param rosterVersion a later roster without the holder ends the lease
+   */
+  void addImplicitLease(Member holder, long rosterVersion) {
+    var lease = new Lease();
+    lease.expiresAtNanos = context.getClock().readNanos() + RosterMembership.EXPIRY_WAIT_NANOS;
+    lease.rosterVersion = rosterVersion;
+    leases.put(holder, lease);
+  }
+
+  boolean hasDisconnectedHolder() {
+    return leases.values().stream().anyMatch(lease -> lease.connection == null);
+  }
+
+  boolean hasConnectedHolder() {
+    return !leasesByConnection.isEmpty();
+  }
+
+  /** Returns whether the state that was written at or before {@code position} is settled. */
+  boolean trySettle(long keyHash, long position) {
+    highestPosition = Math.max(highestPosition, position);
+    if (leases.isEmpty()) {
+      commonBaseFloor = highestPosition;
+      return true;
+    }
+    return settled.coversState(keyHash, position);
+  }
+
+  boolean canPublish() {
+    return pendingPublication == null;
+  }
+
+  /** Sends floors that were passed to {@link #trySettle}. Requires {@link #canPublish}. */
+  void publishFloors(List<KeyFloor> keyFloors) {
+    long baseFloor = Math.max(commonBaseFloor, settled.getAgedPosition());
+    pendingPublication = new Publication(baseFloor, keyFloors);
+    publishedCounter.add(keyFloors.size());
+    leases.values().forEach(lease -> lease.sendUpdate(baseFloor, keyFloors));
+  }
+
+  /** Called at each tick. Ends the leases that have expired or whose holder has left. */
+  void expireLeases(Roster roster) {
+    long nowNanos = context.getClock().readNanos();
+    settled.addSample(nowNanos, highestPosition);
+    for (var entries = leases.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<Member, Lease> entry = entries.next();
+      Lease lease = entry.getValue();
+      boolean holderLeft =
+          roster.version() > lease.rosterVersion && !roster.hasGateway(entry.getKey());
+      if (holderLeft || nowNanos - lease.expiresAtNanos >= 0) {
+        lease.closeConnection();
+        entries.remove();
+      }
+    }
+    completePublication();
+  }
+
+  void close() {
+    leases.values().forEach(Lease::closeConnection);
+  }
+
+  @Override
+  public void onMessage(Connection connection, Message message) {
+    Lease lease = leasesByConnection.get(connection);
+    // A holder with an earlier roster could still adopt one that does not list this gateway.
+    if (message instanceof LeaseRequest request
+        && request.historyId() == firstRoster.historyId()
+        && request.rosterVersion() >= firstRoster.version()) {
+      grantLease(connection, lease == null ? openLease(connection, request) : lease, request);
+    } else if (message instanceof FloorAcknowledgement acknowledgement && lease != null) {
+      lease.acknowledgedSequence = Math.max(lease.acknowledgedSequence, acknowledgement.sequence());
+      completePublication();
+    } else {
+      connection.close();
+    }
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    Lease lease = leasesByConnection.remove(connection);
+    if (lease != null) {
+      lease.connection = null;
+    }
+  }
+
+  private Lease openLease(Connection connection, LeaseRequest request) {
+    var lease = new Lease();
+    lease.connection = connection;
+    lease.sendUpdate(highestPosition, List.of());
+    leasesByConnection.put(connection, lease);
+    Lease replaced = leases.put(request.holder(), lease);
+    if (replaced != null) {
+      replaced.closeConnection();
+      // The request can be a delayed one, from before the holder's current connection.
+      lease.rosterVersion = replaced.rosterVersion;
+    }
+    return lease;
+  }
+
+  private void grantLease(Connection connection, Lease lease, LeaseRequest request) {
+    lease.expiresAtNanos = context.getClock().readNanos() + LEASE_WAIT_NANOS;
+    lease.rosterVersion = Math.max(lease.rosterVersion, request.rosterVersion());
+    connection.send(new LeaseGrant(request.callId(), lease.sentSequence));
+  }
+
+  private void completePublication() {
+    Publication publication = pendingPublication;
+    if (publication != null
+        && leases.values().stream()
+            .allMatch(lease -> lease.acknowledgedSequence == lease.sentSequence)) {
+      pendingPublication = null;
+      settled.raiseFloors(publication.baseFloor(), publication.keyFloors());
+      settlementListener.run();
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package dev.fencecache.gateway.shared;
+
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.codec.MessageCodec;
+import dev.fencecache.core.codec.WireReader;
+import dev.fencecache.core.codec.WireWriter;
+import dev.fencecache.gateway.shared.GatewayMessage.FloorAcknowledgement;
+import dev.fencecache.gateway.shared.GatewayMessage.FloorUpdate;
+import dev.fencecache.gateway.shared.GatewayMessage.KeyFloor;
+import dev.fencecache.gateway.shared.GatewayMessage.LeaseGrant;
+import dev.fencecache.gateway.shared.GatewayMessage.LeaseRequest;
+
+/** The encodings of {@link GatewayMessage}, with type ids 120 to 123. */
+public final class GatewayMessageCodec {
+  private GatewayMessageCodec() {}
+
+  public static void registerTypes(MessageCodec codec) {
+    codec.registerType(
+        120,
+        LeaseRequest.class,
+        (out, request) ->
+            out.writeVarLong(request.callId())
+                .writeObject(request.holder(), GatewayMessageCodec::writeGateway)
+                .writeLong(request.historyId())
+                .writeVarLong(request.rosterVersion()),
+        in -> new LeaseRequest(in.readVarLong(), readGateway(in), in.readLong(), in.readVarLong()));
+    codec.registerType(
+        121,
+        LeaseGrant.class,
+        (out, grant) -> out.writeVarLong(grant.callId()).writeVarLong(grant.sequence()),
+        in -> new LeaseGrant(in.readVarLong(), in.readVarLong()));
+    codec.registerType(
+        122,
+        FloorUpdate.class,
+        (out, update) ->
+            out.writeVarLong(update.sequence())
+                .writeVarLong(update.baseFloor())
+                .writeList(
+                    update.keyFloors(),
+                    (item, floor) -> item.writeLong(floor.keyHash()).writeVarLong(floor.position())),
+        in ->
+            new FloorUpdate(
+                in.readVarLong(),
+                in.readVarLong(),
+                in.readList(
+                    GatewayMessage.MAX_KEY_FLOOR_COUNT,
+                    item -> new KeyFloor(item.readLong(), item.readVarLong()))));
+    codec.registerType(
+        123,
+        FloorAcknowledgement.class,
+        (out, acknowledgement) -> out.writeVarLong(acknowledgement.sequence()),
+        in -> new FloorAcknowledgement(in.readVarLong()));
+  }
+
+  static void writeGateway(WireWriter out, Member gateway) {
+    out.writeString(gateway.id()).writeString(gateway.host()).writeInt(gateway.port());
+  }
+
+  static Member readGateway(WireReader in) {
+    return new Member(in.readString(), Role.GATEWAY, in.readString(), in.readInt());
+  }
+}

@@ -1,0 +1,212 @@
+package dev.fencecache.gateway.shared;
+
+
+import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.core.cluster.GatewayRosterRow;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.codec.MalformedMessageException;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.gateway.command.Callbacks;
+import dev.fencecache.gateway.command.ClusterClient;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Follows the {@link Roster}, keeps this gateway in it, and evicts gateways that are gone.
+ *
+ * <p>A gateway is a member while it has an answer, proven less than 4.5 s old, in which it is
+ * listed and not suspected. A suspicion that has stood for {@link #EXPIRY_WAIT_NANOS} therefore
+ * proves that its gateway is no member. A gateway that can reach the database clears the suspicion
+ * long before. Confined to the event loop.
+ */
+final class RosterMembership {
+  /** Longer than any membership that rests on a roster version which has been replaced by now. */
+  static final long EXPIRY_WAIT_NANOS = ReadRequirement.MAX_STALENESS_NANOS;
+
+  private static final long DURATION_NANOS = ReadRequirement.DEFAULT.getMaxSampleAgeNanos();
+
+  /** With less than this left, the caches lag, and the row is read from the primary. */
+  private static final long MIN_REMAINING_NANOS = Duration.ofMillis(3500).toNanos();
+
+  private static final ReadRequirement PRIMARY_READ =
+      new ReadRequirement(ReadRequirement.MAX_STALENESS_NANOS, /* primaryOnly= */ true, 0, null);
+
+  /** Receives the changes of the roster. A term lasts while the gateway is listed in one history. */
+  interface Listener {
+    /** {@code position} is a recent one of the roster's history. */
+    void onTermStart(Roster previousRoster, Roster roster, long position);
+
+    /**
+     * Receives each version that a term adopts, including its first.
+     *
+     * @param position at or after the version's write
+     * @param previousExpiry the end of the membership that earlier versions of this term prove
+     */
+    void onRoster(Roster roster, long position, Deadline previousExpiry);
+
+    void onTermEnd();
+
+    /** Returns the gateways to suspect now. */
+    List<Member> takeSilentGateways();
+  }
+
+  private final NodeContext context;
+  private final ClusterClient client;
+  private final Member self;
+  private final Listener listener;
+  private final Map<Long, Long> suspicionSeenAtNanos = new HashMap<>();
+  private Roster roster = Roster.UNKNOWN;
+  private Roster lastTermRoster = Roster.UNKNOWN;
+  private Deadline expiry;
+  private long committedHistoryId = LogPosition.NO_HISTORY;
+  private String lastError = "none";
+  private boolean inTerm;
+  private boolean leaving;
+  private boolean readPending;
+  private boolean commitPending;
+
+  RosterMembership(NodeContext context, ClusterClient client, Member self, Listener listener) {
+    this.context = context;
+    this.client = client;
+    this.self = self;
+    this.listener = listener;
+    this.expiry = Deadline.readClocks(context.getClock());
+  }
+
+  boolean isMember(Deadline now) {
+    return inTerm && !leaving && expiry.isAfter(now);
+  }
+
+  /** Returns why the latest read or commit of the roster failed. */
+  String getLastError() {
+    return lastError;
+  }
+
+  /** Ends the membership at once, and removes the gateway's entry unless it is the only one. */
+  void leaveRoster() {
+    leaving = true;
+    pollRoster();
+  }
+
+  /** Returns whether other gateways need a lease from this one, as far as it knows. */
+  boolean isListedWithOthers() {
+    return roster.hasGateway(self) && roster.entries().size() > 1;
+  }
+
+  /** Reads the row, and then commits any change that it needs. */
+  void pollRoster() {
+    if (readPending) {
+      return;
+    }
+    readPending = true;
+    Deadline startedAt = Deadline.readClocks(context.getClock());
+    client.read(
+        GatewayRosterRow.KEY,
+        isMember(startedAt.plusNanos(MIN_REMAINING_NANOS)) ? ReadRequirement.DEFAULT : PRIMARY_READ,
+        Callbacks.ofRead(
+            (answer, ageNanos) -> { readPending = false; handleAnswer(answer, ageNanos, startedAt);
+            },
+            error -> {
+              readPending = false;
+              lastError = String.valueOf(error.getMessage());
+            }));
+  }
+
+  private void handleAnswer(Answer answer, long ageNanos, Deadline startedAt) {
+    Roster previous = roster;
+    boolean changed =
+        answer.historyId() != previous.historyId() || answer.version() != previous.version();
+    try {
+      roster = changed ? Roster.decodeAnswer(answer) : previous;
+    } catch (MalformedMessageException e) {
+      lastError = "key=" + GatewayRosterRow.KEY + " is malformed: " + e.getMessage();
+      return;
+    }
+    if (inTerm && (roster.historyId() != previous.historyId() || !roster.hasGateway(self))) {
+      inTerm = false;
+      // A gateway that replies no more can keep granting leases until the others see that it left.
+      if (!leaving) {
+        listener.onTermEnd();
+      }
+    }
+    if (!inTerm && canStartTerm()) {
+      inTerm = true;
+      changed = true;
+      expiry = startedAt;
+      listener.onTermStart(lastTermRoster, roster, answer.validThrough());
+    }
+    if (inTerm && changed) {
+      lastTermRoster = roster;
+      listener.onRoster(roster, answer.validFrom(), expiry);
+    }
+    if (roster.hasUnsuspectedGateway(self)) {
+      expiry = expiry.extendTo(startedAt.plusNanos(DURATION_NANOS - ageNanos));
+    }
+    if (!commitPending) {
+      commitChanges();
+    }
+  }
+
+  /**
+   * An earlier process at this address can have a removal in flight, unless the entry is the only
+   * one. This process's own commit makes that removal conflict.
+   */
+  private boolean canStartTerm() {
+    return !leaving
+        && roster.hasUnsuspectedGateway(self)
+        && (committedHistoryId == roster.historyId() || !isListedWithOthers());
+  }
+
+  private void commitChanges() {
+    var entries = new LinkedHashMap<>(roster.entries());
+    if (!leaving) {
+      entries.put(self, Roster.NOT_SUSPECTED);
+      evictSuspects(entries);
+      for (Member gateway : listener.takeSilentGateways()) {
+        entries.replace(gateway, Roster.NOT_SUSPECTED, roster.version());
+      }
+    } else if (isListedWithOthers()) {
+      entries.remove(self);
+    }
+    if (entries.equals(roster.entries()) && (inTerm || leaving)) {
+      return;
+    }
+    commitPending = true;
+    var requestId = new RequestId(context.getRandom().nextLong(), context.getRandom().nextLong());
+    client.commit(
+        new Transaction(requestId, List.of(roster.createReplacement(entries))),
+        Callbacks.of(this::handleReceipt, this::handleCommitFailure));
+  }
+
+  private void evictSuspects(Map<Member, Long> entries) {
+    long nowNanos = context.getClock().readNanos();
+    suspicionSeenAtNanos.keySet().retainAll(entries.values());
+    entries
+        .values()
+        .removeIf(
+            suspicion ->
+                !suspicion.equals(Roster.NOT_SUSPECTED)
+                    && nowNanos - suspicionSeenAtNanos.computeIfAbsent(suspicion, _ -> nowNanos)
+                        >= EXPIRY_WAIT_NANOS);
+  }
+
+  private void handleReceipt(Receipt receipt) {
+    commitPending = false;
+    committedHistoryId = receipt.historyId();
+    pollRoster();
+  }
+
+  private void handleCommitFailure(FenceCacheException error) {
+    commitPending = false;
+    lastError = String.valueOf(error.getMessage());
+  }
+}

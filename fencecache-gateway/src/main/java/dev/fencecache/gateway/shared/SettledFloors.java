@@ -1,0 +1,56 @@
+package dev.fencecache.gateway.shared;
+
+import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.gateway.shared.GatewayMessage.KeyFloor;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+
+/**
+ * The floors that every holder of a lease has acknowledged. Forgetting one only causes another
+ * update. Confined to the event loop.
+ */
+final class SettledFloors {
+  private static final int MAX_KEY_COUNT = 4 * GatewayMessage.MAX_KEY_FLOOR_COUNT;
+
+  private record Sample(long nanos, long position) {}
+
+  // By key hash, in the order of acknowledgement.
+  private final LinkedHashMap<Long, Long> keyFloors = new LinkedHashMap<>();
+  private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+  private long baseFloor;
+  private long agedPosition;
+
+  boolean coversState(long keyHash, long position) {
+    return position <= baseFloor || position <= keyFloors.getOrDefault(keyHash, 0L);
+  }
+
+  void raiseFloors(long newBaseFloor, List<KeyFloor> newKeyFloors) {
+    baseFloor = Math.max(baseFloor, newBaseFloor);
+    for (KeyFloor floor : newKeyFloors) {
+      if (!coversState(floor.keyHash(), floor.position())) {
+        keyFloors.putLast(floor.keyHash(), floor.position());
+      }
+    }
+    while (keyFloors.size() > MAX_KEY_COUNT
+        || (!keyFloors.isEmpty() && keyFloors.firstEntry().getValue() <= baseFloor)) {
+      keyFloors.pollFirstEntry();
+    }
+  }
+
+  /** Records that {@code position} exists at {@code nowNanos}. */
+  void addSample(long nowNanos, long position) {
+    samples.add(new Sample(nowNanos, position));
+    while (nowNanos - samples.element().nanos() > ReadRequirement.MAX_STALENESS_NANOS) {
+      agedPosition = samples.remove().position();
+    }
+  }
+
+  /**
+   * Returns a position that every staleness floor has passed, so that it costs no holder a read as
+   * the floor of all keys.
+   */
+  long getAgedPosition() {
+    return agedPosition;
+  }
+}

@@ -1,0 +1,242 @@
+package dev.fencecache.gateway.shared;
+
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.FreshnessUnprovenException;
+import dev.fencecache.client.exception.HistoryChangedException;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.gateway.command.ClusterClient;
+import dev.fencecache.gateway.shared.GatewayMessage.KeyFloor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the sessions of a cluster's gateways one session. No gateway replies with a state until it
+ * is settled: each other gateway has raised its floor to it, or lacks a lease and therefore probes
+ * before it reads. docs/correctness.md has the proof. Confined to the event loop.
+ */
+public final class SharedSession implements ConnectionHandler {
+  private static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
+  private static final Duration SETTLEMENT_TIMEOUT = Duration.ofSeconds(3);
+  private static final int MAX_LEAVE_TICK_COUNT = 20;
+
+  /** A reply that waits until the states of {@code keys} at {@code position} are settled. */
+  private record PendingReply(
+      List<Key> keys,
+      LogPosition position,
+      long createdAtNanos,
+      Runnable sender,
+      Consumer<FenceCacheException> failureHandler) {}
+
+  private final NodeContext context;
+  private final ClusterClient client;
+  private final SessionFloors floors;
+  private final Member self;
+  private final RosterMembership membership;
+  private List<PendingReply> pendingReplies = new ArrayList<>();
+  private @Nullable Term term;
+  private boolean releaseScheduled;
+
+  // For gauges, which other threads read.
+  private volatile int rosterSize;
+  private volatile int missingLeaseCount;
+
+  /** {@code client} and {@code floors} must use the same session. */
+  public SharedSession(
+      NodeContext context, ClusterClient client, SessionFloors floors, Member self) {
+    this.context = context;
+    this.client = client;
+    this.floors = floors;
+    this.self = self;
+    this.membership = new RosterMembership(context, client, self, new TermListener());
+    context.getMetrics().registerGauge("gateway_roster_size", () -> rosterSize);
+    context.getMetrics().registerGauge("gateway_missing_leases", () -> missingLeaseCount);
+  }
+
+  /**
+   * Joins the roster. This process must already listen at its member's address, which shows that
+   * every earlier process of that member has ended.
+   */
+  public void start() {
+    context.scheduleRepeating(TICK_NANOS, this::handleTick);
+    membership.pollRoster();
+  }
+
+  /** Returns whether replies wait for no more than a round trip to the other gateways. */
+  public boolean isReady() {
+    Term current = findMemberTerm(readClocks());
+    return current != null && !current.publisher.hasDisconnectedHolder();
+  }
+
+  /**
+   * Stops replying and leaves the roster. Runs {@code listener} once no gateway needs a lease from
+   * this one, or after 2 s.
+   */
+  public void leaveRoster(Runnable listener) {
+    membership.leaveRoster();
+    awaitDeparture(MAX_LEAVE_TICK_COUNT, listener);
+  }
+
+  @Override
+  public void onMessage(Connection connection, Message message) {
+    if (term == null) {
+      connection.close();
+    } else {
+      term.publisher.onMessage(connection, message);
+    }
+  }
+
+  @Override
+  public void onClose(Connection connection) {
+    if (term != null) {
+      term.publisher.onClose(connection);
+    }
+  }
+
+  /** Returns the term if the session's floors cover every reply of every gateway, else null. */
+  @Nullable Term findLeasedTerm() {
+    Deadline now = readClocks();
+    Term current = findMemberTerm(now);
+    return current != null && current.countMissingLeases(now) == 0 ? current : null;
+  }
+
+  /** Returns whether the gateway may reply now with a state of {@code key}. */
+  boolean trySettle(Key key, long historyId, long position) {
+    Term current = findMemberTerm(readClocks());
+    return current != null
+        && historyId == current.getRoster().historyId()
+        && current.publisher.trySettle(key.getHash(), position);
+  }
+
+  /** Runs {@code sender} once the gateway may reply with the states of {@code keys}. */
+  void settleStates(
+      List<Key> keys,
+      LogPosition position,
+      Runnable sender,
+      Consumer<FenceCacheException> failureHandler) {
+    pendingReplies.add(
+        new PendingReply(keys, position, context.getClock().readNanos(), sender, failureHandler));
+    if (term != null && term.publisher.canPublish() && !releaseScheduled) {
+      releaseScheduled = true;
+      context.execute(
+          () -> {
+            releaseScheduled = false;
+            releaseReplies();
+          });
+    }
+  }
+
+  private void handleTick() {
+    membership.pollRoster();
+    Deadline now = readClocks();
+    rosterSize = term == null ? 0 : term.getRoster().entries().size();
+    missingLeaseCount = term == null ? 0 : term.countMissingLeases(now);
+    if (term != null) {
+      term.maintainLeases(now);
+    }
+    releaseReplies();
+  }
+
+  /** Sends or fails the replies that need not wait, and publishes the floors of the others. */
+  private void releaseReplies() {
+    Deadline now = readClocks();
+    Term current = findMemberTerm(now);
+    var keyFloors = new LinkedHashSet<KeyFloor>();
+    List<PendingReply> replies = pendingReplies;
+    pendingReplies = new ArrayList<>();
+    var completions = new ArrayList<Runnable>();
+    for (PendingReply reply : replies) {
+      long position = reply.position().position();
+      if (reply.position().historyId() != client.getHistoryId()) {
+        var error =
+            new HistoryChangedException("the database started history_id=" + client.getHistoryId());
+        completions.add(() -> reply.failureHandler().accept(error));
+      } else if (current != null
+          && reply.keys().stream()
+              .allMatch(key -> current.publisher.trySettle(key.getHash(), position))) {
+        completions.add(reply.sender());
+      } else if (now.nanos() - reply.createdAtNanos() > SETTLEMENT_TIMEOUT.toNanos()) {
+        completions.add(() -> reply.failureHandler().accept(createTimeoutError(current != null)));
+      } else {
+        pendingReplies.add(reply);
+        if (keyFloors.size() + reply.keys().size() <= GatewayMessage.MAX_KEY_FLOOR_COUNT) {
+          reply.keys().forEach(key -> keyFloors.add(new KeyFloor(key.getHash(), position)));
+        }
+      }
+    }
+    if (current != null && current.publisher.canPublish() && !keyFloors.isEmpty()) {
+      current.publisher.publishFloors(List.copyOf(keyFloors));
+    }
+    completions.forEach(Runnable::run);
+  }
+
+  private FenceCacheException createTimeoutError(boolean member) {
+    return new FreshnessUnprovenException(
+        "exceeded timeout_ms="
+            + SETTLEMENT_TIMEOUT.toMillis()
+            + (member
+                ? ": another gateway has not acknowledged the floor"
+                : ": the gateway roster does not confirm this gateway; last_error="
+                    + membership.getLastError()));
+  }
+
+  private void awaitDeparture(int remainingTickCount, Runnable listener) {
+    boolean needed =
+        membership.isListedWithOthers() || (term != null && term.publisher.hasConnectedHolder());
+    if (needed && remainingTickCount > 0) {
+      context.schedule(TICK_NANOS, () -> awaitDeparture(remainingTickCount - 1, listener));
+    } else {
+      listener.run();
+    }
+  }
+
+  private @Nullable Term findMemberTerm(Deadline now) {
+    return term != null
+            && membership.isMember(now)
+            && term.getRoster().historyId() == client.getHistoryId()
+        ? term
+        : null;
+  }
+
+  private Deadline readClocks() {
+    return Deadline.readClocks(context.getClock());
+  }
+
+  private final class TermListener implements RosterMembership.Listener {
+    @Override
+    public void onTermStart(Roster previousRoster, Roster roster, long position) {
+      var publisher =
+          new FloorPublisher(context, roster, position, SharedSession.this::releaseReplies);
+      term = new Term(context, floors, self, publisher, previousRoster, roster);
+    }
+
+    @Override
+    public void onRoster(Roster roster, long position, Deadline previousExpiry) {
+      if (term != null) {
+        term.adoptRoster(roster, position, previousExpiry);
+      }
+    }
+
+    @Override
+    public void onTermEnd() {
+      if (term != null) {
+        term.close();
+        term = null;
+      }
+    }
+
+    @Override
+    public List<Member> takeSilentGateways() {
+      return term == null ? List.of() : term.takeSilentGateways();
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package dev.fencecache.gateway.shared;
+
+import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.engine.operation.ResultCallback;
+import dev.fencecache.client.engine.read.ReadCallback;
+import dev.fencecache.client.exception.CommitOutcomeUnknownException;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.gateway.command.Callbacks;
+import dev.fencecache.gateway.command.ClusterClient;
+import java.util.List;
+import java.util.UUID;
+import java.util.function.Predicate;
+
+/** A client whose reads and commits take part in the {@link SharedSession}. */
+public final class SharedSessionClient implements ClusterClient {
+  private final ClusterClient local;
+  private final SharedSession session;
+
+  public SharedSessionClient(ClusterClient local, SharedSession session) {
+    this.local = local;
+    this.session = session;
+  }
+
+  @Override
+  public void read(Key key, ReadRequirement requirement, ReadCallback callback) {
+    ReadCallback settler =
+        Callbacks.ofRead(
+            (answer, ageNanos) -> settleAnswer(key, answer, ageNanos, callback),
+            callback::onFailure);
+    if (requirement.primaryOnly() || session.findLeasedTerm() != null) {
+      local.read(key, requirement, settler);
+    } else {
+      local.probe(
+          Callbacks.of(
+              probe -> local.read(key, addProbe(requirement, probe), settler), callback::onFailure));
+    }
+  }
+
+  @Override
+  public int readNearCache(
+      List<Key> keys, ReadRequirement requirement, Predicate<Answer> consumer) {
+    Term term = session.findLeasedTerm();
+    if (term == null) {
+      return 0;
+    }
+    var filter = new SettledAnswerFilter(term.publisher, keys, consumer);
+    local.readNearCache(keys, requirement, filter);
+    return filter.passedCount;
+  }
+
+  @Override
+  public void commit(Transaction transaction, ResultCallback<Receipt> callback) {
+    local.commit(
+        transaction,
+        Callbacks.of(receipt -> settleCommit(transaction, receipt, callback), callback::onFailure));
+  }
+
+  @Override
+  public void probe(ResultCallback<LogPosition> callback) {
+    local.probe(callback);
+  }
+
+  @Override
+  public void verifyToken(String token, ResultCallback<LogPosition> callback) {
+    local.verifyToken(token, callback);
+  }
+
+  @Override
+  public long getHistoryId() {
+    return local.getHistoryId();
+  }
+
+  @Override
+  public String formatToken(LogPosition floor) {
+    return local.formatToken(floor);
+  }
+
+  @Override
+  public boolean recheck(Key key, Answer answer) {
+    return local.recheck(key, answer);
+  }
+
+  @Override
+  public long recheckStaleness(Answer answer) {
+    return local.recheckStaleness(answer);
+  }
+
+  /** Returns a requirement that also covers every write that was committed before {@code probe}. */
+  private static ReadRequirement addProbe(ReadRequirement requirement, LogPosition probe) {
+    LogPosition minimum = requirement.minimum();
+    if (minimum != null && minimum.historyId() != probe.historyId()) {
+      // The minimum stays, so that the read reports it if its history is lost.
+      return new ReadRequirement(0, requirement.primaryOnly(), requirement.timeoutNanos(), minimum);
+    }
+    return minimum != null && minimum.position() >= probe.position()
+        ? requirement
+        : new ReadRequirement(
+            requirement.maxStalenessNanos(),
+            requirement.primaryOnly(),
+            requirement.timeoutNanos(),
+            probe);
+  }
+
+  private void settleAnswer(Key key, Answer answer, long ageNanos, ReadCallback callback) {
+    if (session.trySettle(key, answer.historyId(), answer.validFrom())) {
+      callback.onAnswer(answer, ageNanos);
+    } else {
+      session.settleStates(
+          List.of(key),
+          new LogPosition(answer.historyId(), answer.validFrom()),
+          () -> callback.onAnswer(answer, ageNanos),
+          callback::onFailure);
+    }
+  }
+
+  private void settleCommit(
+      Transaction transaction, Receipt receipt, ResultCallback<Receipt> callback) {
+    var requestId = new UUID(transaction.requestId().high(), transaction.requestId().low());
+    session.settleStates(
+        transaction.writes().stream().map(Write::key).toList(),
+        new LogPosition(receipt.historyId(), receipt.position()),
+        () -> callback.onResult(receipt),
+        error ->
+            callback.onFailure(
+                new CommitOutcomeUnknownException(String.valueOf(error.getMessage()), requestId)));
+  }
+}

@@ -1,0 +1,98 @@
+package dev.fencecache.gateway.shared;
+
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.runtime.NodeContext;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The leases that a gateway grants and holds while it is continuously listed in one history.
+ * Confined to the event loop.
+ */
+final class Term {
+  final FloorPublisher publisher;
+  private final NodeContext context;
+  private final SessionFloors floors;
+  private final Member self;
+  private final Map<Member, FloorSubscription> subscriptions = new LinkedHashMap<>();
+  private Roster roster;
+
+  Term(
+      NodeContext context,
+      SessionFloors floors,
+      Member self,
+      FloorPublisher publisher,
+      Roster previousRoster,
+      Roster roster) {
+    this.context = context;
+    this.floors = floors;
+    this.self = self;
+    this.publisher = publisher;
+    this.roster = roster;
+    if (previousRoster.historyId() != roster.historyId()) {
+      // A restored roster can lack gateways that still read in the previous history.
+      listPeers(previousRoster).forEach(peer -> publisher.addImplicitLease(peer, Long.MAX_VALUE));
+    }
+    listPeers(roster).forEach(peer -> publisher.addImplicitLease(peer, roster.version()));
+  }
+
+  Roster getRoster() {
+    return roster;
+  }
+
+  /** Returns the number of other gateways whose replies the session's floors may not cover. */
+  int countMissingLeases(Deadline now) {
+    int missingCount = 0;
+    for (FloorSubscription subscription : subscriptions.values()) {
+      missingCount += subscription.hasLease(now) ? 0 : 1;
+    }
+    return missingCount;
+  }
+
+  void adoptRoster(Roster newRoster, long position, Deadline previousExpiry) {
+    roster = newRoster;
+    // A gateway that is not listed replied only with states from before this version.
+    floors.raiseBaseFloor(new LogPosition(roster.historyId(), position));
+    for (var entries = subscriptions.entrySet().iterator(); entries.hasNext(); ) {
+      Map.Entry<Member, FloorSubscription> entry = entries.next();
+      if (roster.hasGateway(entry.getKey())) {
+        entry.getValue().setRoster(roster);
+      } else {
+        entry.getValue().close();
+        entries.remove();
+      }
+    }
+    for (Member peer : listPeers(roster)) {
+      subscriptions.computeIfAbsent(
+          peer, _ -> new FloorSubscription(context, floors, self, peer, roster, previousExpiry));
+    }
+  }
+
+  void maintainLeases(Deadline now) {
+    subscriptions.values().forEach(subscription -> subscription.renewLease(now));
+    publisher.expireLeases(roster);
+  }
+
+  List<Member> takeSilentGateways() {
+    var silentGateways = new ArrayList<Member>();
+    subscriptions.forEach(
+        (peer, subscription) -> {
+          if (subscription.takeSilence()) {
+            silentGateways.add(peer);
+          }
+        });
+    return silentGateways;
+  }
+
+  void close() {
+    subscriptions.values().forEach(FloorSubscription::close);
+    publisher.close();
+  }
+
+  private List<Member> listPeers(Roster source) {
+    return source.entries().keySet().stream().filter(gateway -> !gateway.equals(self)).toList();
+  }
+}

@@ -1,0 +1,265 @@
+/*
+ * The session that all gateways share (P3 and P4).
+ *
+ * Property: a gateway that reads without a probe has a floor at or after every state that another
+ * gateway has replied with. One gateway, PUBLISHER, replies, and one, HOLDER, reads. Any other
+ * gateway appears as the suspicions and evictions that it commits.
+ *
+ * A position is the number of writes to the key. Each timer counts down to 0 in ticks. A tick can
+ * occur between any two steps, which covers pauses and delays.
+ */
+#include "include/choice.pml"
+
+#define PUBLISHER 0
+#define HOLDER 1
+#define ABSENT 0
+#define LISTED 1
+#define SUSPECTED 2
+#define LEASE_TICKS 1
+
+byte committed_position, replied_position;
+
+/* The roster row. */
+byte entry[2], eviction_ticks[2], roster_version, roster_position;
+
+/* An answer for the roster row on its way to a gateway, and the ticks until it is too old. */
+typedef RosterAnswer { byte entry[2], version, position, ticks };
+RosterAnswer answer[2];
+
+/* Each gateway's state. */
+bool in_term[2], knows_peer[2];
+byte known_version[2], membership_ticks[2];
+
+/* The publisher's state. An implicit lease has grant_ticks > 0 and is not accepted. */
+byte term_version, highest_position, published_position, acknowledged_position, grant_ticks;
+bool accepted;
+byte lease_version; /* The roster version in the lease's latest request. */
+
+/* The holder's state. */
+byte floor, lease_ticks, request_ticks;
+
+/* The messages of the holder's current connection. A grant follows the updates sent before it. */
+bool connected, request_pending, grant_pending;
+byte request_version, update_position, position_before_grant;
+
+inline commit_roster(gateway, new_entry) {
+  entry[gateway] = new_entry;
+  eviction_ticks[gateway] = (new_entry == SUSPECTED -> MEMBERSHIP_TICKS : 0);
+  roster_version++;
+  roster_position = committed_position
+}
+
+inline set_answer(publisher_entry, holder_entry, new_version, new_position, new_ticks) {
+  answer[_pid].entry[PUBLISHER] = publisher_entry; answer[_pid].entry[HOLDER] = holder_entry;
+  answer[_pid].version = new_version; answer[_pid].position = new_position;
+  answer[_pid].ticks = new_ticks
+}
+
+inline close_connection() {
+  connected = false; request_pending = false; grant_pending = false;
+  request_version = 0; request_ticks = 0; update_position = 0; position_before_grant = 0
+}
+
+inline drop_lease() {
+  grant_ticks = 0; accepted = false; published_position = 0; acknowledged_position = 0;
+  connected = false; lease_version = 0
+}
+
+inline end_term(gateway) {
+  in_term[gateway] = false; knows_peer[gateway] = false; membership_ticks[gateway] = 0;
+  known_version[gateway] = 0;
+  if
+  :: gateway == PUBLISHER -> drop_lease(); term_version = 0; highest_position = 0
+  :: else -> close_connection(); lease_ticks = 0; floor = 0
+  fi
+}
+
+inline adopt_as_publisher() {
+  if
+  :: !in_term[PUBLISHER] ->
+     term_version = answer[_pid].version;
+#ifndef MUTANT_NO_IMPLICIT_LEASE
+     grant_ticks = (answer[_pid].entry[HOLDER] != ABSENT -> MEMBERSHIP_TICKS : 0)
+#endif
+  :: in_term[PUBLISHER] && answer[_pid].entry[HOLDER] == ABSENT && answer[_pid].version > lease_version ->
+     drop_lease()
+  :: else
+  fi
+}
+
+inline adopt_as_holder() {
+#ifndef MUTANT_ROSTER_KEEPS_BASE_FLOOR
+  floor = MAX(floor, answer[_pid].position);
+#endif
+  if
+  :: answer[_pid].entry[PUBLISHER] == ABSENT -> close_connection(); lease_ticks = 0
+  :: answer[_pid].entry[PUBLISHER] != ABSENT && !knows_peer[HOLDER] ->
+     lease_ticks = membership_ticks[HOLDER]
+  :: else
+  fi
+}
+
+inline adopt_answer(gateway) {
+  known_version[gateway] = answer[_pid].version;
+  if
+  :: answer[_pid].entry[gateway] == ABSENT -> end_term(gateway)
+  :: else ->
+     if
+     :: gateway == PUBLISHER -> adopt_as_publisher()
+     :: else -> adopt_as_holder(); knows_peer[HOLDER] = answer[_pid].entry[PUBLISHER] != ABSENT
+     fi;
+     in_term[gateway] = true;
+#ifdef MUTANT_SUSPECT_EXTENDS_MEMBERSHIP
+     membership_ticks[gateway] = answer[_pid].ticks
+#else
+     membership_ticks[gateway] =
+         (answer[_pid].entry[gateway] == LISTED -> answer[_pid].ticks : membership_ticks[gateway])
+#endif
+  fi
+}
+
+#define COUNT_DOWN(ticks) ticks = (ticks > 0 -> ticks - 1 : 0)
+#define MAY_COMMIT (roster_version < ROSTER_COMMIT_COUNT)
+
+active [2] proctype membership() {
+  do
+  :: atomic { /* Joins, or clears a suspicion. The session then reads its own write. */
+       MAY_COMMIT && entry[_pid] != LISTED;
+       if
+       :: entry[_pid] == ABSENT -> end_term(_pid)
+       :: else
+       fi;
+       commit_roster(_pid, LISTED);
+       set_answer(0, 0, 0, 0, 0)
+     }
+  :: atomic { /* Is killed, restarts and joins. */
+       MAY_COMMIT && in_term[_pid];
+       end_term(_pid);
+       commit_roster(_pid, LISTED);
+       set_answer(0, 0, 0, 0, 0)
+     }
+  :: atomic { /* The only listed gateway restarts without a commit, after a new read of the row. */
+       entry[_pid] == LISTED && entry[1 - _pid] == ABSENT;
+       end_term(_pid);
+       set_answer(entry[0], entry[1], roster_version, roster_position, MEMBERSHIP_TICKS)
+     }
+  :: atomic { /* Stops replying, and leaves. */
+       MAY_COMMIT && in_term[_pid];
+       end_term(_pid);
+       commit_roster(_pid, ABSENT);
+       set_answer(0, 0, 0, 0, 0)
+     }
+  :: atomic { MAY_COMMIT && entry[_pid] == LISTED; commit_roster(_pid, SUSPECTED) }
+  :: atomic {
+#ifdef MUTANT_EVICTION_WITHOUT_WAIT
+       MAY_COMMIT && entry[_pid] == SUSPECTED;
+#else
+       MAY_COMMIT && entry[_pid] == SUSPECTED && eviction_ticks[_pid] == 0;
+#endif
+       commit_roster(_pid, ABSENT)
+     }
+  :: atomic { set_answer(entry[0], entry[1], roster_version, roster_position, MEMBERSHIP_TICKS) }
+  :: atomic {
+       answer[_pid].version > 0;
+       adopt_answer(_pid);
+       set_answer(0, 0, 0, 0, 0)
+     }
+  od
+}
+
+active proctype environment() {
+  do
+  :: atomic { committed_position < WRITE_COUNT; committed_position++ }
+  :: atomic {
+       COUNT_DOWN(eviction_ticks[0]); COUNT_DOWN(eviction_ticks[1]);
+       COUNT_DOWN(answer[0].ticks); COUNT_DOWN(answer[1].ticks);
+       COUNT_DOWN(membership_ticks[0]); COUNT_DOWN(membership_ticks[1]);
+       COUNT_DOWN(lease_ticks); COUNT_DOWN(request_ticks); COUNT_DOWN(grant_ticks);
+       if
+       :: grant_ticks == 0 -> drop_lease()
+       :: else
+       fi
+     }
+  od
+}
+
+active proctype publisher() {
+  do
+  :: atomic { /* Receives a state from the database, and publishes it. */
+       in_term[PUBLISHER];
+       highest_position = committed_position;
+       published_position = (accepted -> highest_position : 0);
+       update_position = (connected -> highest_position : update_position)
+     }
+  :: atomic { /* Replies. */
+#ifdef MUTANT_REPLY_WITHOUT_MEMBERSHIP
+       in_term[PUBLISHER];
+#else
+       membership_ticks[PUBLISHER] > 0;
+#endif
+#if defined(MUTANT_REPLY_BEFORE_ACKNOWLEDGEMENT)
+       replied_position = MAX(replied_position, published_position)
+#elif defined(MUTANT_CLOSE_ENDS_LEASE)
+       replied_position =
+           MAX(replied_position, (accepted && !connected -> highest_position : 0))
+#else
+       replied_position =
+           MAX(replied_position, (grant_ticks == 0 -> highest_position : acknowledged_position))
+#endif
+     }
+  :: atomic { /* Grants a lease. */
+#ifdef MUTANT_REQUEST_OF_EARLIER_ROSTER
+       request_pending && in_term[PUBLISHER];
+#else
+       request_pending && in_term[PUBLISHER] && request_version >= term_version;
+#endif
+       if
+       :: !connected ->
+          connected = true; accepted = true; acknowledged_position = 0;
+          published_position = highest_position;
+#ifndef MUTANT_LEASE_WITHOUT_FIRST_UPDATE
+          update_position = highest_position
+#endif
+       :: else
+       fi;
+       grant_ticks = LEASE_TICKS;
+#ifndef MUTANT_OLD_ROSTER_ENDS_LEASE
+       lease_version = request_version;
+#endif
+       request_pending = false; request_version = 0;
+       grant_pending = true; position_before_grant = update_position
+     }
+  od
+}
+
+active proctype holder() {
+  do
+  :: atomic {
+       knows_peer[HOLDER] && !request_pending && !grant_pending;
+       request_pending = true; request_version = known_version[HOLDER];
+       request_ticks = LEASE_TICKS;
+#ifndef MUTANT_REQUEST_KEEPS_IMPLICIT_LEASE
+       lease_ticks = MIN(lease_ticks, LEASE_TICKS)
+#endif
+     }
+  :: atomic { /* Applies an update and acknowledges it. */
+       floor = MAX(floor, update_position);
+       acknowledged_position = (connected -> update_position : acknowledged_position)
+     }
+  :: atomic {
+       grant_pending;
+       floor = MAX(floor, position_before_grant);
+#ifdef MUTANT_LEASE_TIMED_FROM_GRANT
+       lease_ticks = LEASE_TICKS;
+#else
+       lease_ticks = request_ticks;
+#endif
+       grant_pending = false; position_before_grant = 0; request_ticks = 0
+     }
+  :: atomic { close_connection() }
+  :: atomic { /* Begins a read without a probe. */
+       membership_ticks[HOLDER] > 0 && (!knows_peer[HOLDER] || lease_ticks > 0);
+       assert(floor >= replied_position)
+     }
+  od
+}
