@@ -1,6 +1,5 @@
 package dev.fencecache.gateway;
 
-import dev.fencecache.gateway.shared.SessionFloors;
 import dev.fencecache.client.engine.ClientEngine;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.SessionState;
@@ -12,6 +11,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.gateway.command.ClusterClient;
+import dev.fencecache.gateway.shared.SessionFloors;
 import java.util.List;
 import java.util.function.Predicate;
 

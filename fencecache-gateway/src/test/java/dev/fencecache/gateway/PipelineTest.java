@@ -8,6 +8,7 @@ import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Transaction;
 import dev.fencecache.gateway.EmbeddedGateway.Caller;
 import dev.fencecache.gateway.resp.RedisWriteMode;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -38,6 +39,21 @@ class PipelineTest {
     client.resume();
 
     assertThat(caller.receiveText()).isEqualTo(joinLines("$1", "2", "$1", "2"));
+  }
+
+  @Test
+  void marksOnlyRequestIdsThatTheCallerChose() {
+    caller.sendCommands(
+        "DB.PUT a 2 ID edit-1",
+        "DB.PUT a 3",
+        "MULTI",
+        "DB.PUT a 4",
+        "DB.PUT b 4 ID edit-2",
+        "EXEC");
+
+    assertThat(client.transactions)
+        .extracting(Transaction::callerChosenId)
+        .containsExactly(true, false, true);
   }
 
   @Test

@@ -35,6 +35,7 @@ final class ScriptedClient implements ClusterClient {
   final Set<Key> nearCacheKeys = new HashSet<>();
   ReadCallback lastReadCallback;
   boolean paused;
+  boolean delaysProbeReplies;
   long historyId = 1;
   long position;
   long stalenessFloor;
@@ -126,6 +127,9 @@ final class ScriptedClient implements ClusterClient {
       nextProbeChangesHistory = false;
       historyId++;
       callback.onFailure(new HistoryChangedException("probe is outdated"));
+    } else if (delaysProbeReplies) {
+      var result = new LogPosition(historyId, position);
+      pendingCalls.add(() -> callback.onResult(result));
     } else if (probeError == null) {
       callback.onResult(new LogPosition(historyId, position));
     } else {

@@ -178,7 +178,9 @@ final class GatewaySimulation {
         new ReadRequirement(ReadRequirement.MAX_STALENESS_NANOS, choices.drawChance(5), 0, null);
     if (call.instance.client.readNearCache(List.of(key), requirement, receiver) == 0) {
       call.instance.client.read(
-          key, requirement, Callbacks.ofRead((answer, _) -> receiver.test(answer), call::recordError));
+          key,
+          requirement,
+          Callbacks.ofRead(answer -> receiver.test(answer.getAnswer()), call::recordError));
     }
   }
 

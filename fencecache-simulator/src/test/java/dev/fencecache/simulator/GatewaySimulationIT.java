@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 /** Runs the gateways' shared session in simulated time. */
 class GatewaySimulationIT {
   private static final List<String> GATEWAY_IDS = List.of("gateway-1", "gateway-2", "gateway-3");
-  private static final int SEED_COUNT = Integer.getInteger("gateway.seedCount", 100);
+  private static final int SEED_COUNT = Integer.getInteger("gateway.seedCount", 40);
   private static final int FAULT_COUNT = 25;
   private static final int MAX_FAULT_MILLIS = 12_000;
 

@@ -2,6 +2,7 @@ package dev.fencecache.cli.cluster;
 
 import dev.fencecache.cli.ConfigOptions;
 import dev.fencecache.cli.Console;
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.Membership;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
@@ -22,6 +23,7 @@ public final class ConfigCommand {
   void checkConfig(@Mixin ConfigOptions options) {
     ClusterConfig config = options.loadDeployment().config();
     config.checkPrimaryGroup();
+    config.gateway().checkWriteModes(config.getMembers(Role.GATEWAY));
     console.printLine("%s", Json.formatIndented(config).strip());
   }
 

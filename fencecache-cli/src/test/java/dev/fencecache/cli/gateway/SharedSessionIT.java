@@ -1,6 +1,5 @@
 package dev.fencecache.cli.gateway;
 
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.process.Polling;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -38,10 +38,15 @@ class SharedSessionIT {
 
   @Test
   void readsOwnWritesThroughAnyGatewayWhileAnotherFails(@TempDir Path directory) throws Exception {
-    Path settings = Files.writeString(directory.resolve("settings.json"), "{\"fault_injection\": true}");
-try (TestCluster cluster =
+    Path settings =
+        Files.writeString(directory.resolve("settings.json"), "{\"fault_injection\": true}");
+    try (TestCluster cluster =
             TestCluster.start(
-                directory.resolve("cluster"), "--caches=1", "--replicas=0", "--gateways=2", "--config=" + settings);
+                directory.resolve("cluster"),
+                "--caches=1",
+                "--replicas=0",
+                "--gateways=2",
+                "--config=" + settings);
         ExecutorService executor = Executors.newSingleThreadExecutor()) {
       ClusterConfig config = cluster.loadDeployment().config();
       Future<Void> caller = executor.submit(() -> alternateGateways(config));

@@ -2,7 +2,9 @@ package dev.fencecache.core.cluster;
 
 import dev.fencecache.core.data.Key;
 
-/** The row in which running gateways list themselves: the only reserved row that a node may write. */
+/**
+ * The row in which running gateways list themselves: the only reserved row that a node may write.
+ */
 public final class GatewayRosterRow {
   public static final Key KEY = Key.of(ClusterView.RESERVED_PREFIX + "gateways");
 

@@ -1,9 +1,8 @@
 package dev.fencecache.gateway.command;
 
-import java.util.function.ObjLongConsumer;
-import dev.fencecache.core.data.Answer;
-import dev.fencecache.client.engine.read.ReadCallback;
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.operation.ResultCallback;
+import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.client.exception.FenceCacheException;
 import java.util.function.Consumer;
 
@@ -12,11 +11,11 @@ public final class Callbacks {
   private Callbacks() {}
 
   public static ReadCallback ofRead(
-      ObjLongConsumer<Answer> answerHandler, Consumer<FenceCacheException> failureHandler) {
+      Consumer<FreshAnswer> answerHandler, Consumer<FenceCacheException> failureHandler) {
     return new ReadCallback() {
       @Override
-      public void onAnswer(Answer answer, long ageNanos) {
-        answerHandler.accept(answer, ageNanos);
+      public void onAnswer(FreshAnswer answer) {
+        answerHandler.accept(answer);
       }
 
       @Override

@@ -1,10 +1,10 @@
 package dev.fencecache.gateway.command;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import dev.fencecache.core.cluster.ClusterView;
 import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
@@ -57,7 +57,9 @@ public final class CommitCommand extends Command {
     this.countedKeys = countedKeys;
     this.transaction =
         new Transaction(
-            requestId == null ? Arguments.toRequestId(UUID.randomUUID()) : requestId, writes, /* callerChosenId= */ requestId != null);
+            requestId == null ? Arguments.toRequestId(UUID.randomUUID()) : requestId,
+            writes,
+            /* callerChosenId= */ requestId != null);
     this.token = token;
     this.groupable =
         requestId == null

@@ -70,7 +70,7 @@ final class CommitGroup {
 
   private void commitTogether() {
     Transaction first = commands.getFirst().getTransaction();
- var transaction = new Transaction(first.requestId(), writes, first.callerChosenId());
+    var transaction = new Transaction(first.requestId(), writes, first.callerChosenId());
     commitAndCount(
         transaction,
         countedKeys,

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A connection's opening probe, and the highest position that it has observed since. The probe
- * covers whatever the caller wrote or read before it connected, through any gateway.
+ * covers whatever the caller wrote or read before it connected, through any gateway. {@code
+ * DB.SYNC} replaces it with a new probe.
  */
 final class ConnectionFloor implements ResultCallback<LogPosition> {
   private final ClusterClient client;
@@ -19,6 +20,7 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
   private @Nullable ReadRequirement requirement;
   private long historyId = LogPosition.NO_HISTORY;
   private long highestPosition;
+  private boolean pendingProbeOutdated;
 
   ConnectionFloor(ClusterClient client) {
     this.client = client;
@@ -37,8 +39,14 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
     requirement = null;
     waiters.add(callback);
     if (waiters.size() == 1) {
-      client.probe(this);
+      sendProbe();
     }
+  }
+
+  /** Makes later reads wait for a probe that is sent after this call. */
+  void discardProbe() {
+    requirement = null;
+    pendingProbeOutdated = !waiters.isEmpty();
   }
 
   /** Releases the commands of a closed connection, which a pending probe would keep reachable. */
@@ -68,6 +76,10 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
 
   @Override
   public void onResult(LogPosition probe) {
+    if (pendingProbeOutdated) {
+      sendProbe();
+      return;
+    }
     boolean changeUnreported =
         historyId != LogPosition.NO_HISTORY && historyId != probe.historyId();
     highestPosition = Math.max(changeUnreported ? 0 : highestPosition, probe.position());
@@ -94,10 +106,15 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
   public void onFailure(FenceCacheException error) {
     if (error instanceof HistoryChangedException) {
       // The history changed during the probe. The next one decides whether to report that.
-      client.probe(this);
+      sendProbe();
     } else {
       takeWaiters().forEach(waiter -> waiter.onFailure(error));
     }
+  }
+
+  private void sendProbe() {
+    pendingProbeOutdated = false;
+    client.probe(this);
   }
 
   private List<ResultCallback<ReadRequirement>> takeWaiters() {

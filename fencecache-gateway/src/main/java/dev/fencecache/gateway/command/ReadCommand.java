@@ -105,6 +105,9 @@ public final class ReadCommand extends Command {
 
   void start() {
     pendingStepCount = 1;
+    if (parameters.syncsConnection()) {
+      queue.getFloor().discardProbe();
+    }
     ReadRequirement opened = historyChanged ? null : queue.getFloor().findRequirement();
     historyChanged = false;
     if (opened == null) {

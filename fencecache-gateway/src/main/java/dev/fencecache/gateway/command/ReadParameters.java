@@ -3,8 +3,24 @@ package dev.fencecache.gateway.command;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import org.jspecify.annotations.Nullable;
 
-/** The options of one read request. {@code token} is untrusted text. */
-public record ReadParameters(long maxStalenessNanos, boolean primaryOnly, @Nullable String token) {
+/**
+ * The options of one read request.
+ *
+ * @param token untrusted text
+ * @param syncsConnection whether the request first raises its connection's floor to a new probe
+ */
+public record ReadParameters(
+    long maxStalenessNanos, boolean primaryOnly, @Nullable String token, boolean syncsConnection) {
   public static final ReadParameters DEFAULT =
       new ReadParameters(ReadRequirement.MAX_STALENESS_NANOS, /* primaryOnly= */ false, null);
+  public static final ReadParameters SYNC =
+      new ReadParameters(
+          ReadRequirement.MAX_STALENESS_NANOS,
+          /* primaryOnly= */ false,
+          null,
+          /* syncsConnection= */ true);
+
+  public ReadParameters(long maxStalenessNanos, boolean primaryOnly, @Nullable String token) {
+    this(maxStalenessNanos, primaryOnly, token, /* syncsConnection= */ false);
+  }
 }

@@ -29,6 +29,7 @@ import java.util.stream.IntStream;
 final class HttpRouter {
   private static final String KEY_PATH_PREFIX = "/v1/keys/";
   private static final String BATCH_PATH = "/v1/batch-get";
+  private static final String SYNC_PATH = "/v1/sync";
   private static final String TOKEN_HEADER = "Fencecache-Token";
 
   private final CommandQueue queue;
@@ -50,14 +51,22 @@ final class HttpRouter {
       if (uri.rawPath().startsWith(KEY_PATH_PREFIX)) {
         return routeRowRequest(request, uri, body, responder);
       }
-      if (!uri.rawPath().equals(BATCH_PATH)) {
+      if (!uri.rawPath().equals(BATCH_PATH) && !uri.rawPath().equals(SYNC_PATH)) {
         throw new HttpError(
             HttpResponseStatus.NOT_FOUND,
             "NOROUTE",
-            "the path must be " + KEY_PATH_PREFIX + "{key} or " + BATCH_PATH);
+            "the path must be " + KEY_PATH_PREFIX + "{key}, " + BATCH_PATH + " or " + SYNC_PATH);
       }
       if (!request.method().equals(HttpMethod.POST)) {
         throw rejectMethod("POST");
+      }
+      if (uri.rawPath().equals(SYNC_PATH)) {
+        return new ReadCommand(
+            queue,
+            List.of(),
+            ReadParameters.SYNC,
+            maxReplyBytes,
+            read -> responder.accept(createSyncResponse(read)));
       }
       return new ReadCommand(
           queue,
@@ -129,6 +138,13 @@ final class HttpRouter {
     FenceCacheException error = read.findFirstError();
     return error == null
         ? addToken(HttpResponses.createForRow(read.getRead(0), requestHeaders))
+        : HttpResponses.createError(error);
+  }
+
+  private FullHttpResponse createSyncResponse(ReadCommand read) {
+    FenceCacheException error = read.findFirstError();
+    return error == null
+        ? addToken(HttpResponses.createEmpty(HttpResponseStatus.NO_CONTENT))
         : HttpResponses.createError(error);
   }
 

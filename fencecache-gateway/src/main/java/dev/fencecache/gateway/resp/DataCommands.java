@@ -29,13 +29,8 @@ final class DataCommands {
           new Operation.Read(
               request.takeKeys(), ReadParameters.DEFAULT, DataCommands::writeRowCount);
       case "DB.GET" -> translateVersionedGet(request);
-      case "DB.TOKEN" -> {
-        request.checkRemainingCount(0, 0);
-        yield new Operation.Read(
-            List.of(),
-            ReadParameters.DEFAULT,
-            (writer, read) -> writer.writeText(read.exportToken()));
-      }
+      case "DB.TOKEN" -> translateTokenRequest(request, ReadParameters.DEFAULT);
+      case "DB.SYNC" -> translateTokenRequest(request, ReadParameters.SYNC);
       case "DB.PUT" -> translateCommit(request, request.takeKey(), request.takeBytes());
       case "DB.DELETE" -> translateCommit(request, request.takeKey(), null);
       default -> null;
@@ -47,6 +42,12 @@ final class DataCommands {
         List.of(key),
         ReadParameters.DEFAULT,
         (writer, read) -> writer.writeBulkString(read.getRead(0).getAnswer().value()));
+  }
+
+  private static Operation translateTokenRequest(RespRequest request, ReadParameters parameters) {
+    request.checkRemainingCount(0, 0);
+    return new Operation.Read(
+        List.of(), parameters, (writer, read) -> writer.writeText(read.exportToken()));
   }
 
   private static Operation translateVersionedGet(RespRequest request) {

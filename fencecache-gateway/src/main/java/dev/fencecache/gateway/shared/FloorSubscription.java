@@ -107,7 +107,8 @@ final class FloorSubscription implements ConnectionHandler {
     if (message instanceof FloorUpdate update && update.sequence() == appliedSequence + 1) {
       floors.raiseBaseFloor(new LogPosition(roster.historyId(), update.baseFloor()));
       for (KeyFloor floor : update.keyFloors()) {
-        floors.raiseKeyFloor(floor.keyHash(), new LogPosition(roster.historyId(), floor.position()));
+        floors.raiseKeyFloor(
+            floor.keyHash(), new LogPosition(roster.historyId(), floor.position()));
       }
       appliedSequence = update.sequence();
       source.send(new FloorAcknowledgement(appliedSequence));
@@ -116,6 +117,8 @@ final class FloorSubscription implements ConnectionHandler {
         && grant.sequence() <= appliedSequence) {
       awaitingGrant = false;
       expiry = requestedExpiry;
+      // After a lost acknowledgement, renewals would otherwise block the publisher without end.
+      source.send(new FloorAcknowledgement(appliedSequence));
     }
   }
 

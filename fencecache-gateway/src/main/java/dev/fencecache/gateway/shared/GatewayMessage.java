@@ -15,7 +15,9 @@ sealed interface GatewayMessage extends Message {
   record LeaseRequest(long callId, Member holder, long historyId, long rosterVersion)
       implements GatewayMessage {}
 
-  /** Grants a lease to a holder that has applied the connection's updates through {@code sequence}. */
+  /**
+   * Grants a lease to a holder that has applied the connection's updates through {@code sequence}.
+   */
   record LeaseGrant(long callId, long sequence) implements GatewayMessage {}
 
   /** Raises the holder's floors. A connection's updates are numbered from 1. */

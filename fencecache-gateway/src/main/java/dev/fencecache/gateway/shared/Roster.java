@@ -17,8 +17,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * One version of the row {@link GatewayRosterRow#KEY}, which lists the gateways that may
- * reply to callers.
+ * One version of the row {@link GatewayRosterRow#KEY}, which lists the gateways that may reply to
+ * callers.
  *
  * @param entries for each gateway, {@link #NOT_SUSPECTED} or else the roster version that its
  *     suspicion replaced, which identifies that suspicion

@@ -1,6 +1,6 @@
 package dev.fencecache.gateway.shared;
 
-
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.core.cluster.GatewayRosterRow;
@@ -40,7 +40,9 @@ final class RosterMembership {
   private static final ReadRequirement PRIMARY_READ =
       new ReadRequirement(ReadRequirement.MAX_STALENESS_NANOS, /* primaryOnly= */ true, 0, null);
 
-  /** Receives the changes of the roster. A term lasts while the gateway is listed in one history. */
+  /**
+   * Receives the changes of the roster. A term lasts while the gateway is listed in one history.
+   */
   interface Listener {
     /** {@code position} is a recent one of the roster's history. */
     void onTermStart(Roster previousRoster, Roster roster, long position);
@@ -113,7 +115,9 @@ final class RosterMembership {
         GatewayRosterRow.KEY,
         isMember(startedAt.plusNanos(MIN_REMAINING_NANOS)) ? ReadRequirement.DEFAULT : PRIMARY_READ,
         Callbacks.ofRead(
-            (answer, ageNanos) -> { readPending = false; handleAnswer(answer, ageNanos, startedAt);
+            answer -> {
+              readPending = false;
+              handleAnswer(answer, startedAt);
             },
             error -> {
               readPending = false;
@@ -121,7 +125,8 @@ final class RosterMembership {
             }));
   }
 
-  private void handleAnswer(Answer answer, long ageNanos, Deadline startedAt) {
+  private void handleAnswer(FreshAnswer fresh, Deadline startedAt) {
+    Answer answer = fresh.getAnswer();
     Roster previous = roster;
     boolean changed =
         answer.historyId() != previous.historyId() || answer.version() != previous.version();
@@ -149,7 +154,7 @@ final class RosterMembership {
       listener.onRoster(roster, answer.validFrom(), expiry);
     }
     if (roster.hasUnsuspectedGateway(self)) {
-      expiry = expiry.extendTo(startedAt.plusNanos(DURATION_NANOS - ageNanos));
+      expiry = expiry.extendTo(startedAt.plusNanos(DURATION_NANOS - fresh.getAgeNanos()));
     }
     if (!commitPending) {
       commitChanges();

@@ -1,5 +1,6 @@
 package dev.fencecache.gateway.shared;
 
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.engine.read.ReadCallback;
@@ -29,15 +30,14 @@ public final class SharedSessionClient implements ClusterClient {
   @Override
   public void read(Key key, ReadRequirement requirement, ReadCallback callback) {
     ReadCallback settler =
-        Callbacks.ofRead(
-            (answer, ageNanos) -> settleAnswer(key, answer, ageNanos, callback),
-            callback::onFailure);
+        Callbacks.ofRead(answer -> settleAnswer(key, answer, callback), callback::onFailure);
     if (requirement.primaryOnly() || session.findLeasedTerm() != null) {
       local.read(key, requirement, settler);
     } else {
       local.probe(
           Callbacks.of(
-              probe -> local.read(key, addProbe(requirement, probe), settler), callback::onFailure));
+              probe -> local.read(key, addProbe(requirement, probe), settler),
+              callback::onFailure));
     }
   }
 
@@ -106,14 +106,15 @@ public final class SharedSessionClient implements ClusterClient {
             probe);
   }
 
-  private void settleAnswer(Key key, Answer answer, long ageNanos, ReadCallback callback) {
+  private void settleAnswer(Key key, FreshAnswer fresh, ReadCallback callback) {
+    Answer answer = fresh.getAnswer();
     if (session.trySettle(key, answer.historyId(), answer.validFrom())) {
-      callback.onAnswer(answer, ageNanos);
+      callback.onAnswer(fresh);
     } else {
       session.settleStates(
           List.of(key),
           new LogPosition(answer.historyId(), answer.validFrom()),
-          () -> callback.onAnswer(answer, ageNanos),
+          () -> callback.onAnswer(fresh),
           callback::onFailure);
     }
   }

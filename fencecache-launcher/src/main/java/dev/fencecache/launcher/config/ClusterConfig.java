@@ -156,6 +156,7 @@ public record ClusterConfig(
 
   public ClusterConfig withoutMember(String nodeId) {
     return toBuilder()
+        .gateway(gateway.withoutGateway(nodeId))
         .members(members.stream().filter(member -> !member.id().equals(nodeId)).toList())
         .build();
   }
@@ -305,6 +306,11 @@ public record ClusterConfig(
     /** The default is true if any member listens beyond loopback. */
     public Builder tls(boolean value) {
       tls = value;
+      return this;
+    }
+
+    public Builder gateway(GatewayConfig value) {
+      gateway = value;
       return this;
     }
 

@@ -1,14 +1,14 @@
 package dev.fencecache.launcher.config;
 
-import java.util.HashMap;
-import java.util.TreeSet;
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.fencecache.gateway.connection.ConnectionLimits;
 import dev.fencecache.gateway.resp.RedisWriteMode;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +23,9 @@ public record GatewayConfig(
     Map<String, RedisWriteMode> redisWriteModes,
     int maxConnectionCount,
     ByteSize bufferMemory,
-    ByteSize nearCacheMemory, boolean sharedSession) { public static final GatewayConfig DEFAULTS = applyDefaults(null, null, null, null, null);
+    ByteSize nearCacheMemory,
+    boolean sharedSession) {
+  public static final GatewayConfig DEFAULTS = applyDefaults(null, null, null, null, null);
 
   public GatewayConfig {
     redisWriteModes = Map.copyOf(redisWriteModes);
@@ -35,14 +37,17 @@ public record GatewayConfig(
       @JsonProperty("redis_write_modes") @Nullable Map<String, RedisWriteMode> redisWriteModes,
       @JsonProperty("max_connection_count") @Nullable Integer maxConnectionCount,
       @JsonProperty("buffer_memory") @Nullable ByteSize bufferMemory,
-      @JsonProperty("near_cache_memory") @Nullable ByteSize nearCacheMemory, @JsonProperty("shared_session") @Nullable Boolean sharedSession) {
+      @JsonProperty("near_cache_memory") @Nullable ByteSize nearCacheMemory,
+      @JsonProperty("shared_session") @Nullable Boolean sharedSession) {
     return new GatewayConfig(
         Objects.requireNonNullElse(redisWriteModes, Map.of()),
         Objects.requireNonNullElse(
             maxConnectionCount, ConnectionLimits.DEFAULTS.maxConnectionCount()),
         Objects.requireNonNullElse(
             bufferMemory, new ByteSize(ConnectionLimits.DEFAULTS.maxBufferedBytes())),
-        Objects.requireNonNullElse(nearCacheMemory, ByteSize.ofMebibytes(256)), Objects.requireNonNullElse(sharedSession, true)); }
+        Objects.requireNonNullElse(nearCacheMemory, ByteSize.ofMebibytes(256)),
+        Objects.requireNonNullElse(sharedSession, true));
+  }
 
   /** Throws {@link IllegalArgumentException} if a write mode names none of {@code gateways}. */
   public void checkWriteModes(List<MemberConfig> gateways) {
@@ -59,9 +64,9 @@ public record GatewayConfig(
   GatewayConfig withoutGateway(String nodeId) {
     var modes = new HashMap<>(redisWriteModes);
     modes.remove(nodeId);
-    return new GatewayConfig(modes, maxConnectionCount, bufferMemory, nearCacheMemory, sharedSession);
+    return new GatewayConfig(
+        modes, maxConnectionCount, bufferMemory, nearCacheMemory, sharedSession);
   }
-
 
   public RedisWriteMode findRedisWriteMode(String nodeId) {
     return redisWriteModes.getOrDefault(nodeId, RedisWriteMode.REJECT);

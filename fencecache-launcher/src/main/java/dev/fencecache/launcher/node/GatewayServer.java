@@ -1,8 +1,5 @@
 package dev.fencecache.launcher.node;
 
-import org.jspecify.annotations.Nullable;
-import dev.fencecache.gateway.shared.SharedSessionClient;
-import dev.fencecache.gateway.shared.SharedSession;
 import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.client.FenceCacheClient;
@@ -10,17 +7,20 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.gateway.EngineClient;
 import dev.fencecache.gateway.Gateway;
 import dev.fencecache.gateway.GatewaySettings;
+import dev.fencecache.gateway.shared.SharedSession;
+import dev.fencecache.gateway.shared.SharedSessionClient;
 import dev.fencecache.launcher.config.GatewayConfig;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.transport.TransportSettings;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a gateway and its client on the node's event loop. */
 final class GatewayServer implements RoleServer {
   private final NodeEnvironment environment;
   private final FenceCacheClient client;
   private final @Nullable SharedSession sharedSession;
-private final Gateway gateway;
+  private final Gateway gateway;
 
   GatewayServer(NodeEnvironment environment) {
     this.environment = environment;
@@ -42,9 +42,11 @@ private final Gateway gateway;
     } else {
       sharedSession = null;
     }
-    gateway = new Gateway(
+    gateway =
+        new Gateway(
             environment.runtime(),
-            sharedSession == null ? local : new SharedSessionClient(local, sharedSession), new GatewaySettings(
+            sharedSession == null ? local : new SharedSessionClient(local, sharedSession),
+            new GatewaySettings(
                 member.resolveBindAddress(requireNonNull(member.respPort())),
                 member.resolveBindAddress(requireNonNull(member.httpPort())),
                 config.findRedisWriteMode(member.id()),
@@ -55,13 +57,17 @@ private final Gateway gateway;
 
   @Override
   public boolean isReady() {
-    return sharedSession == null ? client.getEngine().getHistoryId() != LogPosition.NO_HISTORY : sharedSession.isReady();
+    return sharedSession == null
+        ? client.getEngine().getHistoryId() != LogPosition.NO_HISTORY
+        : sharedSession.isReady();
   }
 
   @Override
   public void stop() {
     environment.waitUntilDrained(gateway::drain);
-    if (sharedSession != null) { environment.waitUntilDrained(sharedSession::leaveRoster); }
-client.close();
+    if (sharedSession != null) {
+      environment.waitUntilDrained(sharedSession::leaveRoster);
+    }
+    client.close();
   }
 }

@@ -1,9 +1,9 @@
 package dev.fencecache.launcher.node;
 
-import dev.fencecache.gateway.shared.GatewayMessageCodec;
 import dev.fencecache.core.codec.MessageCodec;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.InjectedFaults;
+import dev.fencecache.gateway.shared.GatewayMessageCodec;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.status.ClusterMonitor;
@@ -54,10 +54,9 @@ final class Node implements AutoCloseable {
     member = deployment.config().getMember(nodeId);
     monitor = new ClusterMonitor(deployment.configFile());
     MessageCodec codec = StoreCodec.createCodec();
- GatewayMessageCodec.registerTypes(codec);
- runtime = new NettyRuntime(
-            nodeId,
-            deployment.createNodeTransportSettings(nodeId).withCodec(codec));
+    GatewayMessageCodec.registerTypes(codec);
+    runtime =
+        new NettyRuntime(nodeId, deployment.createNodeTransportSettings(nodeId).withCodec(codec));
     try {
       runtime.setFaults(faults);
       server = serverFactory.apply(new NodeEnvironment(deployment, member, runtime, dataDirectory));

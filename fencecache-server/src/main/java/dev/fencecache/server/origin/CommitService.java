@@ -1,7 +1,7 @@
 package dev.fencecache.server.origin;
 
-import dev.fencecache.core.cluster.GatewayRosterRow;
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.GatewayRosterRow;
 import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.core.codec.MalformedMessageException;
 import dev.fencecache.core.data.ErrorCode;
@@ -84,7 +84,8 @@ final class CommitService {
   }
 
   private static @Nullable RequestError checkReservedWrite(Connection connection, Write write) {
-    Permission required = write.key().equals(GatewayRosterRow.KEY) ? Permission.NODE : Permission.ADMIN;
+    Permission required =
+        write.key().equals(GatewayRosterRow.KEY) ? Permission.NODE : Permission.ADMIN;
     if (!connection.hasPermission(required)) {
       return RequestError.of(
           ErrorCode.PERMISSION_DENIED,
