@@ -43,6 +43,7 @@ final class CommitQueue {
   private final NodeContext context;
   private final SqlExecutor executor;
   private final CatalogCache catalogCache;
+  private final Duration requestRetention;
 
   /** Null in the retry queue itself. */
   private final @Nullable CommitQueue retryQueue;
@@ -58,17 +59,27 @@ final class CommitQueue {
       NodeContext context,
       SqlExecutor executor,
       CatalogCache catalogCache,
+      Duration requestRetention,
       @Nullable CommitQueue retryQueue) {
     this.context = context;
     this.executor = executor;
     this.catalogCache = catalogCache;
+    this.requestRetention = requestRetention;
     this.retryQueue = retryQueue;
     this.groupStartNanos = context.getClock().readNanos();
   }
 
-  static CommitQueue create(NodeContext context, SqlExecutor executor, CatalogCache catalogCache) {
+  static CommitQueue create(
+      NodeContext context,
+      SqlExecutor executor,
+      CatalogCache catalogCache,
+      Duration requestRetention) {
     return new CommitQueue(
-        context, executor, catalogCache, new CommitQueue(context, executor, catalogCache, null));
+        context,
+        executor,
+        catalogCache,
+        requestRetention,
+        new CommitQueue(context, executor, catalogCache, requestRetention, null));
   }
 
   void addCommit(PendingCommit commit) {
@@ -153,7 +164,8 @@ final class CommitQueue {
                 connection,
                 isRetry ? catalogCache.reloadCatalog(connection) : catalogCache.getCatalog(),
                 transactions,
-                (isRetry ? RETRY_LOCK_TIMEOUT : GROUP_LOCK_TIMEOUT).toMillis()),
+                (isRetry ? RETRY_LOCK_TIMEOUT : GROUP_LOCK_TIMEOUT).toMillis(),
+                requestRetention),
         results -> {
           finishGroup(group, "succeeded");
           for (int index = 0; index < group.size(); index++) {

@@ -1,6 +1,7 @@
 package dev.fencecache.postgres;
 
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.postgres.jdbc.Row;
@@ -13,6 +14,8 @@ import java.security.NoSuchAlgorithmException;
 import java.sql.Connection;
 import java.sql.SQLDataException;
 import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -39,17 +42,20 @@ final class CommitStatement {
   /**
    * A {@code fencecache.api_write}.
    *
-   * @param callIndex a condition on a key that the group has written needs a later call of the SQL
-   *     function
+   * @param stage a condition on a key that the group has written needs a later stage
    */
   private record PlannedWrite(
-      int callIndex,
+      int stage,
       int transactionIndex,
-      String requestId,
+      Transaction transaction,
       byte[] digest,
       int step,
       RowAddress address,
       Write write) {
+    String formatRequestId() {
+      return new UUID(transaction.requestId().high(), transaction.requestId().low()).toString();
+    }
+
     /**
      * Keeps the order across tables, and of deletes and upserts, since constraints depend on it.
      */
@@ -61,51 +67,68 @@ final class CommitStatement {
     }
   }
 
+  /** The commit waits for the synchronous standbys, whatever the role's default is. */
   private static final String SQL =
       Sql.wrapInTransaction(
           """
           SELECT set_config('lock_timeout', ?, true),
-                 set_config('fencecache.offset_sum', sum(version_offset)::text, true)
+                 set_config('fencecache.offset_sum', sum(version_offset)::text, true),
+                 CASE WHEN current_setting('synchronous_commit') <> 'remote_apply'
+                      THEN set_config('synchronous_commit', 'on', true) END
             FROM fencecache.cached_table;
-          SELECT r.*
-            FROM (SELECT array_agg((transaction_index, request_id, request_digest, step, key_prefix,
-                                    primary_key, value, expected_version)::fencecache.api_write
-                                   ORDER BY ordinality) AS writes
-                    FROM unnest(?::integer[], ?::integer[], ?::uuid[], ?::bytea[], ?::integer[],
-                                ?::text[], ?::text[], ?::bytea[], ?::bigint[]) WITH ORDINALITY
-                         w (call_index, transaction_index, request_id, request_digest, step,
-                            key_prefix, primary_key, value, expected_version)
-                   GROUP BY call_index ORDER BY call_index) calls,
-                 fencecache.apply_transactions(calls.writes) r
-           ORDER BY r.index;
-          SELECT fencecache.require_current_tables(?::uuid, ?::text[])
+          SELECT * FROM fencecache.apply_transactions(ARRAY(
+            SELECT ROW(w.*)::fencecache.api_write
+              FROM unnest(?::integer[], ?::uuid[], ?::bytea[], ?::integer[], ?::text[], ?::text[],
+                          ?::bytea[], ?::bigint[], ?::integer[], ?::interval[]) w))
+           ORDER BY index;
+          SELECT fencecache.require_current_tables(?::uuid, ?::text[]),
+                 set_config('client_min_messages', 'warning', true)
           """);
 
   private CommitStatement() {}
 
+  /**
+   * Returns a result per transaction, once the synchronous standbys have each commit that it
+   * reports.
+   *
+   * @param requestRetention how long generated request ids are kept
+   */
   static List<Result> applyTransactions(
       Connection connection,
       TableCatalog catalog,
       List<Transaction> transactions,
-      long lockTimeoutMillis)
+      long lockTimeoutMillis,
+      Duration requestRetention)
       throws SQLException {
+    if (transactions.stream().map(Transaction::requestId).distinct().count()
+        < transactions.size()) {
+      throw new SQLTransactionRollbackException("a request id occurs twice in the group", "40001");
+    }
     List<PlannedWrite> writes = planWrites(catalog, transactions);
     String[] keyPrefixes =
         writes.stream().map(planned -> planned.address.table().keyPrefix()).toArray(String[]::new);
     List<List<Row>> results =
-        Sql.runStatements(
+        Sql.runReplicatedStatements(
             connection,
             SQL,
             Long.toString(lockTimeoutMillis),
-            writes.stream().mapToInt(PlannedWrite::callIndex).toArray(),
             writes.stream().mapToInt(PlannedWrite::transactionIndex).toArray(),
-            writes.stream().map(PlannedWrite::requestId).toArray(String[]::new),
+            writes.stream().map(PlannedWrite::formatRequestId).toArray(String[]::new),
             writes.stream().map(PlannedWrite::digest).toArray(byte[][]::new),
             writes.stream().mapToInt(PlannedWrite::step).toArray(),
             keyPrefixes,
             writes.stream().map(planned -> planned.address.primaryKey()).toArray(String[]::new),
             writes.stream().map(planned -> planned.write.value()).toArray(byte[][]::new),
             writes.stream().mapToLong(planned -> planned.write.expectedVersion()).toArray(),
+            writes.stream().mapToInt(PlannedWrite::stage).toArray(),
+            writes.stream()
+                .map(
+                    planned ->
+                        planned.transaction.callerChosenId()
+                            ? Limits.CHOSEN_REQUEST_ID_RETENTION
+                            : requestRetention)
+                .map(Duration::toString)
+                .toArray(String[]::new),
             catalog.definitionId(),
             Arrays.stream(keyPrefixes).distinct().toArray(String[]::new));
     return results.get(2).stream().map(CommitStatement::decodeResult).toList();
@@ -117,24 +140,22 @@ final class CommitStatement {
     var lastWritesByKey = new HashMap<Key, PlannedWrite>();
     for (int index = 0; index < transactions.size(); index++) {
       Transaction transaction = transactions.get(index);
-      int callIndex = 0;
+      int stage = 0;
       int firstStep = 0;
       for (Write write : transaction.writes()) {
         PlannedWrite earlier = lastWritesByKey.get(write.key());
         if (earlier != null) {
           boolean isConditional = write.expectedVersion() != Write.ANY_VERSION;
-          callIndex = Math.max(callIndex, earlier.callIndex + (isConditional ? 1 : 0));
+          stage = Math.max(stage, earlier.stage + (isConditional ? 1 : 0));
           firstStep = Math.max(firstStep, earlier.step + 1);
         }
       }
-      String requestId =
-          new UUID(transaction.requestId().high(), transaction.requestId().low()).toString();
       byte[] digest = computeDigest(transaction);
       PlannedWrite previous = null;
       for (Write write : transaction.writes()) {
         RowAddress address = resolveKey(catalog, write);
         int step = previous == null ? firstStep : previous.computeNextStep(address, write);
-        previous = new PlannedWrite(callIndex, index, requestId, digest, step, address, write);
+        previous = new PlannedWrite(stage, index, transaction, digest, step, address, write);
         plannedWrites.add(previous);
         lastWritesByKey.put(write.key(), previous);
       }

@@ -123,6 +123,12 @@ public final class DeploymentCheck {
     }
     connectedStandbyCount = server.getLong("standby_count");
     standbys.forEach(standby -> checkStandby(standby, server.getString("database")));
+    long unlistedCount = Math.max(0, connectedStandbyCount - listedStandbyStartTimes.size());
+    findings.add(
+        DurabilityCheck.checkDurability(
+            connection,
+            standbys.stream().filter(Instance::promotable).count() + unlistedCount,
+            standbys.size() + unlistedCount));
     if (connectedStandbyCount > listedStandbyStartTimes.size()) {
       addFinding(
           Severity.ERROR,

@@ -25,7 +25,9 @@ final class LogCleaner {
            WHERE id = ? AND checkpoint_position <= ?
           """);
   private static final String TRUNCATE_SQL =
-      wrapStatement("SELECT fencecache.truncate_log(50000, ?::interval) AS has_more");
+      wrapStatement("SELECT fencecache.truncate_log(50000) AS has_more");
+  private static final String EXPIRE_SQL =
+      wrapStatement("SELECT fencecache.delete_expired_requests(50000) AS has_more");
   private static final String COLLECT_SQL =
       wrapStatement("SELECT fencecache.collect_versions(?, 1000) AS has_more");
 
@@ -77,12 +79,11 @@ final class LogCleaner {
     List<CachedTable> tables = catalogCache.reloadCatalog(connection).tables();
     boolean hasMore;
     do {
-      hasMore =
-          Sql.queryRow(connection, TRUNCATE_SQL, settings.requestRetention().toString())
-              .isTrue("has_more");
+      hasMore = Sql.queryRow(connection, TRUNCATE_SQL).isTrue("has_more");
       for (CachedTable table : tables) {
         hasMore |= Sql.queryRow(connection, COLLECT_SQL, table.keyPrefix()).isTrue("has_more");
       }
+      hasMore |= Sql.queryRow(connection, EXPIRE_SQL).isTrue("has_more");
     } while (hasMore && System.nanoTime() - startNanos < settings.cleanupInterval().toNanos());
     return hasMore;
   }

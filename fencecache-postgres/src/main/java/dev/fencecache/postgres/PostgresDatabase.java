@@ -93,7 +93,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     executor = new SqlExecutor(url, SOCKET_TIMEOUT, context::execute);
     sequencer = new Sequencer(context, executor, instanceId, new RoundListener());
     reader = new RowReader(context, executor, sequencer, catalogCache);
-    commitQueue = CommitQueue.create(context, executor, catalogCache);
+    commitQueue = CommitQueue.create(context, executor, catalogCache, settings.requestRetention());
     cleaner = new LogCleaner(executor, catalogCache, settings);
   }
 

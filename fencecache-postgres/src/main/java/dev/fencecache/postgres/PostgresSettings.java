@@ -10,7 +10,7 @@ import java.util.List;
  * @param instances the primary and every standby
  * @param readsPerSecond the read capacity of this node's instance
  * @param cleanupInterval time between checkpoints; the outbox table keeps one to two intervals
- * @param requestRetention how long a repeated request id is recognized
+ * @param requestRetention how long a request id that a client generated is recognized
  */
 public record PostgresSettings(
     List<Instance> instances,

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -46,6 +48,28 @@ class CleanupIT extends PostgresFixture {
     assertThat(origin.read("product:2").validFrom()).isGreaterThanOrEqualTo(receipt.position());
     runSql("INSERT INTO product VALUES (2)");
     assertThat(origin.read("product:2").version()).isGreaterThan(receipt.versions()[1]);
+  }
+
+  @Test
+  void keepsChosenRequestIdAfterGeneratedOnesExpire() {
+    var chosen =
+        new Transaction(
+            new RequestId(1, 2),
+            List.of(TestOrigin.createWrite("product:1", "{\"price\": 11}")),
+            /* callerChosenId= */ true);
+    Receipt receipt = origin.startCommit(chosen).join();
+    origin.commit(TestOrigin.createWrite("product:1", "{\"price\": 12}"));
+
+    TestOrigin.waitUntil(
+        () -> queryLong(connection, "SELECT count(*) FROM fencecache.request") < 2);
+
+    assertThat(origin.startCommit(chosen).join().versions()).isEqualTo(receipt.versions());
+    assertThat(origin.readText("product:1")).contains("12");
+    assertThat(
+            queryLong(
+                connection,
+                "SELECT extract(epoch FROM expires_at - installed_at) FROM fencecache.request, fencecache.installation"))
+        .isGreaterThanOrEqualTo(600);
   }
 
   @Test

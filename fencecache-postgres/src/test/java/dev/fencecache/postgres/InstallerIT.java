@@ -156,7 +156,10 @@ class InstallerIT extends PostgresFixture {
     TestOrigin.waitUntil(
         () -> queryLong(connection, "SELECT count(*) FROM pg_stat_replication") == 1);
     assertThat(DeploymentCheck.checkDeployment(url, List.of(standby), List.of()))
-        .allMatch(finding -> finding.severity() == Severity.OK);
+        .filteredOn(finding -> finding.severity() != Severity.OK)
+        .singleElement()
+        .asString()
+        .contains("synchronous_standby_names is empty");
     assertThat(listFindings(url, Severity.ERROR))
         .singleElement()
         .asString()

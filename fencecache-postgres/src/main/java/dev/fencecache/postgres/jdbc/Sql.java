@@ -3,6 +3,7 @@ package dev.fencecache.postgres.jdbc;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.util.PSQLException;
+import org.postgresql.util.PSQLWarning;
 
 /** Runs and quotes SQL. */
 public final class Sql {
@@ -31,19 +33,45 @@ public final class Sql {
   public static List<List<Row>> runStatements(
       Connection connection, String sql, Object... parameters) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (int index = 0; index < parameters.length; index++) {
-        statement.setObject(index + 1, parameters[index]);
-      }
-      var resultSets = new ArrayList<List<Row>>();
-      for (boolean hasRows = statement.execute();
-          hasRows || statement.getUpdateCount() >= 0;
-          hasRows = statement.getMoreResults()) {
-        if (hasRows) {
-          resultSets.add(Row.readRows(statement.getResultSet()));
+      return executeStatement(statement, parameters);
+    }
+  }
+
+  /**
+   * Like {@link #runStatements}, but fails if a commit's wait for the synchronous standbys was
+   * canceled, which PostgreSQL reports as a success with a warning.
+   */
+  public static List<List<Row>> runReplicatedStatements(
+      Connection connection, String sql, Object... parameters) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      List<List<Row>> resultSets = executeStatement(statement, parameters);
+      for (SQLWarning warning = statement.getWarnings();
+          warning != null;
+          warning = warning.getNextWarning()) {
+        // The warning has no SQLSTATE of its own, and its text depends on lc_messages.
+        if (warning instanceof PSQLWarning serverWarning
+            && "SyncRepWaitForLSN".equals(serverWarning.getServerErrorMessage().getRoutine())) {
+          throw new SQLException("the wait for the synchronous standbys was canceled", "08007");
         }
       }
       return resultSets;
     }
+  }
+
+  private static List<List<Row>> executeStatement(PreparedStatement statement, Object[] parameters)
+      throws SQLException {
+    for (int index = 0; index < parameters.length; index++) {
+      statement.setObject(index + 1, parameters[index]);
+    }
+    var resultSets = new ArrayList<List<Row>>();
+    for (boolean hasRows = statement.execute();
+        hasRows || statement.getUpdateCount() >= 0;
+        hasRows = statement.getMoreResults()) {
+      if (hasRows) {
+        resultSets.add(Row.readRows(statement.getResultSet()));
+      }
+    }
+    return resultSets;
   }
 
   /** Returns the last result set of {@code sql}. */

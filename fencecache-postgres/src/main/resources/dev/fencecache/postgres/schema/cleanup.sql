@@ -1,11 +1,9 @@
--- Deletes a chunk of the log before the checkpoint, and of the expired request ids. Returns whether
--- more remains.
-CREATE OR REPLACE FUNCTION fencecache.truncate_log(chunk_size integer, request_retention interval)
+-- Deletes a chunk of the log before the checkpoint. Returns whether more remains.
+CREATE OR REPLACE FUNCTION fencecache.truncate_log(chunk_size integer)
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   checkpoint fencecache.batch;
   outbox_row_count integer;
-  request_row_count integer;
 BEGIN
   SELECT * INTO checkpoint FROM fencecache.batch
    WHERE position = (SELECT checkpoint_position FROM fencecache.history);
@@ -15,11 +13,7 @@ BEGIN
      WHERE transaction_id < pg_snapshot_xmax(checkpoint.snapshot)
        AND pg_visible_in_snapshot(transaction_id, checkpoint.snapshot) LIMIT chunk_size));
   GET DIAGNOSTICS outbox_row_count = ROW_COUNT;
-  DELETE FROM fencecache.request WHERE ctid = ANY (ARRAY(
-    SELECT ctid FROM fencecache.request
-     WHERE committed_at < now() - request_retention LIMIT chunk_size));
-  GET DIAGNOSTICS request_row_count = ROW_COUNT;
-  RETURN chunk_size IN (outbox_row_count, request_row_count);
+  RETURN outbox_row_count = chunk_size;
 END $$;
 
 -- Deletes a chunk of the key_version rows whose table row is gone: tombstones, and after a

@@ -43,23 +43,19 @@ BEGIN
   END IF;
 END $$;
 
--- Updates or inserts rows. Returns whether reads will yield exactly the bytes of row_values.
+-- Updates or inserts rows.
 -- INSERT ON CONFLICT DO UPDATE would reject a value that omits a NOT NULL column of an existing row.
 CREATE OR REPLACE FUNCTION fencecache.upsert_rows(
   cached fencecache.cached_table, field_names text[], primary_keys text[], row_values bytea[],
-  must_insert boolean) RETURNS boolean LANGUAGE plpgsql AS $$
+  must_insert boolean) RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   target CONSTANT text := format('%I.%I AS t', cached.schema_name, cached.table_name);
   column_list text := quote_ident(cached.value_column);
   source_query text := 'SELECT w.value';
-  value_expression CONSTANT text := coalesce('t.' || column_list, 'NULL::bytea');
   statement text;
   stored_key text;
-  stored_value bytea;
   stored_keys text[];
-  stored_values bytea[];
   has_other_key boolean;
-  has_same_values boolean := true;
 BEGIN
   IF cached.value_column IS NULL THEN
     SELECT * INTO column_list, source_query FROM fencecache.map_fields(cached, field_names);
@@ -67,42 +63,39 @@ BEGIN
   FOREACH statement IN ARRAY ARRAY[
     CASE WHEN must_insert THEN NULL
          WHEN column_list IS NULL
-           THEN 'SELECT w.primary_key, NULL::bytea FROM %1$s, %8$s
+           THEN 'SELECT w.primary_key FROM %1$s, %7$s
                   WHERE t.%2$I = w.primary_key::%3$s FOR NO KEY UPDATE OF t'
-         ELSE 'UPDATE %1$s SET (%4$s) = (%5$s) FROM %8$s
-                WHERE t.%2$I = w.primary_key::%3$s RETURNING t.%2$I::text, %6$s' END,
-    'INSERT INTO %1$s (%2$I%7$s) SELECT w.primary_key::%3$s, source.*
-     FROM %8$s, LATERAL (%5$s) source ON CONFLICT (%2$I) DO NOTHING RETURNING t.%2$I::text, %6$s'
+         ELSE 'UPDATE %1$s SET (%4$s) = (%5$s) FROM %7$s
+                WHERE t.%2$I = w.primary_key::%3$s RETURNING t.%2$I::text' END,
+    'INSERT INTO %1$s (%2$I%6$s) SELECT w.primary_key::%3$s, source.*
+     FROM %7$s, LATERAL (%5$s) source ON CONFLICT (%2$I) DO NOTHING RETURNING t.%2$I::text'
   ] LOOP
     CONTINUE WHEN statement IS NULL;
     stored_keys := '{}';
-    stored_values := '{}';
-    FOR stored_key, stored_value IN EXECUTE format(
+    FOR stored_key IN EXECUTE format(
       statement, target, cached.key_column, cached.key_type, column_list,
-      coalesce(source_query, 'SELECT'), value_expression, ', ' || column_list,
+      coalesce(source_query, 'SELECT'), ', ' || column_list,
       -- Planning a join takes longer than writing one row.
       CASE cardinality(primary_keys) WHEN 1 THEN '(SELECT $1[1], $2[1])' ELSE 'unnest($1, $2)' END
         || ' w (primary_key, value)') USING primary_keys, row_values
     LOOP
       stored_keys := array_append(stored_keys, stored_key);
-      stored_values := array_append(stored_values, stored_value);
     END LOOP;
     IF stored_keys = primary_keys THEN
-      RETURN has_same_values AND stored_values = row_values;
+      RETURN;
     END IF;
 
     SELECT array_agg(key ORDER BY w.index) FILTER (WHERE stored.key IS NULL),
            array_agg(w.value ORDER BY w.index) FILTER (WHERE stored.key IS NULL),
-           bool_or(w.key IS NULL),
-           has_same_values AND bool_and(stored.key IS NULL OR (stored.value = w.value) IS TRUE)
-      INTO primary_keys, row_values, has_other_key, has_same_values
+           bool_or(w.key IS NULL)
+      INTO primary_keys, row_values, has_other_key
       FROM unnest(primary_keys, row_values) WITH ORDINALITY w (key, value, index)
-      FULL JOIN unnest(stored_keys, stored_values) stored (key, value) USING (key);
+      FULL JOIN unnest(stored_keys) stored (key) USING (key);
     IF has_other_key THEN
       RAISE invalid_parameter_value USING MESSAGE =
         format('table=%I stored a row under another primary key', cached.table_name);
     ELSIF primary_keys IS NULL THEN
-      RETURN has_same_values;
+      RETURN;
     END IF;
   END LOOP;
   RAISE serialization_failure USING MESSAGE =
@@ -152,20 +145,16 @@ BEGIN
   RETURN write_number;
 END $$;
 
--- Applies the writes with as few statements as possible. The results are parallel to writes.
-CREATE OR REPLACE FUNCTION fencecache.apply_writes(
-  writes fencecache.api_write[],
-  OUT write_numbers bigint[], OUT versions bigint[], OUT has_same_values boolean)
+-- Applies the writes with as few statements as possible, and returns their write numbers.
+CREATE OR REPLACE FUNCTION fencecache.apply_writes(writes fencecache.api_write[]) RETURNS bigint[]
 LANGUAGE plpgsql AS $$
 DECLARE
   cached fencecache.cached_table;
   part record;
   recorded record;
   start_number bigint;
+  write_numbers bigint[] := array_fill(0::bigint, ARRAY[cardinality(writes)]);
 BEGIN
-  write_numbers := array_fill(0::bigint, ARRAY[cardinality(writes)]);
-  versions := write_numbers;
-  has_same_values := true;
   FOR part IN
     SELECT w.step, key_prefix, w.value IS NULL AS is_delete, w.expected_version = 0 AS is_absent,
            CASE WHEN t.value_column IS NULL
@@ -180,10 +169,8 @@ BEGIN
     END IF;
     start_number := nextval('fencecache.write_number');
     IF NOT part.is_delete THEN
-      IF NOT fencecache.upsert_rows(
-               cached, part.field_names, part.primary_keys, part.row_values, part.is_absent) THEN
-        has_same_values := false;
-      END IF;
+      PERFORM fencecache.upsert_rows(
+        cached, part.field_names, part.primary_keys, part.row_values, part.is_absent);
     ELSIF NOT part.is_absent THEN
       EXECUTE format('DELETE FROM %I.%I t WHERE t.%I = ANY ($1::%s[])',
                      cached.schema_name, cached.table_name, cached.key_column, cached.key_type)
@@ -198,55 +185,123 @@ BEGIN
       write_numbers[recorded.index] := coalesce(
         recorded.write_number,
         fencecache.record_unchanged_row(cached, recorded.primary_key, part.is_delete));
-      versions[recorded.index] := write_numbers[recorded.index] + cached.version_offset;
     END LOOP;
   END LOOP;
+  RETURN write_numbers;
 END $$;
 
--- Applies API transactions, none of whose conditions depends on another's writes. Only the outcome
--- APPLIED changes anything, so they need no savepoints. has_same_values is as for upsert_rows.
+-- Whether a trigger, rule or cascade of this transaction also wrote a key of these applied writes.
+CREATE OR REPLACE FUNCTION fencecache.has_rewritten_key(writes fencecache.api_write[]) RETURNS boolean
+LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM (SELECT key_prefix || primary_key, true FROM unnest(writes)
+                 UNION ALL
+                 SELECT key, false FROM fencecache.outbox
+                  WHERE transaction_id = pg_current_xact_id_if_assigned()) keys (key, is_requested)
+     GROUP BY key
+    HAVING bool_or(is_requested)
+       AND count(*) FILTER (WHERE NOT is_requested) > count(*) FILTER (WHERE is_requested));
+END $$;
+
+-- Returns the indexes of the transactions for which a read would not now yield exactly the written
+-- bytes, or "no such row" for a delete. PostgreSQL prints a row's JSON in its own way.
+CREATE OR REPLACE FUNCTION fencecache.list_inexact_transactions(writes fencecache.api_write[])
+RETURNS integer[] LANGUAGE plpgsql AS $$
+DECLARE
+  cached fencecache.cached_table;
+  part record;
+  inexact_indexes integer[] := '{}';
+BEGIN
+  FOR part IN
+    SELECT key_prefix, w.value IS NOT NULL AND t.value_column IS NULL AS is_json,
+           array_agg(DISTINCT w.transaction_index) AS indexes
+      FROM unnest(writes) w JOIN fencecache.cached_table t USING (key_prefix) GROUP BY 1, 2
+  LOOP
+    IF NOT part.is_json THEN
+      SELECT * INTO STRICT cached FROM fencecache.cached_table WHERE key_prefix = part.key_prefix;
+      EXECUTE format(
+        'SELECT array_agg(DISTINCT w.transaction_index) FROM unnest($1) w
+          WHERE CASE WHEN w.key_prefix = $2 THEN w.value IS DISTINCT FROM (
+                  SELECT coalesce(%s, ''''::bytea) FROM %I.%I t WHERE t.%I = w.primary_key::%s) END',
+        coalesce('t.' || quote_ident(cached.value_column), 'NULL'),
+        cached.schema_name, cached.table_name, cached.key_column, cached.key_type)
+      INTO part.indexes USING writes, cached.key_prefix;
+    END IF;
+    inexact_indexes := inexact_indexes || part.indexes;
+  END LOOP;
+  RETURN inexact_indexes;
+END $$;
+
+-- Applies API transactions with distinct request ids. Only the outcome APPLIED changes anything, so
+-- they need no savepoints. The results describe the rows as they will commit. has_same_values is
+-- whether reads will yield exactly what the transaction wrote.
 CREATE OR REPLACE FUNCTION fencecache.apply_transactions(writes fencecache.api_write[])
 RETURNS TABLE (index integer, outcome text, write_numbers bigint[], versions bigint[],
                has_same_values boolean) LANGUAGE plpgsql AS $$
 DECLARE
-  conflict_indexes CONSTANT integer[] := ARRAY(
-    SELECT w.transaction_index FROM unnest(writes) w
-     WHERE CASE WHEN w.expected_version >= 0 THEN NOT fencecache.meets_condition(w) END);
   version_base CONSTANT bigint := (SELECT h.version_base FROM fencecache.history h);
+  stage_writes fencecache.api_write[];
+  conflict_indexes integer[];
   skipped_indexes integer[];
-  result record;
+  inexact_indexes integer[];
+  applied_writes fencecache.api_write[];
+  applied_numbers bigint[];
 BEGIN
-  -- After the row locks, so that a retry does not report its own first attempt as a conflict.
-  FOR index, outcome, write_numbers, versions IN
-    SELECT w.transaction_index,
-           CASE WHEN r.id IS NULL THEN 'CONFLICT'
-                WHEN r.digest = w.request_digest THEN 'REPEATED' ELSE 'REUSED_ID' END,
-           coalesce(r.write_numbers, '{}'), ARRAY(SELECT unnest(r.versions) + version_base)
-      FROM (SELECT DISTINCT transaction_index, request_id, request_digest FROM unnest(writes)) w
-      LEFT JOIN LATERAL (SELECT * FROM fencecache.request WHERE id = w.request_id LIMIT 1) r ON true
-     WHERE r.id IS NOT NULL OR w.transaction_index = ANY (conflict_indexes)
-  LOOP
-    skipped_indexes := skipped_indexes || index;
-    RETURN NEXT;
+  FOR current_stage IN 0 .. (SELECT max(stage) FROM unnest(writes)) LOOP
+    stage_writes := ARRAY(SELECT w FROM unnest(writes) w WHERE stage = current_stage);
+    conflict_indexes := ARRAY(
+      SELECT w.transaction_index FROM unnest(stage_writes) w
+       WHERE CASE WHEN w.expected_version >= 0 THEN NOT fencecache.meets_condition(w) END);
+    -- After the row locks, so that a retry does not report its own first attempt as a conflict.
+    -- That attempt is visible even if its wait for the synchronous standbys was interrupted.
+    -- Locking its row writes WAL, so this transaction's commit waits for them instead.
+    FOR index, outcome, write_numbers, versions IN
+      SELECT w.transaction_index,
+             CASE WHEN r.id IS NULL THEN 'CONFLICT'
+                  WHEN r.digest = w.request_digest THEN 'REPEATED' ELSE 'REUSED_ID' END,
+             coalesce(r.write_numbers, '{}'), ARRAY(SELECT unnest(r.versions) + version_base)
+        FROM (SELECT DISTINCT transaction_index, request_id, request_digest
+                FROM unnest(stage_writes)) w
+        LEFT JOIN LATERAL (SELECT * FROM fencecache.request WHERE id = w.request_id
+                              FOR KEY SHARE) r ON true
+       WHERE r.id IS NOT NULL OR w.transaction_index = ANY (conflict_indexes)
+    LOOP
+      skipped_indexes := skipped_indexes || index;
+      RETURN NEXT;
+    END LOOP;
+    IF skipped_indexes IS NOT NULL THEN
+      stage_writes := ARRAY(SELECT w FROM unnest(stage_writes) w
+                             WHERE transaction_index <> ALL (skipped_indexes));
+    END IF;
+    applied_writes := applied_writes || stage_writes;
+    applied_numbers := applied_numbers || fencecache.apply_writes(stage_writes);
   END LOOP;
-  IF skipped_indexes IS NOT NULL THEN
-    writes := ARRAY(SELECT w FROM unnest(writes) w WHERE transaction_index <> ALL (skipped_indexes));
-  END IF;
 
-  result := fencecache.apply_writes(writes);
-  has_same_values := result.has_same_values;
+  SET CONSTRAINTS ALL IMMEDIATE;  -- Runs the deferred triggers.
+  IF fencecache.has_rewritten_key(applied_writes) THEN
+    IF EXISTS (SELECT FROM unnest(writes) WHERE transaction_index > 0) THEN
+      RAISE serialization_failure USING MESSAGE =
+        'a trigger wrote a row of the group, possibly that of another transaction';
+    END IF;
+    applied_numbers := ARRAY(
+      SELECT (SELECT write_number FROM fencecache.key_version WHERE key = key_prefix || primary_key)
+        FROM unnest(applied_writes));
+  END IF;
+  inexact_indexes := fencecache.list_inexact_transactions(applied_writes);
 
   FOR index, outcome, write_numbers, versions IN
     WITH applied AS (
-      SELECT w.transaction_index, w.request_id, w.request_digest,
-             array_agg(result.write_numbers[ordinality] ORDER BY ordinality) AS write_numbers,
-             array_agg(result.versions[ordinality] ORDER BY ordinality) AS versions
-        FROM unnest(writes) WITH ORDINALITY w
-       GROUP BY 1, 2, 3),
+      SELECT w.transaction_index, w.request_id, w.request_digest, w.request_retention,
+             array_agg(applied_numbers[ordinality] ORDER BY ordinality) AS write_numbers,
+             array_agg(applied_numbers[ordinality] + t.version_offset ORDER BY ordinality) AS versions
+        FROM unnest(applied_writes) WITH ORDINALITY w
+        JOIN fencecache.cached_table t USING (key_prefix)
+       GROUP BY 1, 2, 3, 4),
     inserted AS (
       INSERT INTO fencecache.request
-      SELECT a.request_id, now(), a.request_digest, a.write_numbers,
-             ARRAY(SELECT unnest(a.versions) - version_base) FROM applied a
+      SELECT a.request_id, clock_timestamp() + a.request_retention, a.request_digest,
+             a.write_numbers, ARRAY(SELECT unnest(a.versions) - version_base) FROM applied a
       ON CONFLICT DO NOTHING RETURNING id)
     SELECT a.transaction_index,
            CASE WHEN (SELECT count(*) FROM inserted) = count(*) OVER () THEN 'APPLIED' END,
@@ -256,6 +311,7 @@ BEGIN
     IF outcome IS NULL THEN
       RAISE serialization_failure USING MESSAGE = 'a request id was committed concurrently';
     END IF;
+    has_same_values := index <> ALL (inexact_indexes);
     RETURN NEXT;
   END LOOP;
 END $$;
@@ -285,3 +341,13 @@ BEGIN
       changed_name);
   END IF;
 END $$;
+
+-- Deletes a chunk of the expired request ids. Returns whether more remain.
+CREATE OR REPLACE FUNCTION fencecache.delete_expired_requests(chunk_size integer) RETURNS boolean
+LANGUAGE sql AS $$
+  WITH deleted AS (
+    DELETE FROM fencecache.request WHERE ctid = ANY (ARRAY(
+      SELECT ctid FROM fencecache.request WHERE expires_at < now() LIMIT chunk_size))
+    RETURNING id)
+  SELECT count(*) = chunk_size FROM deleted
+$$;

@@ -1,0 +1,143 @@
+package dev.fencecache.postgres;
+
+import static dev.fencecache.postgres.TestOrigin.createTransaction;
+import static dev.fencecache.postgres.TestOrigin.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.postgres.schema.TableOptions;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A receipt describes the rows at commit, after the user's triggers, rules and cascades. */
+class UserTriggerIT extends PostgresFixture {
+  private TestOrigin origin;
+
+  @BeforeEach
+  void installAndStart() throws SQLException {
+    runSql(
+        """
+        CREATE TABLE page (
+          id integer PRIMARY KEY, body bytea NOT NULL,
+          parent_id integer REFERENCES page ON DELETE CASCADE);
+        INSERT INTO page VALUES (1, 'old', NULL), (2, 'old', 1);
+        CREATE FUNCTION rewrite_first_page() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN UPDATE page SET body = 'rewritten' WHERE id = 1; RETURN NULL; END $$
+        """);
+    installTables(TableOptions.of("product"), new TableOptions("page", List.of(), "body", null));
+    origin = startPrimaryOrigin();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        """
+        CREATE FUNCTION mark_deleted() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN UPDATE product SET stock = -1 WHERE id = OLD.id; RETURN NULL; END $$;
+        CREATE TRIGGER mark_deleted BEFORE DELETE ON product
+        FOR EACH ROW EXECUTE FUNCTION mark_deleted()
+        """,
+        """
+        CREATE RULE mark_deleted AS ON DELETE TO product
+        DO INSTEAD UPDATE product SET stock = -1 WHERE id = OLD.id
+        """,
+        """
+        CREATE FUNCTION reinsert_row() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN INSERT INTO product VALUES (OLD.id, 0, -1); RETURN NULL; END $$;
+        CREATE TRIGGER a_reinsert AFTER DELETE ON product
+        FOR EACH ROW EXECUTE FUNCTION reinsert_row()
+        """
+      })
+  void returnsInexactReceiptIfDeletedRowRemains(String definition) throws SQLException {
+    runSql(definition);
+
+    Receipt receipt = origin.commit(createWrite("product:1", null));
+
+    assertThat(receipt.exact()).isFalse();
+    assertThat(origin.readText("product:1")).contains("\"stock\":-1");
+  }
+
+  /** PostgreSQL fires triggers in the order of their names, so ours can be first or last. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRIGGER a_rewrite AFTER UPDATE ON page",
+        "TRIGGER z_rewrite AFTER UPDATE ON page",
+        "CONSTRAINT TRIGGER rewrite AFTER UPDATE ON page INITIALLY DEFERRED"
+      })
+  void returnsInexactReceiptWithFinalVersionIfValueIsRewritten(String trigger) throws SQLException {
+    createRewriteTrigger(trigger);
+    var transaction = createTransaction(createWrite("page:1", "new"));
+
+    Receipt receipt = origin.startCommit(transaction).join();
+
+    assertThat(receipt.exact()).as("exactness of a rewritten value").isFalse();
+    assertThat(origin.readText("page:1")).isEqualTo("rewritten");
+    assertThat(receipt.versions()).containsExactly(origin.read("page:1").version());
+    assertThat(origin.startCommit(transaction).join())
+        .usingRecursiveComparison()
+        .isEqualTo(receipt);
+    assertThat(origin.commit(createWrite("page:1", "other")).exact()).isTrue();
+  }
+
+  @Test
+  void returnsInexactReceiptIfCascadeDeletesWrittenRow() {
+    Receipt receipt = origin.commit(createWrite("page:2", "new"), createWrite("page:1", null));
+
+    assertThat(receipt.exact()).isFalse();
+    assertThat(origin.readText("page:2")).isNull();
+  }
+
+  @Test
+  void doesNotReturnVersionThatTriggerOfAnotherTransactionWrote() throws SQLException {
+    createRewriteTrigger("TRIGGER rewrite AFTER UPDATE ON page");
+
+    List<Receipt> receipts =
+        commitAsGroup(createWrite("page:1", "mine"), createWrite("page:2", "new"));
+
+    assertThat(receipts.getFirst().versions()[0] == origin.read("page:1").version())
+        .isEqualTo(origin.readText("page:1").equals("mine"));
+  }
+
+  @Test
+  void refusesCommitWhoseDeferredTriggerTruncatesWrittenTable() throws SQLException {
+    runSql(
+        """
+        CREATE FUNCTION truncate_pages() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN TRUNCATE page; RETURN NULL; END $$;
+        CREATE CONSTRAINT TRIGGER truncate_pages AFTER DELETE ON product INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION truncate_pages()
+        """);
+
+    assertThatThrownBy(
+            () -> origin.commit(createWrite("page:1", "new"), createWrite("product:1", null)))
+        .hasMessageContaining("UNAVAILABLE");
+    assertThat(origin.readText("page:1")).isEqualTo("old");
+  }
+
+  private void createRewriteTrigger(String trigger) throws SQLException {
+    runSql(
+        "CREATE %s FOR EACH ROW WHEN (NEW.body = 'new') EXECUTE FUNCTION rewrite_first_page()"
+            .formatted(trigger));
+  }
+
+  /** Queues one transaction per write before the origin can start a group. */
+  private List<Receipt> commitAsGroup(Write... writes) {
+    var commits = new ArrayList<CompletableFuture<Receipt>>();
+    origin.runWhilePaused(
+        () -> {
+          for (Write write : writes) {
+            commits.add(origin.startCommit(createTransaction(write)));
+          }
+        });
+    return commits.stream().map(CompletableFuture::join).toList();
+  }
+}
