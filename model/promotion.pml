@@ -7,10 +7,12 @@
  * A standby can be promoted, written to, stopped and returned to recovery between any two steps of
  * a call. The deployment promotes no standby that the primary lists as excluded, and excludes none
  * that has been promoted. No step reads a clock.
+ *
+ * Standby 0 is unlisted: the origin has no URL for it, and sees only its WAL acknowledgements.
  */
 #include "include/choice.pml"
 
-mtype = { UNCHECKED, SIGNAL_SEEN, CONFIRMED, IDLE, COMMITTING, SEQUENCING, CHECKING };
+mtype = { UNCHECKED, SIGNAL_SEEN, WAL_SENT, ACKNOWLEDGING, CONFIRMED, IDLE, COMMITTING, SEQUENCING, CHECKING };
 
 typedef Standby {
   bool running = true;
@@ -56,7 +58,11 @@ inline read_exclusions() {
 
 inline discard_evidence() {
   for (i : 0 .. STANDBY_COUNT - 1) {
+#ifdef MUTANT_EARLIER_WAL_ACKNOWLEDGED
+    STANDBY.evidence = (STANDBY.evidence == ACKNOWLEDGING -> ACKNOWLEDGING : UNCHECKED)
+#else
     STANDBY.evidence = UNCHECKED
+#endif
   }
 }
 
@@ -85,6 +91,21 @@ inline check_standby() {
 #ifdef MUTANT_REFUSAL_AS_EVIDENCE
   :: !STANDBY.running -> STANDBY.evidence = CONFIRMED
 #endif
+  :: skip /* The check fails. */
+  fi
+}
+
+/*
+ * The origin reads the sender's position and then waits for a later one to be acknowledged. A server
+ * stops its WAL receiver before it starts a timeline, and cannot follow the old one afterward. Its
+ * acknowledgement and the end of its connection can reach the primary arbitrarily late.
+ */
+inline check_unlisted_standby() {
+  if
+  :: STANDBY.evidence == UNCHECKED -> STANDBY.evidence = WAL_SENT
+  :: STANDBY.evidence == WAL_SENT && STANDBY.running && !STANDBY.has_later_timeline ->
+     STANDBY.evidence = ACKNOWLEDGING
+  :: STANDBY.evidence == ACKNOWLEDGING -> STANDBY.evidence = CONFIRMED
   :: skip /* The check fails. */
   fi
 }
@@ -122,7 +143,8 @@ active proctype deployment() {
 #else
        :: call == SEQUENCING -> read_exclusions(); call = CHECKING
 #endif
-       :: check_standby()
+       :: i == 0 -> check_unlisted_standby()
+       :: i > 0 -> check_standby()
        :: call == CHECKING -> finish_call()
        fi;
        i = 0

@@ -4,6 +4,7 @@ import dev.fencecache.postgres.failover.DataDirectory;
 import dev.fencecache.postgres.failover.Exclusion;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.failover.ServerStatus;
+import dev.fencecache.postgres.failover.UnlistedStandby;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -29,6 +30,8 @@ public final class DeploymentCheck {
              current_setting('fsync')::boolean AS has_fsync,
              current_setting('autovacuum')::boolean AS has_autovacuum,
              current_setting('hot_standby_feedback')::boolean AS has_feedback,
+             pg_has_role('pg_read_all_stats', 'USAGE')
+               OR current_setting('max_wal_senders') = '0' AS sees_acknowledgements,
              EXISTS (SELECT FROM pg_stat_wal_receiver) AS is_streaming,
              (SELECT count(*) FROM pg_stat_replication r
                WHERE application_name NOT IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal')
@@ -110,6 +113,7 @@ public final class DeploymentCheck {
             "node_id=%s is excluded: it must not be promoted before it has restarted as a standby and this warning is gone"
                 .formatted(exclusion.nodeId()));
       }
+      UnlistedStandby.loadAll(connection).forEach(this::checkUnlistedStandby);
     } else if (tableNames.isEmpty()) {
       addFinding(Severity.ERROR, "no table is installed; run \"fencecache postgres install\"");
     }
@@ -120,6 +124,13 @@ public final class DeploymentCheck {
     if (!server.isTrue("has_autovacuum")) {
       addFinding(
           Severity.WARNING, "autovacuum=off: the space of deleted outbox rows is not reused");
+    }
+    if (!server.isTrue("sees_acknowledgements")) {
+      addFinding(
+          Severity.WARNING,
+          "the role lacks pg_read_all_stats: if a standby without a replication slot is attached"
+              + " later and not listed, its promotion behind a network partition goes unnoticed"
+              + " for up to wal_sender_timeout");
     }
     connectedStandbyCount = server.getLong("standby_count");
     standbys.forEach(standby -> checkStandby(standby, server.getString("database")));
@@ -133,7 +144,7 @@ public final class DeploymentCheck {
       addFinding(
           Severity.ERROR,
           ("standby_count=%d standbys are streaming, but only %d of them are given as replica URLs;"
-                  + " the promotion of another would go unnoticed. Give each with --postgres-replica-url or"
+                  + " reads would stop while another is silent. Give each with --postgres-replica-url or"
                   + " --unpromotable-replica-url")
               .formatted(connectedStandbyCount, listedStandbyStartTimes.size()));
     }
@@ -154,6 +165,15 @@ public final class DeploymentCheck {
     } catch (IllegalArgumentException e) {
       addFinding(Severity.ERROR, String.valueOf(e.getMessage()));
     }
+  }
+
+  private void checkUnlistedStandby(UnlistedStandby standby) {
+    addFinding(
+        Severity.WARNING,
+        standby.isExcluded()
+            ? "the unlisted standby=%s is excluded: it must not be promoted".formatted(standby.id())
+            : "the unlisted standby=%1$s is a failover candidate: reads stop while it is silent, until \"fencecache postgres exclude %1$s\""
+                .formatted(standby.id()));
   }
 
   private void checkGrowth(Row growth) {

@@ -45,6 +45,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private static final Duration IDLE_ROUND_INTERVAL = Duration.ofMillis(20);
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration STANDBY_POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration OUTBOX_RETENTION = Duration.ofSeconds(75);
   private static final long MAX_OUTBOX_BYTES = 128L * 1024 * 1024;
 
@@ -102,6 +103,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     timers =
         List.of(
             context.scheduleRepeating(POLL_INTERVAL.toNanos(), this::pollInstance),
+            context.scheduleRepeating(STANDBY_POLL_INTERVAL.toNanos(), this::pollUnlistedStandbys),
             context.scheduleRepeating(MAINTENANCE_INTERVAL.toNanos(), this::runMaintenance),
             context.scheduleRepeating(settings.cleanupInterval().toNanos(), this::startCleanup));
     pollInstance();
@@ -319,6 +321,12 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     if (!problem.equals(loggedProblem)) {
       loggedProblem = problem;
       LOGGER.warn("PostgreSQL instance={} cannot serve: {}", url, problem);
+    }
+  }
+
+  private void pollUnlistedStandbys() {
+    if (isPrimary()) {
+      guard.pollUnlistedStandbys(instanceId);
     }
   }
 

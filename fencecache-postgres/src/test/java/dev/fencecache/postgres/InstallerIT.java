@@ -157,13 +157,12 @@ class InstallerIT extends PostgresFixture {
         () -> queryLong(connection, "SELECT count(*) FROM pg_stat_replication") == 1);
     assertThat(DeploymentCheck.checkDeployment(url, List.of(standby), List.of()))
         .filteredOn(finding -> finding.severity() != Severity.OK)
-        .singleElement()
-        .asString()
-        .contains("synchronous_standby_names is empty");
+        .extracting(finding -> finding.message().replaceAll(":.*", ""))
+        .containsExactly("the role lacks pg_read_all_stats", "synchronous_standby_names is empty");
     assertThat(listFindings(url, Severity.ERROR))
         .singleElement()
         .asString()
-        .contains("would go unnoticed");
+        .contains("while another is silent");
   }
 
   @Test

@@ -161,6 +161,15 @@ final class TestOrigin implements AutoCloseable {
     return timeline.orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS).join();
   }
 
+  /** Returns the names that the gauge {@code postgres_unlisted_standby} reports. */
+  List<String> listUnlistedStandbys() {
+    return runtime.getMetrics().getGauges().entrySet().stream()
+        .filter(gauge -> gauge.getKey().name().equals("postgres_unlisted_standby"))
+        .filter(gauge -> gauge.getValue().getAsDouble() == 1)
+        .map(gauge -> gauge.getKey().labels().getLast())
+        .toList();
+  }
+
   boolean canProbe() {
     return this.<LogPosition>startCall(Database::probe)
         .handle((_, failure) -> failure == null)

@@ -133,8 +133,13 @@ public final class PostgresCommand {
       description =
           "Declare that a standby is not the primary and will not be promoted, so that reads do not depend on it. This ends once it has restarted as a standby.")
   void excludeInstance(
-      @Mixin ConfigOptions options, @Parameters(paramLabel = "NODE_ID") String nodeId) {
-    loadCandidates(options, nodeId).excludeInstance(nodeId);
+      @Mixin ConfigOptions options,
+      @Parameters(
+              paramLabel = "NODE_ID",
+              description =
+                  "A replica's id, or the name that status shows for an unlisted standby.")
+          String nodeId) {
+    loadCandidates(options).excludeInstance(nodeId);
     console.printLine(
         "%s is excluded. Do not promote it until it has restarted as a standby.", nodeId);
   }
@@ -142,20 +147,16 @@ public final class PostgresCommand {
   @Command(name = "include", description = "Make an excluded standby a failover candidate again.")
   void includeInstance(
       @Mixin ConfigOptions options, @Parameters(paramLabel = "NODE_ID") String nodeId) {
-    loadCandidates(options, nodeId).includeInstance(nodeId);
+    loadCandidates(options).includeInstance(nodeId);
     console.printLine("%s is no longer excluded.", nodeId);
   }
 
-  private static FailoverCandidates loadCandidates(ConfigOptions options, String nodeId) {
+  private static FailoverCandidates loadCandidates(ConfigOptions options) {
     Deployment deployment = options.loadDeployment();
     PostgresConfig postgres = deployment.config().postgres();
     if (postgres == null) {
       throw new IllegalArgumentException(
           "the cluster of config=" + deployment.configFile() + " does not use PostgreSQL");
-    }
-    List<String> nodeIds = PostgresConfig.listOriginIds(deployment.config());
-    if (!nodeIds.contains(nodeId)) {
-      throw new IllegalArgumentException("node_id=" + nodeId + " must be one of " + nodeIds);
     }
     return new FailoverCandidates(postgres.loadInstances(deployment));
   }

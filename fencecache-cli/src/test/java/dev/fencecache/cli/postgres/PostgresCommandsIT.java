@@ -74,6 +74,13 @@ class PostgresCommandsIT {
         assertThat(readValue(cluster, "product:43")).contains("Chair");
 
         standby.start();
+        String warning = "Unlisted PostgreSQL standby: standby_" + ports.getPorts().getLast();
+        assertThat(
+                Polling.waitUntil(
+                    TIMEOUT,
+                    () -> cluster.runCommand("status", "--check").toString().contains(warning)))
+            .isTrue();
+        assertThat(readValue(cluster, "product:42")).contains("Desk");
         cluster
             .runCommand("member", "add", "replica")
             .assertError(FenceCacheCommand.EXIT_USAGE, "--postgres-replica-url");

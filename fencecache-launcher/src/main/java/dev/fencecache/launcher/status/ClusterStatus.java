@@ -42,6 +42,13 @@ public record ClusterStatus(
     var warnings = new ArrayList<String>();
     if (primary == null) {
       warnings.add("No primary: commits fail, and reads fail once freshness cannot be proven");
+    } else {
+      for (String name : primary.listLabelValues("postgres_unlisted_standby", "name")) {
+        warnings.add(
+            ("Unlisted PostgreSQL standby: %1$s. Reads stop while it is silent; add it with"
+                    + " \"member add replica\", or run \"postgres exclude %1$s\"")
+                .formatted(name));
+      }
     }
     addWarning(warnings, "Not serving", nodes, node -> !node.state().equals(NodeSummary.SERVING));
     addWarning(

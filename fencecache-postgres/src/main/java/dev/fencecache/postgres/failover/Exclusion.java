@@ -74,7 +74,7 @@ public record Exclusion(String nodeId, String declarationId, String startTime) {
   }
 
   /** The commit must not wait for a synchronous standby, which can be the one that is down. */
-  private static String wrapStatements(String statements) {
+  static String wrapStatements(String statements) {
     return Sql.wrapInTransaction(statements, "lock_timeout=1s", "synchronous_commit=local");
   }
 }

@@ -8,16 +8,19 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** An operator's changes to the {@link Exclusion}s. They need the primary and no running node. */
 public final class FailoverCandidates {
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(3);
 
   private final Map<String, ServerStatus> statusesByNodeId = new HashMap<>();
+  private final List<String> nodeIds;
   private final Instance primary;
 
   /** Asks each instance for its role. Throws {@link IllegalStateException} if none is writable. */
   public FailoverCandidates(List<Instance> instances) {
+    nodeIds = instances.stream().map(Instance::nodeId).toList();
     var failures = new ArrayList<String>();
     Instance newest = null;
     long newestTimeline = 0;
@@ -39,7 +42,11 @@ public final class FailoverCandidates {
     primary = newest;
   }
 
-  /** Declares that the instance has not been promoted, and will not be before it is restarted. */
+  /**
+   * Declares that the instance has not been promoted, and will not be before it is restarted.
+   *
+   * @param nodeId a node id, or the id of an {@link UnlistedStandby}
+   */
   public void excludeInstance(String nodeId) {
     if (nodeId.equals(primary.nodeId())) {
       throw new IllegalStateException(
@@ -48,7 +55,17 @@ public final class FailoverCandidates {
     }
     ServerStatus status = statusesByNodeId.get(nodeId);
     try (Connection connection = primary.url().openConnection(SOCKET_TIMEOUT)) {
-      Exclusion.storeDeclaration(connection, nodeId, status == null ? "" : status.startTime());
+      List<String> unlistedIds =
+          UnlistedStandby.loadAll(connection).stream().map(UnlistedStandby::id).toList();
+      if (nodeIds.contains(nodeId)) {
+        Exclusion.storeDeclaration(connection, nodeId, status == null ? "" : status.startTime());
+      } else if (unlistedIds.contains(nodeId)) {
+        UnlistedStandby.storeExclusion(connection, nodeId);
+      } else {
+        throw new IllegalArgumentException(
+            "node_id=%s must be one of %s"
+                .formatted(nodeId, Stream.concat(nodeIds.stream(), unlistedIds.stream()).toList()));
+      }
     } catch (SQLException e) {
       throw createError(e);
     }
@@ -56,6 +73,9 @@ public final class FailoverCandidates {
 
   /** Makes the instance a failover candidate again. */
   public void includeInstance(String nodeId) {
+    if (!nodeIds.contains(nodeId)) {
+      throw new IllegalArgumentException("node_id=" + nodeId + " must be one of " + nodeIds);
+    }
     ServerStatus status = statusesByNodeId.get(nodeId);
     if (status == null || !status.isStandby()) {
       throw new IllegalStateException(

@@ -5,6 +5,7 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,10 @@ public final class PromotionGuard implements AutoCloseable {
 
   private final NodeContext context;
   private final Map<String, InstanceMonitor> monitors = new LinkedHashMap<>();
+
+  /** Each is used only while its instance is the primary that this origin serves. */
+  private final Map<String, UnlistedStandbyMonitor> unlistedMonitors = new HashMap<>();
+
   private boolean isTaskRunning;
   private volatile int exclusionCount;
 
@@ -95,7 +100,14 @@ public final class PromotionGuard implements AutoCloseable {
           standbyTimeline ->
               verification.addResult(findProblem(monitor, standbyTimeline, timeline)));
     }
-    verification.addResult(null);
+    getUnlistedMonitor(nodeId).verifyCandidates(timeline, verification::addResult);
+  }
+
+  /**
+   * Looks for standbys that are not listed. The origin that serves {@code primaryId} calls this.
+   */
+  public void pollUnlistedStandbys(String primaryId) {
+    getUnlistedMonitor(primaryId).pollPrimary();
   }
 
   /** Reads the data directory of this node's own instance for another origin. */
@@ -158,6 +170,16 @@ public final class PromotionGuard implements AutoCloseable {
 
   private InstanceMonitor getMonitor(String nodeId) {
     return Objects.requireNonNull(monitors.get(nodeId));
+  }
+
+  private UnlistedStandbyMonitor getUnlistedMonitor(String primaryId) {
+    return unlistedMonitors.computeIfAbsent(
+        primaryId,
+        _ -> {
+          var executors = new HashMap<String, SqlExecutor>();
+          monitors.forEach((nodeId, monitor) -> executors.put(nodeId, monitor.getExecutor()));
+          return new UnlistedStandbyMonitor(context, executors, primaryId);
+        });
   }
 
   private Stream<InstanceMonitor> streamOtherMonitors(String nodeId) {

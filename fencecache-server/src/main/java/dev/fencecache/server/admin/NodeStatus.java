@@ -82,6 +82,15 @@ public record NodeStatus(
         .sum();
   }
 
+  /** Returns the values of the metric's only label for which the metric is not 0. */
+  public List<String> listLabelValues(String name, String label) {
+    String prefix = name + "{" + label + "=";
+    return metrics.entrySet().stream()
+        .filter(entry -> entry.getKey().startsWith(prefix) && entry.getValue() != 0)
+        .map(entry -> entry.getKey().substring(prefix.length(), entry.getKey().length() - 1))
+        .toList();
+  }
+
   private static String formatKey(MetricId id) {
     List<String> labels = id.labels();
     if (labels.isEmpty()) {

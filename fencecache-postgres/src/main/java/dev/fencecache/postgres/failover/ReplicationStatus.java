@@ -1,0 +1,112 @@
+package dev.fencecache.postgres.failover;
+
+import dev.fencecache.postgres.jdbc.Row;
+import dev.fencecache.postgres.jdbc.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The ends of physical replication connections on one server. */
+record ReplicationStatus(long timeline, List<Sender> senders, @Nullable Receiver receiver) {
+  /** What a WAL sender's client is. Only a role with {@code pg_read_all_stats} can always tell. */
+  enum ClientKind {
+    STANDBY,
+    BACKUP,
+    UNKNOWN
+  }
+
+  /**
+   * A WAL sender process.
+   *
+   * @param id unique across servers and their restarts
+   * @param name the client's name for operators, which stays the same when it reconnects
+   * @param slotName empty without a permanent replication slot
+   * @param sentLsn at least {@code acknowledgedLsn}; both are {@link #HIDDEN_LSN} if the role may
+   *     not read them
+   */
+  record Sender(
+      String id,
+      ClientKind kind,
+      String name,
+      String applicationName,
+      String slotName,
+      long sentLsn,
+      long acknowledgedLsn) {}
+
+  /**
+   * A WAL receiver process.
+   *
+   * @param applicationName null if the role may not read it
+   */
+  record Receiver(String id, @Nullable String applicationName, String slotName) {
+    boolean mayBeClientOf(Sender sender) {
+      return slotName.equals(sender.slotName)
+          && (applicationName == null || applicationName.equals(sender.applicationName));
+    }
+  }
+
+  static final long HIDDEN_LSN = -1;
+
+  // A logical sender has a database. Backup tools and pg_receivewal report no replay position.
+  private static final String QUERY =
+      """
+      BEGIN ISOLATION LEVEL READ COMMITTED;
+      SELECT s.pid, a.application_name, coalesce(slot_name, '') AS slot_name,
+             coalesce(slot_name, concat_ws('@', a.application_name, host(a.client_addr))) AS name,
+             coalesce(coalesce(s.sent_lsn, restart_lsn) - '0/0', -1) AS sent_lsn,
+             coalesce(coalesce(s.write_lsn, restart_lsn) - '0/0', -1) AS acknowledged_lsn,
+             CASE WHEN s.replay_lsn IS NOT NULL OR a.application_name = 'walreceiver' THEN 'STANDBY'
+                  WHEN a.application_name IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal')
+                    OR a.application_name IN (
+                         SELECT application_name FROM pg_stat_progress_basebackup p,
+                                pg_stat_get_activity(p.pid)) THEN 'BACKUP'
+                  ELSE 'UNKNOWN' END AS kind
+        FROM pg_stat_get_wal_senders() s CROSS JOIN pg_stat_get_activity(s.pid) a
+        LEFT JOIN pg_replication_slots ON active_pid = s.pid AND NOT temporary
+       WHERE a.datid IS NULL
+         AND (s.state IS NULL OR s.replay_lsn IS NOT NULL OR a.application_name = 'walreceiver');
+      SELECT pid, current_setting('primary_slot_name') AS slot_name,
+             substring(conninfo FROM 'application_name=([^ ]*)') AS application_name
+        FROM pg_stat_wal_receiver;
+      COMMIT
+      """;
+
+  static ReplicationStatus fetch(Connection connection, String nodeId) throws SQLException {
+    ServerStatus server = ServerStatus.fetch(connection);
+    String idPrefix = nodeId + "/" + server.startTime() + "/";
+    List<List<Row>> results = Sql.runStatements(connection, QUERY);
+    return new ReplicationStatus(
+        server.timeline(),
+        results.getFirst().stream().map(row -> decodeSender(idPrefix, row)).toList(),
+        results.getLast().isEmpty()
+            ? null
+            : decodeReceiver(idPrefix, results.getLast().getFirst()));
+  }
+
+  /** Returns the id of the node on whose instance the sender with this id runs. */
+  static String getNodeId(String senderId) {
+    return senderId.substring(0, senderId.indexOf('/'));
+  }
+
+  private static Sender decodeSender(String idPrefix, Row row) {
+    return new Sender(
+        idPrefix + row.getLong("pid"),
+        ClientKind.valueOf(row.getString("kind")),
+        // The name appears in metric labels and in a suggested shell command.
+        row.getString("name").replaceAll("[^\\w.:@-]|^[@-]|^$", "_"),
+        row.getString("application_name"),
+        row.getString("slot_name"),
+        row.getLong("sent_lsn"),
+        row.getLong("acknowledged_lsn"));
+  }
+
+  private static Receiver decodeReceiver(String idPrefix, Row row) {
+    String name = row.findString("application_name");
+    return new Receiver(
+        idPrefix + row.getLong("pid"),
+        // The sender's server may have escaped or truncated any other name.
+        name != null && name.matches("[\\w./-]{1,63}") ? name : null,
+        row.getString("slot_name"));
+  }
+}

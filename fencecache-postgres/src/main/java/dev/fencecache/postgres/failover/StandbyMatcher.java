@@ -1,0 +1,217 @@
+package dev.fencecache.postgres.failover;
+
+import dev.fencecache.postgres.failover.ReplicationSnapshot.Failure;
+import dev.fencecache.postgres.failover.ReplicationStatus.ClientKind;
+import dev.fencecache.postgres.failover.ReplicationStatus.Receiver;
+import dev.fencecache.postgres.failover.ReplicationStatus.Sender;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the WAL senders that serve no listed instance. PostgreSQL gives the two ends of a
+ * replication connection no common identifier, so this compares their counts: a sender that appears
+ * without a listed receiver belongs to an {@link UnlistedStandby}. Confined to the event loop.
+ */
+final class StandbyMatcher {
+  /** A base backup's connection is not recognizable before its command has started. */
+  private static final Duration CLASSIFICATION_TIME = Duration.ofSeconds(1);
+
+  private record SenderHistory(long firstSeenNanos, ClientKind kind) {}
+
+  private Map<String, SenderHistory> historiesBySenderId = Map.of();
+
+  /** The last snapshot in which every sender was accounted for. */
+  private @Nullable ReplicationSnapshot baseline;
+
+  /**
+   * Returns {@code recorded} as updated by {@code snapshot}, which covers every listed instance.
+   */
+  List<UnlistedStandby> matchStandbys(
+      List<UnlistedStandby> recorded, ReplicationSnapshot snapshot, long nowNanos) {
+    var standbys = new ArrayList<>(recorded);
+    Set<String> unclassifiedIds = collectSenderIds(ClientKind.UNKNOWN);
+    classifySenders(snapshot, nowNanos);
+    Set<String> backupIds = collectSenderIds(ClientKind.BACKUP);
+    List<Sender> senders =
+        snapshot.listSenders().stream().filter(sender -> !backupIds.contains(sender.id())).toList();
+    unclassifiedIds.removeAll(collectIds(senders));
+    standbys.removeIf(
+        standby -> standby.isConnected() && unclassifiedIds.containsAll(standby.senderIds()));
+
+    int surplusCount = senders.size() - snapshot.listReceivers().size();
+    removeEndedSenders(standbys, collectIds(senders), surplusCount);
+    removeListedStandbys(standbys, senders, snapshot, surplusCount);
+    if (addNewSenders(standbys, senders, snapshot, surplusCount)) {
+      baseline = snapshot;
+    }
+    return List.copyOf(standbys);
+  }
+
+  /** Makes the next call examine every sender again, because the last result was not stored. */
+  void clearBaseline() {
+    baseline = null;
+  }
+
+  private void classifySenders(ReplicationSnapshot snapshot, long nowNanos) {
+    var histories = new HashMap<String, SenderHistory>();
+    for (Sender sender : snapshot.listSenders()) {
+      SenderHistory history =
+          historiesBySenderId.getOrDefault(sender.id(), new SenderHistory(nowNanos, sender.kind()));
+      if (history.kind == ClientKind.UNKNOWN) {
+        boolean isOld = nowNanos - history.firstSeenNanos >= CLASSIFICATION_TIME.toNanos();
+        history =
+            new SenderHistory(history.firstSeenNanos, isOld ? ClientKind.STANDBY : sender.kind());
+      }
+      histories.put(sender.id(), history);
+    }
+    historiesBySenderId = histories;
+  }
+
+  private Set<String> collectSenderIds(ClientKind kind) {
+    return historiesBySenderId.entrySet().stream()
+        .filter(entry -> entry.getValue().kind == kind)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  /** A standby that may have used an ended sender stays connected only if no sender is missing. */
+  private static void removeEndedSenders(
+      List<UnlistedStandby> standbys, Set<String> senderIds, int surplusCount) {
+    boolean isSenderMissing = surplusCount < countConnected(standbys);
+    standbys.replaceAll(
+        standby -> {
+          var remainingIds = new HashSet<>(standby.senderIds());
+          boolean hasEndedSender = remainingIds.retainAll(senderIds);
+          return standby.withSenderIds(hasEndedSender && isSenderMissing ? Set.of() : remainingIds);
+        });
+    standbys.removeIf(standby -> standby.isExcluded() && !standby.isConnected());
+  }
+
+  /** Removes the records of instances that were unreachable or not yet listed when recorded. */
+  private void removeListedStandbys(
+      List<UnlistedStandby> standbys,
+      List<Sender> senders,
+      ReplicationSnapshot snapshot,
+      int surplusCount) {
+    for (Receiver receiver :
+        baseline == null
+            ? snapshot.listReceivers()
+            : snapshot.listReceivers(baseline.failures().keySet())) {
+      Set<String> senderIds = collectIds(senders.stream().filter(receiver::mayBeClientOf).toList());
+      List<UnlistedStandby> matches =
+          standbys.stream()
+              .filter(standby -> !Collections.disjoint(standby.senderIds(), senderIds))
+              .toList();
+      if (!matches.isEmpty() && surplusCount < countConnected(standbys)) {
+        // Any of the matches may be the listed instance, so the others inherit all their senders.
+        Set<String> mergedIds =
+            matches.stream()
+                .flatMap(standby -> standby.senderIds().stream())
+                .collect(Collectors.toSet());
+        standbys.remove(matches.getLast());
+        standbys.replaceAll(
+            standby -> matches.contains(standby) ? standby.withSenderIds(mergedIds) : standby);
+      }
+    }
+  }
+
+  /** Returns false if a new sender may belong to a listed instance that does not answer yet. */
+  private boolean addNewSenders(
+      List<UnlistedStandby> standbys,
+      List<Sender> senders,
+      ReplicationSnapshot snapshot,
+      int surplusCount) {
+    Set<String> knownIds = baseline == null ? Set.of() : baseline.collectProcessIds();
+    List<Sender> newSenders =
+        senders.stream()
+            .filter(sender -> !knownIds.contains(sender.id()))
+            .filter(
+                sender ->
+                    standbys.stream()
+                        .noneMatch(standby -> standby.senderIds().equals(Set.of(sender.id()))))
+            .toList();
+    List<Receiver> receivers = snapshot.listReceivers();
+    // The first count ignores a sender that outlives its listed receiver. The second ignores a
+    // sender whose listed receiver was seen first.
+    long unmatchedCount =
+        Math.min(
+            newSenders.size()
+                - receivers.stream().filter(receiver -> !knownIds.contains(receiver.id())).count(),
+            surplusCount - countConnected(standbys));
+    long undecidedCount =
+        snapshot.failures().entrySet().stream()
+            .filter(entry -> isUndecided(entry.getKey(), entry.getValue()))
+            .count();
+    Set<String> ambiguousIds =
+        collectIds(
+            newSenders.stream()
+                .filter(
+                    sender ->
+                        undecidedCount > 0
+                            || receivers.stream()
+                                .anyMatch(receiver -> receiver.mayBeClientOf(sender)))
+                .toList());
+    newSenders.stream()
+        .sorted(Comparator.comparing(sender -> ambiguousIds.contains(sender.id())))
+        .limit(Math.max(0, unmatchedCount - undecidedCount))
+        .forEach(
+            sender ->
+                connectStandby(
+                    standbys,
+                    snapshot,
+                    sender.name(),
+                    ambiguousIds.contains(sender.id()) ? ambiguousIds : Set.of(sender.id())));
+    return unmatchedCount <= 0 || undecidedCount == 0;
+  }
+
+  /** An instance that stays unreachable must not hide every later standby. */
+  private boolean isUndecided(String nodeId, Failure failure) {
+    return switch (failure) {
+      case STOPPED -> false;
+      case STARTING -> true;
+      case UNREACHABLE ->
+          baseline == null || baseline.failures().get(nodeId) != Failure.UNREACHABLE;
+    };
+  }
+
+  private static void connectStandby(
+      List<UnlistedStandby> standbys,
+      ReplicationSnapshot snapshot,
+      String name,
+      Set<String> senderIds) {
+    // The sender may serve the unreachable instance, and then proves nothing about another standby.
+    boolean canReconnect = !snapshot.failures().containsValue(Failure.UNREACHABLE);
+    for (int index = 0; canReconnect && index < standbys.size(); index++) {
+      UnlistedStandby standby = standbys.get(index);
+      if (!standby.isConnected() && standby.name().equals(name)) {
+        standbys.set(index, standby.withSenderIds(senderIds));
+        return;
+      }
+    }
+    var usedIds = new HashSet<>(snapshot.statuses().keySet());
+    usedIds.addAll(snapshot.failures().keySet());
+    standbys.forEach(standby -> usedIds.add(standby.id()));
+    String id = name;
+    for (int number = 2; usedIds.contains(id); number++) {
+      id = name + "/" + number;
+    }
+    standbys.add(new UnlistedStandby(id, name, senderIds, false));
+  }
+
+  private static long countConnected(List<UnlistedStandby> standbys) {
+    return standbys.stream().filter(UnlistedStandby::isConnected).count();
+  }
+
+  private static Set<String> collectIds(List<Sender> senders) {
+    return senders.stream().map(Sender::id).collect(Collectors.toSet());
+  }
+}

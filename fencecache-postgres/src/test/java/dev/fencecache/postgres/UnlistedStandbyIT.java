@@ -1,0 +1,210 @@
+package dev.fencecache.postgres;
+
+import static dev.fencecache.postgres.TestOrigin.createWrite;
+import static dev.fencecache.postgres.TestOrigin.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.postgres.failover.FailoverCandidates;
+import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.local.LocalServer;
+import dev.fencecache.postgres.schema.Installer;
+import dev.fencecache.postgres.schema.TableOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A standby that is in no configuration is a failover candidate once the primary has seen it. */
+class UnlistedStandbyIT extends PostgresFixture {
+  @BeforeEach
+  void installAsOrdinaryRole() throws SQLException {
+    runSql(
+        """
+        GRANT CREATE ON DATABASE postgres TO PUBLIC; GRANT USAGE ON SCHEMA public TO PUBLIC;
+        DROP ROLE IF EXISTS shop; CREATE ROLE shop LOGIN PASSWORD 'secret' IN ROLE pg_read_all_stats;
+        ALTER TABLE product OWNER TO shop
+        """);
+    JdbcUrl url = createShopInstance(PRIMARY_ID, server).url();
+    new Installer(registerResource(url.openConnection(Duration.ZERO)))
+        .installTables(TableOptions.of("product"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true", "false, false"})
+  void servesUntilStandbyIsPromoted(boolean readsStatistics, boolean hasSlot) throws Exception {
+    TestOrigin origin = startShopOrigin(readsStatistics);
+    LocalServer standby = hasSlot ? startStandby() : startStandbyWithoutSlot(server);
+    String name = waitForCandidate(origin);
+    origin.probe();
+    origin.commit(createWrite("product:1", null));
+
+    standby.runSql("SELECT pg_promote()", "UPDATE product SET price = 12");
+
+    assertThat(origin.canProbe()).as("probe after an unlisted promotion").isFalse();
+    assertThatThrownBy(() -> origin.commit(createWrite("product:2", null)))
+        .hasMessageContainingAll("UNAVAILABLE", "postgres exclude " + name);
+    closeResource(origin);
+    assertThat(startShopOrigin(readsStatistics).canProbe()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesProbesWhileConnectedStandbyIsSilent(boolean readsStatistics) throws Exception {
+    TestOrigin origin = startShopOrigin(readsStatistics);
+    LocalServer standby = readsStatistics ? startStandbyWithoutSlot(server) : startStandby();
+    waitForCandidate(origin);
+    origin.probe();
+    long receiverPid =
+        queryLong(
+            registerResource(standby.openConnection()), "SELECT pid FROM pg_stat_wal_receiver");
+
+    runShell("kill -STOP " + receiverPid);
+    try {
+      assertThatThrownBy(origin::probe).hasMessageContaining("acknowledges no WAL");
+    } finally {
+      runShell("kill -CONT " + receiverPid);
+    }
+
+    assertThat(origin.canProbe()).isTrue();
+  }
+
+  @Test
+  void resumesWhenStandbyReturnsOrIsExcluded() throws Exception {
+    TestOrigin origin = startShopOrigin(true);
+    LocalServer standby = startStandbyWithoutSlot(server);
+    String name = waitForCandidate(origin);
+    assertThat(name).isEqualTo("walreceiver@127.0.0.1");
+
+    standby.stop();
+    assertThat(origin.canProbe()).isFalse();
+    standby.start();
+    waitUntil(origin::canProbe);
+
+    standby.stop();
+    assertThat(origin.canProbe()).isFalse();
+    new FailoverCandidates(List.of(createShopInstance(PRIMARY_ID, server))).excludeInstance(name);
+    waitUntil(origin::canProbe);
+    assertThat(origin.listUnlistedStandbys()).isEmpty();
+
+    standby.start();
+    assertThat(waitForCandidate(origin)).isEqualTo(name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void distinguishesStandbyFromListedOneWithSameName(boolean isCascaded) throws Exception {
+    LocalServer listed = startStandbyWithoutSlot(server);
+    TestOrigin origin =
+        startOrigin(
+            PRIMARY_ID,
+            Mode.PRIMARY,
+            List.of(
+                createShopInstance(PRIMARY_ID, server), createShopInstance("replica-1", listed)));
+    LocalServer unlisted = startStandbyWithoutSlot(isCascaded ? listed : server);
+    waitForCandidate(origin);
+    origin.probe();
+
+    unlisted.runSql("SELECT pg_promote()");
+    listed.stop();
+    listed.start();
+
+    waitUntil(() -> countRecords("sender_ids = '{}'") == 1);
+    assertThatThrownBy(origin::probe).hasMessageContaining("unlisted");
+    assertThat(countRecords("true")).isOne();
+  }
+
+  @Test
+  void deletesRecordOnceStandbyIsListed() throws Exception {
+    TestOrigin origin = startShopOrigin(true);
+    LocalServer standby = startStandbyWithoutSlot(server);
+    waitForCandidate(origin);
+    closeResource(origin);
+
+    TestOrigin restarted =
+        startOrigin(
+            PRIMARY_ID,
+            Mode.PRIMARY,
+            List.of(
+                createShopInstance(PRIMARY_ID, server), createShopInstance("replica-1", standby)));
+
+    waitUntil(() -> countRecords("true") == 0);
+    assertThat(restarted.canProbe()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void ignoresBaseBackupAndWalArchiver(boolean readsStatistics) throws Exception {
+    TestOrigin origin = startShopOrigin(readsStatistics);
+    runShell("rm -rf backup archive && mkdir -m 777 archive");
+    var clients =
+        CompletableFuture.allOf(
+            startProgram("pg_receivewal", "--directory=archive", "--no-loop"),
+            startProgram(
+                "pg_basebackup",
+                "--pgdata=backup",
+                "--dbname=application_name=nightly",
+                "--checkpoint=fast",
+                "--max-rate=32k"));
+    waitUntil(() -> queryLong(connection, "SELECT count(*) FROM pg_stat_replication") == 3);
+    // The scan that finds this standby has also seen the three other senders.
+    startStandby();
+    waitUntil(() -> countRecords("starts_with(id, 'standby_')") == 1);
+
+    runSql(
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_replication WHERE application_name <> 'walreceiver'");
+    waitUntil(clients::isDone);
+
+    assertThat(origin.canProbe()).isTrue();
+    assertThat(countRecords("true")).isOne();
+  }
+
+  private static CompletableFuture<String> startProgram(String name, String... arguments) {
+    return CompletableFuture.supplyAsync(
+        () -> server.runProgram(name, arguments), Thread.ofPlatform()::start);
+  }
+
+  private static Instance createShopInstance(String nodeId, LocalServer target) {
+    return new Instance(
+        nodeId,
+        new JdbcUrl(target.getUrl().replaceAll("user=.*", "user=shop&password=secret")),
+        true);
+  }
+
+  private TestOrigin startShopOrigin(boolean readsStatistics) throws SQLException {
+    if (!readsStatistics) {
+      runSql("REVOKE pg_read_all_stats FROM shop");
+    }
+    return startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(createShopInstance(PRIMARY_ID, server)));
+  }
+
+  private LocalServer startStandbyWithoutSlot(LocalServer upstream) throws IOException {
+    LocalServer standby = registerResource(upstream.createStandby(findFreePort()));
+    Files.writeString(
+        standby.getDirectory().resolve("data/postgresql.auto.conf"),
+        "primary_slot_name = ''\n",
+        StandardOpenOption.APPEND);
+    standby.start();
+    return standby;
+  }
+
+  private static String waitForCandidate(TestOrigin origin) {
+    waitUntil(() -> origin.listUnlistedStandbys().size() == 1);
+    return origin.listUnlistedStandbys().getFirst();
+  }
+
+  private long countRecords(String condition) {
+    return queryLong(
+        connection, "SELECT count(*) FROM fencecache.unlisted_standby WHERE " + condition);
+  }
+}

@@ -1,0 +1,97 @@
+package dev.fencecache.postgres.failover;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.postgres.failover.ReplicationSnapshot.Failure;
+import dev.fencecache.postgres.failover.ReplicationStatus.ClientKind;
+import dev.fencecache.postgres.failover.ReplicationStatus.Receiver;
+import dev.fencecache.postgres.failover.ReplicationStatus.Sender;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** One listed standby, and senders that differ only in their ids. */
+class StandbyMatcherTest {
+  private final StandbyMatcher matcher = new StandbyMatcher();
+  private List<UnlistedStandby> standbys = List.of();
+
+  @Test
+  void ignoresSenderThatOutlivesListedReceiver() {
+    scanWithReceiver("receiver-1", "listed-1");
+    scanWithFailure(Failure.UNREACHABLE, "listed-1");
+    scanWithReceiver("receiver-2", "listed-1", "listed-2");
+
+    assertThat(standbys).isEmpty();
+  }
+
+  @Test
+  void recordsSenderOnlyOnceStartingInstanceHasAnswered() {
+    scanWithFailure(Failure.STOPPED);
+    scanWithFailure(Failure.STARTING, "unlisted");
+    assertThat(standbys).isEmpty();
+
+    scanWithReceiver("receiver", "unlisted", "listed");
+
+    assertThat(listSenderIds()).containsExactly(Set.of("unlisted", "listed"));
+  }
+
+  @Test
+  void recordsSenderWhileListedHostStaysUnreachable() {
+    scanWithFailure(Failure.UNREACHABLE);
+    scanWithFailure(Failure.UNREACHABLE, "unlisted");
+
+    assertThat(listSenderIds()).containsExactly(Set.of("unlisted"));
+  }
+
+  @Test
+  void attributesEndedSenderByCount() {
+    scanWithReceiver("receiver", "first", "second");
+    scanWithFailure(Failure.STOPPED, "second");
+    assertThat(listSenderIds()).containsExactly(Set.of("second"));
+
+    scanWithReceiver("receiver-2", "third");
+    assertThat(listSenderIds()).containsExactly(Set.of());
+  }
+
+  @Test
+  void doesNotTakeUnreachableListedInstanceForDisconnectedStandby() {
+    scanWithReceiver("receiver-1", "listed-1", "unlisted");
+    scanWithReceiver("receiver-1", "listed-1");
+    scanWithFailure(Failure.UNREACHABLE);
+
+    scanWithFailure(Failure.UNREACHABLE, "listed-2");
+    assertThat(listSenderIds()).contains(Set.of());
+
+    scanWithReceiver("receiver-2", "listed-2");
+    assertThat(listSenderIds()).containsExactly(Set.of());
+  }
+
+  private List<Set<String>> listSenderIds() {
+    return standbys.stream().map(UnlistedStandby::senderIds).toList();
+  }
+
+  private void scanWithReceiver(String receiverId, String... senderIds) {
+    var replica = new ReplicationStatus(1, List.of(), new Receiver(receiverId, null, ""));
+    applySnapshot(Map.of("primary-1", createPrimary(senderIds), "replica-1", replica), Map.of());
+  }
+
+  private void scanWithFailure(Failure failure, String... senderIds) {
+    applySnapshot(Map.of("primary-1", createPrimary(senderIds)), Map.of("replica-1", failure));
+  }
+
+  private void applySnapshot(
+      Map<String, ReplicationStatus> statuses, Map<String, Failure> failures) {
+    standbys = matcher.matchStandbys(standbys, new ReplicationSnapshot(statuses, failures), 0);
+  }
+
+  private static ReplicationStatus createPrimary(String... senderIds) {
+    return new ReplicationStatus(
+        1,
+        Stream.of(senderIds)
+            .map(id -> new Sender(id, ClientKind.STANDBY, "walreceiver", "walreceiver", "", 0, 0))
+            .toList(),
+        null);
+  }
+}
