@@ -1,17 +1,24 @@
 package dev.fencecache.client;
 
-import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.view.ViewOutcome;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The result or the error for one key of {@link Session#getAll}. Immutable. */
 public final class KeyResult {
-  private final ReadOutcome outcome;
+  private final @Nullable ReadResult result;
+  private final @Nullable FenceCacheException error;
 
   KeyResult(ReadOutcome outcome) {
-    this.outcome = outcome;
+    this.result = outcome.freshAnswer() == null ? null : new ReadResult(outcome.freshAnswer());
+    this.error = outcome.error();
+  }
+
+  KeyResult(ViewOutcome outcome) {
+    this.result = outcome.view() == null ? null : new ReadResult(outcome.view());
+    this.error = outcome.error();
   }
 
   /**
@@ -20,22 +27,20 @@ public final class KeyResult {
    * @throws FenceCacheException the key's error, if it has one
    */
   public ReadResult getResult() {
-    FreshAnswer answer = outcome.freshAnswer();
-    if (answer == null) {
-      FenceCacheException error = Objects.requireNonNull(outcome.error());
-      error.fillInStackTrace();
+    if (result == null) {
+      Objects.requireNonNull(error).fillInStackTrace();
       throw error;
     }
-    return new ReadResult(answer);
+    return result;
   }
 
   /** Returns why the key has no result, or null if it has one. */
   public @Nullable FenceCacheException getError() {
-    return outcome.error();
+    return error;
   }
 
   @Override
   public String toString() {
-    return String.valueOf(outcome.answer() == null ? getError() : getResult());
+    return String.valueOf(result == null ? error : result);
   }
 }

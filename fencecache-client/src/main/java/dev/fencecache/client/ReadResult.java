@@ -1,6 +1,7 @@
 package dev.fencecache.client;
 
 import dev.fencecache.client.engine.freshness.FreshAnswer;
+import dev.fencecache.client.view.ExpandedView;
 import dev.fencecache.core.data.Answer;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -14,6 +15,11 @@ public final class ReadResult {
   ReadResult(FreshAnswer fresh) {
     this.answer = fresh.getAnswer();
     this.ageNanos = fresh.getAgeNanos();
+  }
+
+  ReadResult(ExpandedView view) {
+    this.answer = view.getAnswer();
+    this.ageNanos = view.getAgeNanos();
   }
 
   /** Returns whether the row exists. */
@@ -45,7 +51,10 @@ public final class ReadResult {
     return value == null ? null : codec.decode(value);
   }
 
-  /** Returns the row's version, which rises with each write to its key, or 0 if there is no row. */
+  /**
+   * Returns the row's version, which rises with each write to its key, or 0 if there is no row. A
+   * view's version does not change with the views that it references.
+   */
   public long getVersion() {
     return answer.version();
   }

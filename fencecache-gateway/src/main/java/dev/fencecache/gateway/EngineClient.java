@@ -1,6 +1,7 @@
 package dev.fencecache.gateway;
 
 import dev.fencecache.client.engine.ClientEngine;
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.engine.operation.ResultCallback;
@@ -33,9 +34,20 @@ public final class EngineClient implements ClusterClient, SessionFloors {
 
   @Override
   public int readNearCache(
-      List<Key> keys, ReadRequirement requirement, Predicate<Answer> consumer) {
-    return engine.readNearCache(
-        session, keys, requirement, fresh -> consumer.test(fresh.getAnswer()));
+      List<Key> keys, ReadRequirement requirement, Predicate<FreshAnswer> consumer) {
+    var counter =
+        new Predicate<FreshAnswer>() {
+          int takenCount;
+
+          @Override
+          public boolean test(FreshAnswer answer) {
+            boolean taken = consumer.test(answer);
+            takenCount += taken ? 1 : 0;
+            return taken;
+          }
+        };
+    engine.readNearCache(session, keys, requirement, counter);
+    return counter.takenCount;
   }
 
   @Override

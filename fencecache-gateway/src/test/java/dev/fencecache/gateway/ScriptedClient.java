@@ -2,6 +2,7 @@ package dev.fencecache.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.UncheckedAnswers;
 import dev.fencecache.client.engine.operation.ResultCallback;
@@ -15,6 +16,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.ViewTemplate;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.ClusterClient;
 import java.util.ArrayList;
@@ -26,6 +28,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** A client over an in-memory table. While it is paused, the test completes calls in any order. */
 final class ScriptedClient implements ClusterClient {
@@ -51,6 +55,17 @@ final class ScriptedClient implements ClusterClient {
   /** Commits a row as another client would. */
   void putRow(String key, String value) {
     applyWrite(Key.of(key), value.getBytes(ISO_8859_1), ++position);
+  }
+
+  /** Commits a view that is an array of references. */
+  void putTemplate(String key, String... referencedKeys) {
+    byte[] template =
+        ViewTemplate.encode(
+            ("[" + ",".repeat(referencedKeys.length - 1) + "]").getBytes(ISO_8859_1),
+            IntStream.rangeClosed(1, referencedKeys.length).toArray(),
+            Stream.of(referencedKeys).map(Key::of).toList());
+    long version = ViewTemplate.markVersion(++position);
+    rows.put(Key.of(key), new Answer(historyId, template, version, position, position));
   }
 
   void resume() {
@@ -81,16 +96,16 @@ final class ScriptedClient implements ClusterClient {
 
   @Override
   public int readNearCache(
-      List<Key> keys, ReadRequirement requirement, Predicate<Answer> consumer) {
+      List<Key> keys, ReadRequirement requirement, Predicate<FreshAnswer> consumer) {
     int count = 0;
     for (Key key : keys) {
       if (!nearCacheKeys.contains(key) || requirement.minimum().historyId() != historyId) {
         break;
       }
-      count++;
-      if (!consumer.test(findRow(key))) {
+      if (!consumer.test(UncheckedAnswers.createAnswer(findRow(key), ageNanos))) {
         break;
       }
+      count++;
     }
     return count;
   }
@@ -160,7 +175,8 @@ final class ScriptedClient implements ClusterClient {
 
   @Override
   public boolean recheck(Key key, Answer answer) {
-    return answer.validThrough() >= sessionFloors.get(key) && recheckStaleness(answer) >= 0;
+    return answer.validThrough() >= sessionFloors.getOrDefault(key, 0L)
+        && recheckStaleness(answer) >= 0;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.fencecache.simulator;
 
 import dev.fencecache.client.engine.ClientEngine;
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.core.cluster.Member;
@@ -29,7 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 
 /**
  * Gateways' sessions on a simulated cluster, with callers that choose a gateway for each call and
@@ -161,8 +162,9 @@ final class GatewaySimulation {
   private void readKey(PendingCall call, Key key) {
     Map<Long, Long> expectedVersions =
         Map.copyOf(repliedVersionsByHistory.getOrDefault(key, Map.of()));
-    Predicate<Answer> receiver =
-        answer -> {
+    Consumer<FreshAnswer> receiver =
+        fresh -> {
+          Answer answer = fresh.getAnswer();
           long expectedVersion = expectedVersions.getOrDefault(answer.historyId(), 0L);
           if (answer.version() < expectedVersion) {
             throw new InvariantViolationException(
@@ -172,15 +174,18 @@ final class GatewaySimulation {
                         call.instance.process.getNodeId(), key, answer.version(), expectedVersion));
           }
           call.recordReply(key, answer.historyId(), answer.version());
-          return true;
         };
     var requirement =
         new ReadRequirement(ReadRequirement.MAX_STALENESS_NANOS, choices.drawChance(5), 0, null);
-    if (call.instance.client.readNearCache(List.of(key), requirement, receiver) == 0) {
-      call.instance.client.read(
-          key,
-          requirement,
-          Callbacks.ofRead(answer -> receiver.test(answer.getAnswer()), call::recordError));
+    if (call.instance.client.readNearCache(
+            List.of(key),
+            requirement,
+            answer -> {
+              receiver.accept(answer);
+              return true;
+            })
+        == 0) {
+      call.instance.client.read(key, requirement, Callbacks.ofRead(receiver, call::recordError));
     }
   }
 

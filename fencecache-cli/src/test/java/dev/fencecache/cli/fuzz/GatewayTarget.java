@@ -3,6 +3,7 @@ package dev.fencecache.cli.fuzz;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.UncheckedAnswers;
 import dev.fencecache.client.engine.operation.ResultCallback;
@@ -123,10 +124,12 @@ record GatewayTarget(BiConsumer<ConnectionRegistry, Channel> initializer, List<S
 
     @Override
     public int readNearCache(
-        List<Key> keys, ReadRequirement requirement, Predicate<Answer> consumer) {
+        List<Key> keys, ReadRequirement requirement, Predicate<FreshAnswer> consumer) {
       for (int index = 0; index < keys.size(); index++) {
-        if (!consumer.test(recordRead(keys.get(index), requirement))) {
-          return index + 1;
+        if (!consumer.test(
+            UncheckedAnswers.createAnswer(recordRead(keys.get(index), requirement), 0))) {
+          calls.removeLast();
+          return index;
         }
       }
       return keys.size();

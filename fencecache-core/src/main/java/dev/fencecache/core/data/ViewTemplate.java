@@ -1,10 +1,7 @@
 package dev.fencecache.core.data;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.nio.ByteBuffer;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The cached value of a view that has references: JSON text from which the referenced values are
@@ -18,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 public final class ViewTemplate {
   private static final long VERSION_FLAG = 1L << 62;
   private static final int REFERENCE_HEADER_BYTES = Integer.BYTES + Short.BYTES;
-  private static final byte[] JSON_NULL = "null".getBytes(US_ASCII);
 
   private final byte[] encoding;
   private final int textStart;
@@ -85,31 +81,18 @@ public final class ViewTemplate {
     return keys;
   }
 
-  /** Returns the length of {@link #expand}'s result, so that a limit can be checked before it. */
-  public long computeExpandedLength(List<byte @Nullable []> values) {
-    long length = (long) encoding.length - textStart;
-    for (byte[] value : values) {
-      length += (value == null ? JSON_NULL : value).length;
-    }
-    return length;
+  /** Returns the size of the text in bytes, without the referenced values. */
+  public int getTextLength() {
+    return encoding.length - textStart;
   }
 
   /**
-   * Returns the complete JSON text.
-   *
-   * @param values the expanded value of each of {@link #getKeys}, or null for "no such row"
+   * Writes the text that precedes the reference at {@code index}. With the number of references as
+   * {@code index}, writes the text after the last one.
    */
-  public byte[] expand(List<byte @Nullable []> values) {
-    var expanded = new byte[Math.toIntExact(computeExpandedLength(values))];
-    ByteBuffer output = ByteBuffer.wrap(expanded);
-    int start = textStart;
-    for (int index = 0; index < textOffsets.length; index++) {
-      int end = textStart + textOffsets[index];
-      byte[] value = values.get(index);
-      output.put(encoding, start, end - start).put(value == null ? JSON_NULL : value);
-      start = end;
-    }
-    output.put(encoding, start, encoding.length - start);
-    return expanded;
+  public void writeSegment(int index, ByteBuffer output) {
+    int start = index == 0 ? 0 : textOffsets[index - 1];
+    int end = index == textOffsets.length ? getTextLength() : textOffsets[index];
+    output.put(encoding, textStart + start, end - start);
   }
 }

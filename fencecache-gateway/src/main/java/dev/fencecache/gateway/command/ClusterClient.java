@@ -1,5 +1,6 @@
 package dev.fencecache.gateway.command;
 
+import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.engine.read.ReadCallback;
@@ -20,9 +21,9 @@ public interface ClusterClient {
 
   /**
    * Passes the answers of the leading {@code keys} that need no other node to {@code consumer},
-   * until it returns false. Returns their count.
+   * until it declines one by returning false. Returns the number that it took.
    */
-  int readNearCache(List<Key> keys, ReadRequirement requirement, Predicate<Answer> consumer);
+  int readNearCache(List<Key> keys, ReadRequirement requirement, Predicate<FreshAnswer> consumer);
 
   void commit(Transaction transaction, ResultCallback<Receipt> callback);
 

@@ -1,6 +1,7 @@
 package dev.fencecache.gateway.command;
 
 import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.view.ViewExpansion;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
@@ -50,9 +51,9 @@ public final class CommandQueue {
   }
 
   /**
-   * Answers the plain reads of the leading {@code keys} that are near-cache hits, if no earlier
-   * reply is pending, and returns their count. Each is written at once, so it needs no command and
-   * no second check.
+   * Answers the plain reads of the leading {@code keys} that are near-cache hits without
+   * references, if no earlier reply is pending, and returns their count. Each is written at once,
+   * so it needs no command and no second check.
    */
   public int tryReadNow(List<Key> keys, Consumer<Answer> replyWriter) {
     ReadRequirement requirement = floor.findRequirement();
@@ -62,11 +63,15 @@ public final class CommandQueue {
     return client.readNearCache(
         keys,
         requirement,
-        answer -> {
+        fresh -> {
+          Answer answer = fresh.getAnswer();
+          if (ViewExpansion.needsExpansion(answer) || !output.isWritable()) {
+            return false;
+          }
           floor.observePosition(answer.historyId(), answer.validFrom());
           replyCount++;
           replyWriter.accept(answer);
-          return output.isWritable();
+          return true;
         });
   }
 

@@ -4,10 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.read.ReadCallback;
+import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
+import dev.fencecache.client.view.ExpandedView;
+import dev.fencecache.client.view.ViewExpansion;
+import dev.fencecache.client.view.ViewOutcome;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +21,7 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
   private final ReadCommand command;
   private final Key key;
   private @Nullable Answer answer;
+  private @Nullable ExpandedView view;
   private @Nullable FenceCacheException error;
   private long ageNanos;
   private int chargedBytes;
@@ -34,6 +40,11 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
     return requireNonNull(answer);
   }
 
+  /** Returns whether the value has parts, which can change while its version stays. */
+  public boolean isExpanded() {
+    return view != null;
+  }
+
   public @Nullable FenceCacheException getError() {
     return error;
   }
@@ -47,22 +58,17 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
   public void onAnswer(FreshAnswer fresh) {
     Answer newAnswer = fresh.getAnswer();
     command.getQueue().getReadWindow().completeRead(chargedBytes, countValueBytes(newAnswer));
-    if (command.tryReserve(countValueBytes(newAnswer))) {
-      answer = newAnswer;
-      ageNanos = fresh.getAgeNanos();
+    if (ViewExpansion.needsExpansion(newAnswer)) {
+      expandView(fresh);
+    } else {
+      completeWithAnswer(newAnswer, null);
     }
-    command.completeStep();
   }
 
   @Override
   public void onFailure(FenceCacheException failure) {
     command.getQueue().getReadWindow().completeRead(chargedBytes, chargedBytes);
-    if (failure instanceof HistoryChangedException) {
-      command.recordHistoryChange();
-    } else {
-      error = failure;
-    }
-    command.completeStep();
+    completeWithError(failure);
   }
 
   public boolean hasAnswer() {
@@ -84,19 +90,73 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
     return answer == null && error == null;
   }
 
-  void setAgeNanos(long newAgeNanos) {
-    ageNanos = newAgeNanos;
+  /** Updates the answer's age, and returns whether it still meets the staleness floor. */
+  boolean recheckStaleness(ClusterClient client) {
+    ageNanos =
+        view == null
+            ? client.recheckStaleness(getAnswer())
+            : view.recheckStaleness(client::recheckStaleness);
+    return ageNanos >= 0;
+  }
+
+  /** Returns whether each part of the answer still passes the freshness rule. */
+  boolean recheckFloors(ClusterClient client) {
+    return ageNanos <= command.getRequirement().maxStalenessNanos()
+        && (view == null ? client.recheck(key, getAnswer()) : view.allPartsMatch(client::recheck));
   }
 
   /** Discards the answer, if any, and returns the size of its value. */
   int discardAnswer() {
     int byteCount = answer == null ? 0 : countValueBytes(answer);
     answer = null;
+    view = null;
     return byteCount;
   }
 
   static int countValueBytes(Answer answer) {
     byte[] value = answer.value();
     return value == null ? 0 : value.length;
+  }
+
+  private void expandView(FreshAnswer root) {
+    var source = new PacedPartSource(command);
+    if (source.tryReserve(root)) {
+      ViewExpansion.expandViews(
+          source,
+          List.of(key),
+          List.of(new ReadOutcome(root, null)),
+          command.getRequirement(),
+          outcomes -> completeExpansion(source, outcomes.getFirst()));
+    } else {
+      command.completeStep();
+    }
+  }
+
+  private void completeExpansion(PacedPartSource source, ViewOutcome outcome) {
+    source.releaseBytes();
+    if (outcome.view() != null) {
+      completeWithAnswer(outcome.view().getAnswer(), outcome.view());
+    } else if (source.wasReservationRefused()) {
+      command.completeStep();
+    } else {
+      completeWithError(requireNonNull(outcome.error()));
+    }
+  }
+
+  private void completeWithAnswer(Answer newAnswer, @Nullable ExpandedView newView) {
+    if (command.tryReserve(countValueBytes(newAnswer))) {
+      answer = newAnswer;
+      view = newView;
+    }
+    command.completeStep();
+  }
+
+  private void completeWithError(FenceCacheException failure) {
+    if (failure instanceof HistoryChangedException) {
+      command.recordHistoryChange();
+    } else {
+      error = failure;
+    }
+    command.completeStep();
   }
 }

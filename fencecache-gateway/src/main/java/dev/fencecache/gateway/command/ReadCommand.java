@@ -160,6 +160,14 @@ public final class ReadCommand extends Command {
     return true;
   }
 
+  void releaseBytes(int byteCount) {
+    addValueBytes(-byteCount);
+  }
+
+  ReadRequirement getRequirement() {
+    return requirement;
+  }
+
   CommandQueue getQueue() {
     return queue;
   }
@@ -228,13 +236,7 @@ public final class ReadCommand extends Command {
     boolean complete = true;
     for (KeyRead read : reads) {
       if (read.hasAnswer()) {
-        long ageNanos = client.recheckStaleness(read.getAnswer());
-        read.setAgeNanos(ageNanos);
-        boolean meetsRequest =
-            ordered
-                || (ageNanos <= parameters.maxStalenessNanos()
-                    && client.recheck(read.getKey(), read.getAnswer()));
-        if (ageNanos < 0 || !meetsRequest) {
+        if (!read.recheckStaleness(client) || !(ordered || read.recheckFloors(client))) {
           addValueBytes(-read.discardAnswer());
         }
       }

@@ -64,18 +64,22 @@ final class HttpResponses {
   /** Creates the response to a successful read of one key. */
   static FullHttpResponse createForRow(KeyRead read, HttpHeaders requestHeaders) {
     byte[] value = read.getAnswer().value();
-    long version = read.getAnswer().version();
+
     FullHttpResponse response;
     if (value == null) {
       response = createError(HttpResponseStatus.NOT_FOUND, "NOROW", "there is no such row");
     } else {
-      HttpResponseStatus status = Preconditions.evaluateRead(requestHeaders, version);
+      String entityTag =
+          read.isExpanded()
+              ? Preconditions.computeEntityTag(value)
+              : Preconditions.formatEntityTag(read.getAnswer().version());
+      HttpResponseStatus status = Preconditions.evaluateRead(requestHeaders, entityTag);
       response =
           status.equals(HttpResponseStatus.OK)
               ? create(
                   status, HttpHeaderValues.APPLICATION_OCTET_STREAM, Unpooled.wrappedBuffer(value))
               : createEmpty(status);
-      response.headers().set("ETag", Preconditions.formatEntityTag(version));
+      response.headers().set("ETag", entityTag);
     }
     response.headers().set("Fencecache-Age-Ms", read.getAgeMillis());
     return response;

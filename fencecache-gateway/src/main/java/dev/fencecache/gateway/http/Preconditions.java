@@ -1,11 +1,13 @@
 package dev.fencecache.gateway.http;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.Arguments;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.HexFormat;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,12 @@ final class Preconditions {
 
   static String formatEntityTag(long version) {
     return "\"" + version + "\"";
+  }
+
+  /** Returns the tag of a value whose version does not identify it. */
+  static String computeEntityTag(byte[] value) {
+    byte[] hash = Hashing.xxh3_128().hashBytesTo128Bits(value).toByteArray();
+    return "\"" + HexFormat.of().formatHex(hash) + "\"";
   }
 
   /**
@@ -45,20 +53,20 @@ final class Preconditions {
     return Arguments.parseNumber("If-Match", tag.group(2), Long.MAX_VALUE);
   }
 
-  /** Returns the status of a read that found {@code version}: 200, 304 or 412. */
-  static HttpResponseStatus evaluateRead(HttpHeaders headers, long version) {
+  /** Returns the status of a read that found {@code entityTag}: 200, 304 or 412. */
+  static HttpResponseStatus evaluateRead(HttpHeaders headers, String entityTag) {
     String ifMatch = findHeader(headers, HttpHeaderNames.IF_MATCH);
-    if (ifMatch != null && !containsVersion(ifMatch, version, /* acceptWeak= */ false)) {
+    if (ifMatch != null && !containsTag(ifMatch, entityTag, /* acceptWeak= */ false)) {
       return HttpResponseStatus.PRECONDITION_FAILED;
     }
     String ifNoneMatch = findHeader(headers, HttpHeaderNames.IF_NONE_MATCH);
-    return ifNoneMatch != null && containsVersion(ifNoneMatch, version, /* acceptWeak= */ true)
+    return ifNoneMatch != null && containsTag(ifNoneMatch, entityTag, /* acceptWeak= */ true)
         ? HttpResponseStatus.NOT_MODIFIED
         : HttpResponseStatus.OK;
   }
 
-  private static boolean containsVersion(String tags, long version, boolean acceptWeak) {
-    String expected = Long.toString(version);
+  private static boolean containsTag(String tags, String entityTag, boolean acceptWeak) {
+    String expected = entityTag.substring(1, entityTag.length() - 1);
     return tags.equals("*")
         || ENTITY_TAG
             .matcher(tags)

@@ -13,6 +13,7 @@ import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.Callbacks;
 import dev.fencecache.gateway.command.ClusterClient;
+import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
@@ -43,14 +44,18 @@ public final class SharedSessionClient implements ClusterClient {
 
   @Override
   public int readNearCache(
-      List<Key> keys, ReadRequirement requirement, Predicate<Answer> consumer) {
+      List<Key> keys, ReadRequirement requirement, Predicate<FreshAnswer> consumer) {
     Term term = session.findLeasedTerm();
     if (term == null) {
       return 0;
     }
-    var filter = new SettledAnswerFilter(term.publisher, keys, consumer);
-    local.readNearCache(keys, requirement, filter);
-    return filter.passedCount;
+    Iterator<Key> remainingKeys = keys.iterator();
+    return local.readNearCache(
+        keys,
+        requirement,
+        answer ->
+            term.publisher.trySettle(remainingKeys.next().getHash(), answer.getAnswer().validFrom())
+                && consumer.test(answer));
   }
 
   @Override

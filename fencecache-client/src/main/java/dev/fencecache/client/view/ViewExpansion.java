@@ -1,0 +1,208 @@
+package dev.fencecache.client.view;
+
+import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.engine.read.ReadOutcome;
+import dev.fencecache.client.exception.FreshnessUnprovenException;
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.ViewTemplate;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the references in views with the referenced values, reading one batch per level.
+ *
+ * <p>Parts have different ages, so a referenced row can seem absent although it existed whenever
+ * the reference did. A reference becomes {@code null} only once each of the two answers is proven
+ * through the other's write. Until then, the older one is read again with that floor.
+ *
+ * <p>Used by one thread at a time, since one batch is in flight at a time.
+ */
+public final class ViewExpansion {
+  /** Further passes over parts that were already read go to the primary. */
+  private static final int MAX_CACHED_PASS_COUNT = 2;
+
+  private static final int MAX_PASS_COUNT = 12;
+
+  private final PartSource source;
+  private final ReadRequirement requirement;
+  private final Consumer<List<ViewOutcome>> callback;
+  private final Map<Key, Part> partsByKey = new HashMap<>();
+  private final Function<Key, Part> partFinder = key -> partsByKey.computeIfAbsent(key, Part::new);
+  private final List<Part> roots = new ArrayList<>();
+  private final List<Part> queuedParts = new ArrayList<>();
+  private @Nullable LogPosition repeatFloor;
+  private int passCount;
+
+  private ViewExpansion(
+      PartSource source, ReadRequirement requirement, Consumer<List<ViewOutcome>> callback) {
+    this.source = source;
+    this.requirement = requirement;
+    this.callback = callback;
+    this.repeatFloor = requirement.minimum();
+  }
+
+  /** Returns whether {@code answer} must be expanded before a caller sees it. */
+  public static boolean needsExpansion(@Nullable Answer answer) {
+    return answer != null && ViewTemplate.isTemplate(answer.version());
+  }
+
+  /**
+   * Delivers an outcome for each of {@code keys}, in order, possibly within the call. A key that is
+   * no view keeps its value. A key fails if any of its parts does.
+   *
+   * @param outcomes the results of reading {@code keys} with {@code requirement}, which applies to
+   *     every part
+   */
+  public static void expandViews(
+      PartSource source,
+      List<Key> keys,
+      List<ReadOutcome> outcomes,
+      ReadRequirement requirement,
+      Consumer<List<ViewOutcome>> callback) {
+    var expansion = new ViewExpansion(source, requirement, callback);
+    for (int index = 0; index < keys.size(); index++) {
+      Part root = expansion.partFinder.apply(keys.get(index));
+      root.setOutcome(outcomes.get(index), expansion.partFinder);
+      expansion.roots.add(root);
+    }
+    expansion.runRound();
+  }
+
+  private void runRound() {
+    queuedParts.clear();
+    var trees = new ArrayList<PartTree>(roots.size());
+    for (Part root : roots) {
+      var tree = new PartTree(root);
+      trees.add(tree);
+      for (Part part : tree.parts) {
+        if (part.outcome == null && tree.error == null) {
+          queuePart(part);
+        }
+      }
+    }
+    if (queuedParts.isEmpty()) {
+      checkTrees(trees);
+    } else {
+      readQueuedParts(0, requirement);
+    }
+  }
+
+  /** Delivers the outcomes, unless a part must be read again. */
+  private void checkTrees(List<PartTree> trees) {
+    var agesNanos = new long[trees.size()];
+    for (int index = 0; index < agesNanos.length; index++) {
+      PartTree tree = trees.get(index);
+      if (tree.error == null) {
+        agesNanos[index] = ExpandedView.computeAgeNanos(tree.parts, source::recheckStaleness);
+        for (Part part : tree.parts) {
+          if (agesNanos[index] < 0) {
+            repeatRead(tree, part);
+          }
+          for (Part reference : part.references) {
+            checkReference(tree, part, reference);
+          }
+        }
+      }
+    }
+    if (queuedParts.isEmpty()) {
+      deliverOutcomes(trees, agesNanos);
+    } else {
+      boolean primaryOnly = ++passCount > MAX_CACHED_PASS_COUNT || requirement.primaryOnly();
+      readQueuedParts(
+          0,
+          new ReadRequirement(
+              requirement.maxStalenessNanos(),
+              primaryOnly,
+              requirement.timeoutNanos(),
+              repeatFloor));
+    }
+  }
+
+  private void checkReference(PartTree tree, Part referrer, Part target) {
+    if (target.getAnswer().value() != null) {
+      return;
+    }
+    if (referrer.getAnswer().historyId() != target.getAnswer().historyId()) {
+      repeatRead(tree, referrer);
+      repeatRead(tree, target);
+    } else if (target.getAnswer().validThrough() < referrer.earliestValidFrom) {
+      raiseRepeatFloor(referrer);
+      repeatRead(tree, target);
+    } else if (referrer.getAnswer().validThrough() < target.earliestValidFrom) {
+      raiseRepeatFloor(target);
+      repeatRead(tree, referrer);
+    }
+  }
+
+  private void raiseRepeatFloor(Part newer) {
+    long historyId = newer.getAnswer().historyId();
+    if (repeatFloor == null) {
+      repeatFloor = new LogPosition(historyId, newer.earliestValidFrom);
+    } else {
+      // The answer met the earlier floor, so its validThrough can stand for one of another history.
+      long earlierFloor =
+          repeatFloor.historyId() == historyId
+              ? repeatFloor.position()
+              : newer.getAnswer().validThrough();
+      repeatFloor = new LogPosition(historyId, Math.max(earlierFloor, newer.earliestValidFrom));
+    }
+  }
+
+  private void repeatRead(PartTree tree, Part part) {
+    if (passCount < MAX_PASS_COUNT) {
+      queuePart(part);
+    } else {
+      tree.error =
+          new FreshnessUnprovenException(
+              "the view's parts changed or expired in each of pass_count=" + passCount + " passes");
+    }
+  }
+
+  private void queuePart(Part part) {
+    if (!part.queued) {
+      part.queued = true;
+      queuedParts.add(part);
+    }
+  }
+
+  private void readQueuedParts(int startIndex, ReadRequirement partRequirement) {
+    int endIndex = Math.min(queuedParts.size(), startIndex + Limits.MAX_READ_KEY_COUNT);
+    var keys = new ArrayList<Key>(endIndex - startIndex);
+    for (int index = startIndex; index < endIndex; index++) {
+      keys.add(queuedParts.get(index).key);
+    }
+    source.readParts(
+        keys,
+        partRequirement,
+        outcomes -> {
+          for (int index = startIndex; index < endIndex; index++) {
+            queuedParts.get(index).setOutcome(outcomes.get(index - startIndex), partFinder);
+          }
+          if (endIndex < queuedParts.size()) {
+            readQueuedParts(endIndex, partRequirement);
+          } else {
+            runRound();
+          }
+        });
+  }
+
+  private void deliverOutcomes(List<PartTree> trees, long[] agesNanos) {
+    var outcomes = new ArrayList<ViewOutcome>(trees.size());
+    for (int index = 0; index < agesNanos.length; index++) {
+      PartTree tree = trees.get(index);
+      outcomes.add(
+          tree.error == null
+              ? new ViewOutcome(ExpandedView.spliceParts(tree, agesNanos[index]), null)
+              : new ViewOutcome(null, tree.error));
+    }
+    callback.accept(outcomes);
+  }
+}
