@@ -188,18 +188,34 @@ class ReconnectingActor(ClientActor):
         return super().select_connection()
 
 
-class TokenActor(ClientActor):
-    """Keeps a connection to each endpoint, and passes its latest token with every call."""
+class PoolActor(ClientActor):
+    """Keeps a connection to each endpoint, and uses any of them for each call without a token."""
 
     write_share = 0.25
     mean_delay_s = 0.03
-    pipeline_depths = (1,)
 
     def __init__(
         self, name: str, record: Record, cluster: Cluster, endpoints: list[Endpoint]
     ) -> None:
         super().__init__(name, record, cluster, endpoints)
         self.connections: dict[Endpoint, Connection] = {}
+
+    def select_connection(self) -> Connection:
+        endpoint = self.random.choice(self.endpoints)
+        if endpoint not in self.connections or self.connections[endpoint].is_closed():
+            self.connections[endpoint] = self.cluster.open_connection(*endpoint)
+        return self.connections[endpoint]
+
+
+class TokenActor(PoolActor):
+    """Passes its latest token with every call."""
+
+    pipeline_depths = (1,)
+
+    def __init__(
+        self, name: str, record: Record, cluster: Cluster, endpoints: list[Endpoint]
+    ) -> None:
+        super().__init__(name, record, cluster, endpoints)
         self.token = ""
         self.base_name = name
 
@@ -221,10 +237,9 @@ class TokenActor(ClientActor):
                 self.discard_token()
             else:
                 self.token = token
-        endpoint = self.random.choice(self.endpoints)
-        if endpoint not in self.connections or self.connections[endpoint].is_closed():
-            self.connections[endpoint] = self.cluster.open_connection(*endpoint)
-        connection = self.connections.pop(endpoint)
+        connection = super().select_connection()
+        endpoint = connection.interface, connection.process
+        del self.connections[endpoint]
         connection.import_token(self.token)
         self.connection = self.connections[endpoint] = connection
         return connection
@@ -313,6 +328,8 @@ def create_actors(record: Record, cluster: Cluster, postgres: Postgres | None) -
         (TokenActor, ALL_ENDPOINTS),
         *[(IdleTokenActor, JAVA_ENDPOINTS), (IdleTokenActor, ALL_ENDPOINTS)] * 6,
     ]
+    if cluster.has_shared_session():
+        kinds += [(PoolActor, RESP_ENDPOINTS), (PoolActor, RESP_ENDPOINTS + HTTP_ENDPOINTS)]
     actors: list[Actor] = [
         kind(f"{kind.__name__}-{index}", record, cluster, endpoints)
         for index, (kind, endpoints) in enumerate(kinds)

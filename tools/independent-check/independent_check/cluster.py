@@ -99,9 +99,14 @@ class Cluster:
     def open_connection(self, interface: str, process: str) -> Connection:
         if interface == "java":
             return JavaConnection(process, self.driver_ports[process])
-        if interface == "resp":
-            return RespConnection(process, self.nodes[process]["resp_port"])
-        return HttpConnection(process, self.nodes[process]["http_port"])
+        port = self.nodes[process][f"{interface}_port"]
+        connection = (RespConnection if interface == "resp" else HttpConnection)(process, port)
+        if self.has_shared_session():
+            connection.shared_session = "gateways"
+        return connection
+
+    def has_shared_session(self) -> bool:
+        return bool(self.settings.get("gateway", {}).get("shared_session", True))
 
     def send_signal(self, process: str, signal_number: signal.Signals) -> None:
         if process in self.drivers:

@@ -45,6 +45,7 @@ class FaultInjector:
             ),
             "isolate_readers": self.isolate_readers_and_step_clocks,
             "cut_invalidations": self.cut_invalidations,
+            "separate_gateways": self.separate_gateways,
             "backlog_and_lag": self.restart_caches_during_backlog,
             "random_links": self.disturb_random_links,
             "change_members": self.change_members,
@@ -206,6 +207,15 @@ class FaultInjector:
                 node_id: {"blocked_peer_ids": self.caches + self.relays} for node_id in self.origins
             },
             "gateway-2": {"blocked_peer_ids": self.caches},
+        }
+        with self.inject_faults(faults):
+            time.sleep(FAULT_DURATION_S + 3)
+
+    def separate_gateways(self) -> None:
+        """In a backlog, one gateway reaches the database but no cache node or other gateway."""
+        faults: dict[str, dict[str, object]] = {
+            **{node_id: {"outbox_records_per_second": 3} for node_id in self.origins},
+            "gateway-2": {"blocked_peer_ids": self.caches + ["gateway-1"]},
         }
         with self.inject_faults(faults):
             time.sleep(FAULT_DURATION_S + 3)

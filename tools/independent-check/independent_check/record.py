@@ -42,7 +42,7 @@ class Call:
     # An actor's calls are ordered by index, even if they are pipelined.
     actor: str = ""
     index: int = 0
-    # A session that several actors use: a gateway's, or a Java client's default one.
+    # A session that several actors use: the gateways', or a Java client's default one.
     shared_session: str | None = None
     # The connection, Java session or chain of tokens that must be told of a new history.
     # A chain of tokens has its actor's name.
