@@ -154,7 +154,7 @@ class CachedReadActor(ClientActor):
 
 
 class BackgroundLoadActor(ClientActor):
-    """Reads enough that its client follows the stream, polls fences and uses shared memory.
+    """Reads enough that its client follows the stream and polls fences.
 
     Nobody writes its keys, so its calls are checked here and not recorded.
     """

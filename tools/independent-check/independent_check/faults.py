@@ -84,7 +84,6 @@ class FaultInjector:
         """Fails unless the load reaches the mechanisms that only a busy client uses."""
         time.sleep(3)
         self.wait_for_metric([BUSY_GATEWAY], "near_cache_polls_total")
-        self.wait_for_metric(self.caches, "shared_memory_connections_total")
 
     def wait_for_metric(self, node_ids: list[str], name: str) -> None:
         wait_until(

@@ -7,7 +7,6 @@ import dev.fencecache.gateway.connection.ConnectionRegistry;
 import dev.fencecache.gateway.http.HttpConnection;
 import dev.fencecache.gateway.resp.RespConnection;
 import dev.fencecache.transport.NettyRuntime;
-import dev.fencecache.transport.TlsContexts;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -33,8 +32,10 @@ public final class Gateway {
     registry =
         new ConnectionRegistry(
             client, settings.accessPolicy(), settings.limits(), runtime.getMetrics());
-    respListener = runtime.bindServer(settings.respAddress(), this::acceptRespChannel);
-    httpListener = runtime.bindServer(settings.httpAddress(), this::acceptHttpChannel);
+    respListener =
+        runtime.bindServer(settings.respAddress(), settings.tls(), this::acceptRespChannel);
+    httpListener =
+        runtime.bindServer(settings.httpAddress(), settings.tls(), this::acceptHttpChannel);
     runtime.execute(
         () ->
             runtime.scheduleRepeating(
@@ -81,22 +82,17 @@ public final class Gateway {
     }
   }
 
-  /** Sets up TLS or closes the channel. A refused connection is not worth a TLS handshake. */
+  /** Returns true, or sends the refusal and closes the channel. */
   private boolean tryAccept(Channel channel, String refusalFormat) {
-    TlsContexts tls = settings.tls();
     if (!registry.tryAccept()) {
       String reason =
           "the gateway is at max_connection_count="
               + settings.limits().maxConnectionCount()
               + " or draining";
       channel
-          .writeAndFlush(
-              Unpooled.copiedBuffer(tls == null ? refusalFormat.formatted(reason) : "", UTF_8))
+          .writeAndFlush(Unpooled.copiedBuffer(refusalFormat.formatted(reason), UTF_8))
           .addListener(ChannelFutureListener.CLOSE);
       return false;
-    }
-    if (tls != null) {
-      channel.pipeline().addLast(tls.createServerHandler(channel.alloc()));
     }
     return true;
   }

@@ -35,7 +35,7 @@ final class EventLoopPool implements ServerContext {
 
   @Override
   public InetSocketAddress listen(InetSocketAddress address, ConnectionHandler handler) {
-    return mainLoop.bindListeners(
+    return mainLoop.bindListener(
         address,
         channel -> {
           NettyRuntime loop =

@@ -1,24 +1,22 @@
 package dev.fencecache.transport;
 
 import dev.fencecache.core.codec.MalformedMessageException;
+import dev.fencecache.core.codec.ReadCodec;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.message.ControlMessage;
-import dev.fencecache.core.message.HandshakeMessage;
 import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.UnknownMessage;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
-import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Permission;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
-import io.netty.channel.epoll.AbstractEpollStreamChannel;
-import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
-import io.netty.handler.ssl.SslHandler;
-import java.util.Locale;
+import java.io.IOException;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,40 +25,28 @@ import org.jspecify.annotations.Nullable;
  * <p>The accepting side stops reading requests while it cannot write replies. The connecting side
  * always reads, so the two cannot deadlock. Confined to the event loop.
  */
-@SuppressWarnings(
-    "FutureReturnValueIgnored") // Nothing depends on the outcome of closing a channel.
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing depends on the outcome of a close.
 final class NettyConnection implements Connection {
   private static final WriteBufferWaterMark WATERMARK =
       new WriteBufferWaterMark(256 * 1024, 1024 * 1024);
 
-  /**
-   * Like hits, replies of this size are written before other connections are served, while they are
-   * still in the CPU's cache, so that all connections reuse one buffer.
-   */
-  private static final int EARLY_WRITE_BYTES = 8192;
+  /** After this many bytes of hits, the event loop's other connections get a turn. */
+  private static final int MAX_TURN_HIT_BYTES = 256 * 1024;
 
-  /** After this many bytes of replies, the event loop's other connections get a turn. */
-  private static final int MAX_TURN_REPLY_BYTES = 256 * 1024;
-
-  private final NodeContext context;
-  private final ConnectionSet connections;
+  private final NettyRuntime runtime;
   private final ConnectionHandler handler;
   private final boolean accepted;
-
-  private final boolean plaintext;
-  private final ChannelEvents channelEvents;
   private final SendQueue sendQueue;
-  private final ConnectionInput input;
   private final Handshake handshake;
+  private final FrameDecoder decoder;
+  private final Runnable flushTask = this::completeIteration;
+  private @Nullable CompletableFuture<Channel> attempt;
   private @Nullable Channel channel;
-  private @Nullable DirectSocket socket;
-  private @Nullable SharedMemoryUpgrade upgrade;
-
-  private boolean closed;
   private volatile String peerId;
+  private @Nullable String closeReason;
+  private boolean closed;
   private long measuredBytes;
-  private long turnStartByteCount;
-  private boolean turnHasHit;
+  private long turnHitBytes;
   private boolean flushRequested;
   private boolean delayedFlushScheduled;
 
@@ -68,104 +54,98 @@ final class NettyConnection implements Connection {
   private volatile boolean backpressured;
 
   NettyConnection(
-      NodeContext context,
-      TransportSettings settings,
-      ConnectionSet connections,
-      boolean accepted,
-      String peerId,
-      ConnectionHandler handler) {
-    this.context = context;
-    this.connections = connections;
+      NettyRuntime runtime, boolean accepted, String peerId, ConnectionHandler handler) {
+    this.runtime = runtime;
     this.handler = handler;
     this.accepted = accepted;
     this.peerId = peerId;
-    channelEvents = new ChannelEvents(this, connections, accepted);
-    plaintext = settings.tls() == null;
-
-    sendQueue =
-        new SendQueue(
-            context, settings.codec(), connections.getBuffers(), connections.getSlicePolicy());
-    input = new ConnectionInput(this, connections);
-    handshake = new Handshake(context, settings, this, connections);
-    if (!accepted) {
-      sendQueue.addMessage(handshake.createHello());
-    }
-    connections.addConnection(this);
+    sendQueue = new SendQueue(runtime, runtime.settings.codec());
+    handshake = new Handshake(runtime, this, accepted);
+    decoder = new FrameDecoder(this, handshake, runtime.settings.codec());
+    runtime.connections.addConnection(this);
   }
 
   @Override
   public void send(Message message) {
-    if (isClosed()) {
-      return;
+    if (!closed && handshake.checkSupport(message)) {
+      try {
+        sendQueue.addMessage(message);
+        completeSend();
+      } catch (OutOfMemoryError e) {
+        handleFailure(e);
+      }
     }
-    sendQueue.addMessage(message);
-    completeSend();
   }
 
   @Override
   public void sendHit(BorrowedHit hit) {
-    if (isClosed()) {
-      return;
-    }
-    sendQueue.addHit(hit);
-    turnHasHit = true;
-    if (upgrade != null) {
-      upgrade.recordHit(hit.valueBytes());
-    }
-    completeSend();
-    if (sendQueue.getTotalByteCount() - turnStartByteCount > MAX_TURN_REPLY_BYTES) {
-      backpressured = true;
+    if (!closed) {
+      sendQueue.addHit(hit);
+      turnHitBytes += ReadCodec.HIT_HEADER_BYTES + hit.valueBytes();
+      completeSend();
     }
   }
 
   @Override
   public void flush() {
-    if (!isClosed()) {
-      writeDueFrames();
+    if (channel == null || runtime.getFaults().blockedPeerIds().contains(peerId)) {
+      return;
+    }
+    long waitNanos = sendQueue.writeDueFrames(channel);
+    if (!channel.isWritable()) {
+      backpressured = true;
+    }
+    if (waitNanos > 0 && !delayedFlushScheduled && !closed) {
+      delayedFlushScheduled = true;
+      runtime.schedule(
+          waitNanos,
+          () -> {
+            delayedFlushScheduled = false;
+            requestFlush();
+          });
     }
   }
 
   @Override
   public void setMaxTurnBytes(int byteCount) {
-    input.setMaxTurnBytes(byteCount);
-  }
-
-  private void completeSend() {
-    requestFlush();
-    if (sendQueue.getByteCount() > WATERMARK.high()) {
-      backpressured = true;
-      connections.enforceBufferLimit(this);
+    if (channel != null) {
+      channel.config().<ReadSizer>getRecvByteBufAllocator().setMaxTurnBytes(byteCount);
     }
   }
 
   @Override
   public boolean isWritable() {
-    return !isClosed() && !backpressured;
+    return !closed && !backpressured;
+  }
+
+  @Override
+  public boolean isSupported(Class<? extends Message> messageClass) {
+    return handshake.isSupported(messageClass);
   }
 
   @Override
   public void close() {
-    if (isClosed()) {
+    if (closed) {
       return;
     }
     closed = true;
+    runtime.execute(() -> handler.onClose(this));
+    runtime.connections.removeConnection(this);
     handshake.cancelTimeout();
-    if (channel != null) {
-      writeDueFrames();
+    flush();
+    sendQueue.discardFrames();
+    if (channel != null && channel.isOpen()) {
       // Closing from the head of the pipeline skips the TLS shutdown, which would keep the buffers
       // of a stalled peer for seconds.
-      ChannelHandlerContext head = channel.pipeline().firstContext();
-      if (head != null) {
-        head.close();
-      }
+      channel.pipeline().firstContext().close();
+    } else if (attempt != null) {
+      attempt.cancel(false);
     }
-    sendQueue.discardFrames();
-    input.discardBytes();
-    if (upgrade != null) {
-      upgrade.releaseFile();
-    }
-    connections.removeConnection(this);
-    context.execute(() -> handler.onClose(this));
+  }
+
+  @Override
+  public @Nullable String getCloseReason() {
+    return closeReason;
   }
 
   @Override
@@ -178,58 +158,50 @@ final class NettyConnection implements Connection {
     return handshake.hasPermission(permission);
   }
 
-  boolean isClosed() {
-    return closed;
+  /** Starts the handshake of an outbound connection, whose channel {@code newAttempt} supplies. */
+  void awaitChannel(CompletableFuture<Channel> newAttempt) {
+    attempt = newAttempt;
+    attempt
+        .thenAccept(this::attachChannel)
+        .exceptionally(
+            error -> {
+              runtime.execute(() -> handleFailure(Objects.requireNonNull(error.getCause())));
+              return null;
+            });
+    handshake.sendHello();
   }
 
-  boolean isAccepted() {
-    return accepted;
+  void attachChannel(Channel newChannel) {
+    channel = newChannel;
+    channel.pipeline().addLast(decoder);
+    channel.config().setWriteBufferWaterMark(WATERMARK);
+    setMaxTurnBytes(Integer.MAX_VALUE);
+    Sockets.enableDeadPeerDetection(channel);
+    requestFlush();
   }
 
-  void abort(String reason, String detail) {
-    connections.reportDroppedConnection(reason, peerId, detail);
-    close();
+  Channel getChannel() {
+    return Objects.requireNonNull(channel);
   }
 
+  void markOpen(String announcedPeerId) {
+    peerId = announcedPeerId;
+    handler.onOpen(this);
+  }
+
+  /** Flushes at the end of this event loop iteration. */
   void requestFlush() {
-    if (!flushRequested) {
+    if (!flushRequested && !closed) {
       flushRequested = true;
-      connections.enqueueFlush(this);
+      runtime.executeAfterIteration(flushTask);
     }
-  }
-
-  void completeIteration() {
-    flushRequested = false;
-    if (isClosed()) {
-      return;
-    }
-    long waitNanos = writeDueFrames();
-    if (upgrade != null) {
-      upgrade.startWritingIfDue();
-    }
-    if (waitNanos > 0 && !delayedFlushScheduled) {
-      delayedFlushScheduled = true;
-      context.schedule(
-          waitNanos,
-          () -> {
-            delayedFlushScheduled = false;
-            requestFlush();
-          });
-    }
-    if (backpressured) {
-      context.execute(this::endBackpressureIfDrained);
-    }
-    connections.enforceBufferLimit(this);
   }
 
   /** Measures the buffers and returns their growth since the previous measurement. */
   long measureBufferGrowth() {
     long previousBytes = measuredBytes;
-    measuredBytes = sendQueue.getByteCount() + input.getCapacity();
-    if (!isClosed()
-        && (socket == null || socket.mayHaveChannelOutput())
-        && channel != null
-        && channel.isActive()) {
+    measuredBytes = closed ? 0 : sendQueue.getByteCount() + decoder.getCapacity();
+    if (!closed && channel != null && channel.isActive()) {
       measuredBytes +=
           channel.isWritable()
               ? Math.max(0, WATERMARK.high() - channel.bytesBeforeUnwritable())
@@ -242,58 +214,103 @@ final class NettyConnection implements Connection {
     return measuredBytes;
   }
 
-  ChannelEvents getChannelHandler() {
-    return channelEvents;
-  }
-
-  void attachChannel(Channel newChannel) {
-    channel = newChannel;
-    channel
-        .config()
-        .setWriteBufferWaterMark(WATERMARK)
-        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(8192, 8192, 256 * 1024));
-    Sockets.configureChannel(channel);
-  }
-
-  void handleWritability(boolean writable) {
-    if (writable) {
-      context.execute(this::endBackpressureIfDrained);
-    } else {
-      backpressured = true;
-    }
-  }
-
   boolean isStalled() {
-    return isClosed() || (accepted && backpressured);
+    return closed || (accepted && backpressured);
   }
 
-  ConnectionInput getInput() {
-    return input;
+  void startTurn() {
+    turnHitBytes = 0;
   }
 
-  SendQueue getSendQueue() {
-    return sendQueue;
+  void serveReads(Queue<Message> messages) {
+    handler.serveReads(runtime.loopIndex, this, messages);
   }
 
-  void setAutoRead(boolean autoRead) {
-    if (channel != null && !isClosed()) {
-      channel.config().setAutoRead(autoRead);
+  void handleMessage(Message message) {
+    if (closed || message instanceof UnknownMessage) {
+      return;
+    }
+    if (!handshake.isComplete()) {
+      handshake.handleMessage(message);
+    } else if (accepted && !hasPermission(message.getRequiredPermission())) {
+      String detail = "the credential lacks permission=" + message.getRequiredPermission();
+      send(
+          new ControlMessage.Failure(
+              message.callId(), RequestError.of(ErrorCode.PERMISSION_DENIED, detail)));
+    } else {
+      handler.onMessage(this, message);
     }
   }
 
-  private long writeDueFrames() {
-    if (sendQueue.tryWriteDirectly()
-        || channel == null
-        || !channel.isActive()
-        || context.getFaults().blockedPeerIds().contains(peerId)) {
-      return 0;
+  void endTurn() {
+    if (turnHitBytes > 0) {
+      // The values are still in the CPU's cache.
+      flush();
     }
-    return sendQueue.flushTo(channel);
+    if (!closed) {
+      getChannel().config().setAutoRead(!isStalled());
+      runtime.connections.enforceBufferLimit(this);
+    }
+  }
+
+  void handleFailure(Throwable error) {
+    if (closed) {
+      return;
+    }
+    String tlsFailure = ErrorReporter.describeTlsFailure(error);
+    if (error instanceof MalformedMessageException) {
+      refuse(
+          "invalid_request",
+          RequestError.of(ErrorCode.INVALID_REQUEST, String.valueOf(error.getMessage())));
+    } else if (tlsFailure != null) {
+      if (!accepted) {
+        runtime.setLastHandshakeError(RequestError.of(ErrorCode.UNAVAILABLE, tlsFailure));
+      }
+      abort("tls", tlsFailure);
+    } else {
+      closeReason = error.toString();
+      close();
+      if (!(error instanceof IOException)) {
+        runtime.errors.reportInternalError(error);
+      }
+    }
+  }
+
+  /** Like {@link #abort}, but the accepting side also tells its peer. */
+  void refuse(String reason, RequestError error) {
+    if (accepted) {
+      send(new ControlMessage.Failure(0, error));
+    }
+    abort(reason, error.detail());
+  }
+
+  /** Closes the connection, counts {@code reason} and logs {@code detail}. */
+  void abort(String reason, String detail) {
+    closeReason = detail;
+    runtime.errors.reportDroppedConnection(reason, peerId, detail);
+    close();
+  }
+
+  private void completeSend() {
+    requestFlush();
+    if (sendQueue.getByteCount() > WATERMARK.high() || turnHitBytes > MAX_TURN_HIT_BYTES) {
+      backpressured = true;
+      runtime.connections.enforceBufferLimit(this);
+    }
+  }
+
+  private void completeIteration() {
+    flushRequested = false;
+    flush();
+    if (backpressured) {
+      runtime.execute(this::endBackpressureIfDrained);
+    }
+    runtime.connections.enforceBufferLimit(this);
   }
 
   private void endBackpressureIfDrained() {
     if (!backpressured
-        || isClosed()
+        || closed
         || channel == null
         || !channel.isWritable()
         || sendQueue.getByteCount() > WATERMARK.low()) {
@@ -301,88 +318,12 @@ final class NettyConnection implements Connection {
     }
     backpressured = false;
     try {
-      input.resumeDispatch();
+      decoder.resumeDispatch(channel);
       if (handshake.isComplete() && isWritable()) {
         handler.onWritable(this);
       }
     } catch (RuntimeException | Error e) {
-      channelEvents.handleFailure(e);
+      handleFailure(e);
     }
-  }
-
-  void startTurn() {
-    turnStartByteCount = sendQueue.getTotalByteCount();
-    turnHasHit = false;
-  }
-
-  void handleMessage(Message message) {
-    if (!handshake.isComplete()) {
-      handshake.handleMessage(message);
-    } else if (message instanceof HandshakeMessage.Wakeup) {
-      if (upgrade == null || !upgrade.tryStartReading()) {
-        throw new MalformedMessageException("a wake-up requires shared memory");
-      }
-    } else if (!accepted && message instanceof HandshakeMessage.SharedMemoryOffer offer) {
-      if (upgrade != null) {
-        upgrade.openFile(offer.fileId());
-      }
-    } else if (accepted && !hasPermission(message.getRequiredPermission())) {
-      send(
-          new ControlMessage.Failure(
-              message.callId(),
-              RequestError.of(
-                  ErrorCode.PERMISSION_DENIED,
-                  "the credential lacks permission=" + message.getRequiredPermission())));
-    } else {
-      handler.onMessage(this, message);
-    }
-  }
-
-  void endTurn() {
-    if (accepted && !isClosed() && (turnHasHit || sendQueue.getByteCount() >= EARLY_WRITE_BYTES)) {
-      writeDueFrames();
-    }
-    if (!isClosed()) {
-      connections.enforceBufferLimit(this);
-    }
-  }
-
-  void markOpen(String announcedPeerId, int maxFrameBytes) {
-    peerId = announcedPeerId;
-    input.admitPeer(maxFrameBytes, hasPermission(Permission.READ) ? handler : null);
-    if (channel instanceof AbstractEpollStreamChannel epollChannel) {
-      bypassPipeline(epollChannel);
-    }
-    handler.onOpen(this);
-  }
-
-  private void bypassPipeline(AbstractEpollStreamChannel epollChannel) {
-    // The handshake loads the channel's own paths. If a failing peer caused that later, the new
-    // classes would deoptimize the buffer allocator at the worst time.
-    writeDueFrames();
-    var directSocket = new DirectSocket(epollChannel);
-    SslHandler tlsHandler = epollChannel.pipeline().get(SslHandler.class);
-    ByteStream stream = directSocket;
-    if (plaintext) {
-      if (SharedMemoryUpgrade.isPossible(epollChannel)) {
-        upgrade = new SharedMemoryUpgrade(context, this, directSocket, connections);
-      }
-    } else if (tlsHandler != null
-        && tlsHandler.engine() instanceof ReferenceCountedOpenSslEngine engine) {
-      stream = new DirectTlsSocket(directSocket, engine, connections.getBuffers());
-    } else {
-      return;
-    }
-    socket = directSocket;
-    sendQueue.setStream(stream, directSocket);
-    input.setSocket(stream);
-    connections.getEventLoop().setDirectReader(epollChannel, input::handleReadEvent);
-  }
-
-  void refuse(RequestError error) {
-    if (accepted) {
-      send(new ControlMessage.Failure(0, error));
-    }
-    abort(error.code().name().toLowerCase(Locale.ROOT), error.detail());
   }
 }

@@ -9,23 +9,15 @@ import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFactory;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -41,20 +33,20 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Channel failures reach the pipeline's handlers.
 public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
-  private static final int CONNECT_TIMEOUT_MILLIS = 1500;
-
+  final TransportSettings settings;
+  final ErrorReporter errors;
+  final ConnectionQuota quota;
+  private final ChannelOpener opener;
   private final String nodeId;
-  private final TransportSettings settings;
   private final Metrics metrics;
-  private final PacedEventLoop eventLoop;
-  private final ConnectionSet connections;
+
+  final int loopIndex;
+  final ConnectionSet connections;
+  private final SingleThreadIoEventLoop eventLoop;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-  // Name resolution and file operations stay off the event loop.
-  private final ExecutorService blockingExecutor =
-      Executors.newFixedThreadPool(2, new DefaultThreadFactory("fencecache-blocking", true));
   private final AtomicInteger adoptedCount = new AtomicInteger();
   private volatile List<NettyRuntime> workers = List.of();
-  private volatile boolean domainSocketsEnabled;
+  private volatile @Nullable RequestError lastHandshakeError;
   private volatile InjectedFaults faults = InjectedFaults.NONE;
 
   public NettyRuntime(String nodeId, TransportSettings settings) {
@@ -63,17 +55,34 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
 
   /** Creates a runtime that shares {@code metrics} with the process's other runtimes. */
   public NettyRuntime(String nodeId, TransportSettings settings, Metrics metrics) {
-    this(nodeId, settings, metrics, 0);
+    this(nodeId, settings, metrics, InetAddress::getByName);
   }
 
-  private NettyRuntime(String nodeId, TransportSettings settings, Metrics metrics, int loopIndex) {
-    Handshake.checkPeerId(nodeId);
+  NettyRuntime(
+      String nodeId, TransportSettings settings, Metrics metrics, NameResolver.Lookup lookup) {
+    this(
+        Handshake.checkPeerId(nodeId),
+        settings,
+        metrics,
+        new ChannelOpener(new NameResolver(lookup), new ErrorReporter(metrics)),
+        0);
+  }
+
+  private NettyRuntime(
+      String nodeId,
+      TransportSettings settings,
+      Metrics metrics,
+      ChannelOpener opener,
+      int loopIndex) {
     this.nodeId = nodeId;
     this.settings = settings;
     this.metrics = metrics;
-    eventLoop = new PacedEventLoop();
-    connections = new ConnectionSet(eventLoop, loopIndex, settings, metrics, blockingExecutor);
-    eventLoop.setFlushTask(connections::flushConnections);
+    this.opener = opener;
+    this.loopIndex = loopIndex;
+    errors = new ErrorReporter(metrics);
+    quota = opener.getQuota();
+    eventLoop = Sockets.createEventLoop("fencecache-loop");
+    connections = new ConnectionSet(settings.maxBufferedBytes());
   }
 
   /**
@@ -87,7 +96,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
     }
     var loops = new ArrayList<>(List.of(this));
     while (loops.size() < loopCount) {
-      loops.add(new NettyRuntime(nodeId, settings, metrics, loops.size()));
+      loops.add(new NettyRuntime(nodeId, settings, metrics, opener, loops.size()));
     }
     loops.forEach(loop -> loop.execute(() -> loop.connections.divideBufferLimit(loopCount)));
     workers = List.copyOf(loops.subList(1, loopCount));
@@ -97,32 +106,13 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
 
   @Override
   public InetSocketAddress listen(InetSocketAddress address, ConnectionHandler handler) {
-    return bindListeners(address, channel -> adoptChannel(channel, handler));
+    return bindListener(address, channel -> adoptChannel(channel, handler));
   }
 
-  /** Passes each accepted channel within the connection limit to {@code adopter}. */
-  InetSocketAddress bindListeners(InetSocketAddress address, Consumer<Channel> adopter) {
+  InetSocketAddress bindListener(InetSocketAddress address, Consumer<Channel> adopter) {
     settings.accessPolicy().checkListenAddress(address);
     metrics.registerGauge("connected_clients", this::countClients);
-    Consumer<Channel> acceptor =
-        channel -> {
-          if (countClients() < settings.maxConnectionCount()) {
-            adopter.accept(channel);
-          } else {
-            connections.reportDroppedConnection(
-                "connection_limit",
-                String.valueOf(channel.remoteAddress()),
-                "max_connection_count=" + settings.maxConnectionCount() + " is reached");
-            channel.unsafe().closeForcibly();
-          }
-        };
-    var boundAddress =
-        (InetSocketAddress) Listener.bind(eventLoop, address, acceptor).localAddress();
-    SocketAddress domainAddress = Sockets.findDomainAddress(boundAddress);
-    if (domainAddress != null) {
-      Listener.bind(eventLoop, domainAddress, acceptor);
-    }
-    return boundAddress;
+    return (InetSocketAddress) opener.bindListener(address, adopter).localAddress();
   }
 
   private int countClients() {
@@ -138,94 +128,41 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
   void adoptChannel(Channel accepted, ConnectionHandler handler) {
     adoptedCount.incrementAndGet();
     accepted.closeFuture().addListener(closed -> adoptedCount.decrementAndGet());
-    registerChannel(
+    opener.acceptChannel(
         accepted,
+        settings.tls(),
+        eventLoop,
+        channel ->
+            new NettyConnection(
+                    this, /* accepted= */ true, String.valueOf(channel.remoteAddress()), handler)
+                .attachChannel(channel));
+  }
+
+  /**
+   * Binds a listener of any protocol. {@code initializer} runs on this event loop, after the TLS
+   * handshake if there is one. Blocks, so call it off the event loop.
+   */
+  public Channel bindServer(
+      InetSocketAddress address, @Nullable TlsContexts tls, Consumer<Channel> initializer) {
+    Consumer<Channel> admission =
         channel -> {
-          if (settings.tls() != null) {
-            channel.pipeline().addLast(settings.tls().createServerHandler(channel.alloc()));
+          String limit = quota.admitClient(channel, Integer.MAX_VALUE);
+          if (limit == null) {
+            initializer.accept(channel);
+          } else {
+            errors.reportDroppedConnection("connection_limit", channel.remoteAddress(), limit);
+            channel.close();
           }
-          String peer = String.valueOf(channel.remoteAddress());
-          channel
-              .pipeline()
-              .addLast(
-                  new NettyConnection(
-                          this, settings, connections, /* accepted= */ true, peer, handler)
-                      .getChannelHandler());
-        });
-  }
-
-  /** Binds a listener of any protocol to this event loop. Blocks, so call it off the event loop. */
-  public Channel bindServer(InetSocketAddress address, Consumer<Channel> initializer) {
-    return Listener.bind(eventLoop, address, channel -> registerChannel(channel, initializer));
-  }
-
-  private void registerChannel(Channel channel, Consumer<Channel> initializer) {
-    channel.pipeline().addLast(createInitializer(initializer));
-    eventLoop.register(channel);
+        };
+    return opener.bindListener(
+        address, channel -> opener.acceptChannel(channel, tls, eventLoop, admission));
   }
 
   @Override
   public Connection connect(Member member, ConnectionHandler handler) {
-    var connection =
-        new NettyConnection(
-            this, settings, connections, /* accepted= */ false, member.id(), handler);
-    if (eventLoop.isShuttingDown()) {
-      return connection;
-    }
-    CompletableFuture.supplyAsync(
-            () -> new InetSocketAddress(member.host(), member.port()), blockingExecutor)
-        .thenAcceptAsync(address -> openChannel(member, address, connection), this::execute)
-        .exceptionally(
-            failure -> {
-              execute(connection::close);
-              return null;
-            });
+    var connection = new NettyConnection(this, /* accepted= */ false, member.id(), handler);
+    connection.awaitChannel(opener.connectChannel(member, settings.tls(), eventLoop));
     return connection;
-  }
-
-  private void openChannel(Member member, InetSocketAddress address, NettyConnection connection) {
-    if (address.isUnresolved() || connection.isClosed()) {
-      connection.close();
-      return;
-    }
-    SocketAddress domainAddress = domainSocketsEnabled ? Sockets.findDomainAddress(address) : null;
-    SocketAddress target = domainAddress != null ? domainAddress : address;
-    Runnable closeTask = connection::close;
-    new Bootstrap()
-        .group(eventLoop)
-        .channelFactory((ChannelFactory<Channel>) () -> Sockets.createChannel(target))
-        .disableResolver()
-        .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-        .handler(
-            createInitializer(
-                channel -> {
-                  if (settings.tls() != null) {
-                    channel
-                        .pipeline()
-                        .addLast(
-                            settings
-                                .tls()
-                                .createClientHandler(
-                                    channel.alloc(), member.host(), member.port()));
-                  }
-                  channel.pipeline().addLast(connection.getChannelHandler());
-                }))
-        .connect(target)
-        .addListener(
-            result -> {
-              if (!result.isSuccess()) {
-                execute(closeTask);
-              }
-            });
-  }
-
-  private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {
-    return new ChannelInitializer<>() {
-      @Override
-      protected void initChannel(Channel channel) {
-        initializer.accept(channel);
-      }
-    };
   }
 
   @Override
@@ -235,30 +172,10 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
         : eventLoop.submit(supplier::get).syncUninterruptibly().getNow();
   }
 
-  /**
-   * Makes the event loop poll its sockets once per {@code interval} while that collects {@code
-   * minEventsPerPoll} on average. That saves up to a fifth of its CPU and most scheduling delays,
-   * but adds up to {@code interval} to each message, so it is off by default. Turn it on where
-   * processes far outnumber processors; see journal/one-machine.md. Thread-safe.
-   */
-  public void enablePacing(Duration interval, double minEventsPerPoll) {
-    execute(connections.getSlicePolicy()::disableSlicing);
-    execute(() -> eventLoop.enablePacing(interval, minEventsPerPoll));
-  }
-
-  /**
-   * Makes later connections to loopback addresses use Unix domain sockets, which cost the kernel
-   * less than TCP (journal/wake-up-cost.md). It is off by default because a loopback port can be a
-   * tunnel or a proxy. Turn it on where the nodes are known to run on this host. Thread-safe.
-   */
-  public void enableDomainSockets() {
-    domainSocketsEnabled = true;
-  }
-
   /** Replaces the injected faults. Thread-safe. */
   public void setFaults(InjectedFaults faults) {
     this.faults = faults;
-    execute(connections::requestFlushOfAll);
+    execute(() -> connections.listConnections().forEach(NettyConnection::requestFlush));
     workers.forEach(worker -> worker.setFaults(faults));
   }
 
@@ -267,7 +184,17 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
    * messages. Thread-safe.
    */
   public @Nullable RequestError getLastHandshakeError() {
-    return connections.getLastHandshakeError();
+    return lastHandshakeError;
+  }
+
+  void setLastHandshakeError(RequestError error) {
+    lastHandshakeError = error;
+  }
+
+  void executeAfterIteration(Runnable task) {
+    if (!eventLoop.isShutdown()) {
+      eventLoop.executeAfterEventLoopIteration(task);
+    }
   }
 
   public EventLoop getEventLoop() {
@@ -326,11 +253,6 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
   }
 
   @Override
-  public boolean tryRunInline(Runnable task) {
-    return eventLoop.tryRunInline(task, this::execute);
-  }
-
-  @Override
   public Timer schedule(long delayNanos, Runnable task) {
     Future<?> future =
         eventLoop.schedule(() -> runTimerTask(task), delayNanos, TimeUnit.NANOSECONDS);
@@ -341,19 +263,20 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
     try {
       task.run();
     } catch (RuntimeException | Error e) {
-      connections.reportInternalError(e);
+      errors.reportInternalError(e);
     }
   }
 
   /** Flushes and closes all connections and stops the event loop. Thread-safe and idempotent. */
   @Override
   public void close() {
+    // No channel may move to a loop that has stopped.
+    opener.close().awaitUninterruptibly(5, TimeUnit.SECONDS);
     workers.forEach(NettyRuntime::close);
     execute(
         () -> {
           eventLoop.shutdownGracefully(0, 2, TimeUnit.SECONDS);
-          connections.closeAll();
-          blockingExecutor.shutdown();
+          connections.listConnections().forEach(NettyConnection::close);
         });
     if (!eventLoop.inEventLoop()) {
       eventLoop.terminationFuture().awaitUninterruptibly(5, TimeUnit.SECONDS);

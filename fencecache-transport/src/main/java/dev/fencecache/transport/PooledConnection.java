@@ -57,6 +57,16 @@ final class PooledConnection implements Connection, ConnectionHandler {
   }
 
   @Override
+  public @Nullable String getCloseReason() {
+    return getDelegate().getCloseReason();
+  }
+
+  @Override
+  public boolean isSupported(Class<? extends Message> messageClass) {
+    return getDelegate().isSupported(messageClass);
+  }
+
+  @Override
   public String getPeerId() {
     return getDelegate().getPeerId();
   }

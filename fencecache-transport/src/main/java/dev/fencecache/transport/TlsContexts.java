@@ -12,13 +12,14 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * TLS 1.3 from PEM files. New connections use files that were replaced since the start.
- * Thread-safe.
+ * TLS 1.3 from PEM files. New connections use files that were replaced since the start, once they
+ * are valid and the key matches the certificate. Thread-safe.
  */
 public final class TlsContexts {
   private final ReloadingContext clientContext;
@@ -54,7 +55,7 @@ public final class TlsContexts {
     return clientContext.getContext().newHandler(allocator, host, port);
   }
 
-  public SslHandler createServerHandler(ByteBufAllocator allocator) {
+  SslHandler createServerHandler(ByteBufAllocator allocator) {
     return Objects.requireNonNull(serverContext, "a TLS listener needs a certificate and a key")
         .getContext()
         .newHandler(allocator);
@@ -73,20 +74,20 @@ public final class TlsContexts {
   private static final class ReloadingContext {
     private final List<Path> files;
     private final Supplier<SslContextBuilder> builderFactory;
-    private List<Long> modificationTimes;
+    private List<Long> fileStamps;
     private SslContext context;
 
     ReloadingContext(List<Path> files, Supplier<SslContextBuilder> builderFactory) {
       this.files = files;
       this.builderFactory = builderFactory;
-      this.modificationTimes = readModificationTimes();
+      this.fileStamps = readFileStamps();
       this.context = buildContext();
     }
 
     synchronized SslContext getContext() {
-      List<Long> currentTimes = readModificationTimes();
-      if (!currentTimes.equals(modificationTimes)) {
-        modificationTimes = currentTimes;
+      List<Long> currentStamps = readFileStamps();
+      if (!currentStamps.equals(fileStamps)) {
+        fileStamps = currentStamps;
         try {
           context = buildContext();
         } catch (IllegalArgumentException e) {
@@ -97,8 +98,11 @@ public final class TlsContexts {
       return context;
     }
 
-    private List<Long> readModificationTimes() {
-      return files.stream().map(file -> file.toFile().lastModified()).toList();
+    private List<Long> readFileStamps() {
+      return files.stream()
+          .map(Path::toFile)
+          .flatMap(file -> Stream.of(file.lastModified(), file.length()))
+          .toList();
     }
 
     private SslContext buildContext() {

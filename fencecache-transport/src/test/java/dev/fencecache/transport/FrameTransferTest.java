@@ -1,7 +1,6 @@
 package dev.fencecache.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
@@ -15,7 +14,6 @@ import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.Permission;
-import io.netty.channel.epoll.Epoll;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
@@ -31,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Frames of every size, on connections that share an event loop's buffers. */
+/** Frames of every size, on connections that share an event loop. */
 @Timeout(120)
 class FrameTransferTest {
   private static final int CONNECTION_COUNT = 3;
@@ -44,16 +42,13 @@ class FrameTransferTest {
 
   enum Transport {
     TCP,
-    DOMAIN_SOCKET,
-    TLS,
-    SHARED_MEMORY
+    TLS
   }
 
   @ParameterizedTest
   @EnumSource
   void echoesEveryByteFromStorageThatIsOverwrittenAfterEachReply(
       Transport transport, @TempDir Path directory) throws Exception {
-    assumeTrue(transport != Transport.SHARED_MEMORY || Epoll.isAvailable());
     TransportSettings settings =
         SETTINGS.withTls(
             transport == Transport.TLS
@@ -65,23 +60,17 @@ class FrameTransferTest {
       var member =
           new Member(
               "cache-1", Role.CACHE, "localhost", server.listen(address, this::echoFill).getPort());
-      if (transport == Transport.DOMAIN_SOCKET) {
-        client.enableDomainSockets();
-      }
       var replyQueues = new ArrayList<BlockingQueue<Message>>();
       for (int seed = 0; seed < CONNECTION_COUNT; seed++) {
         var replies = new LinkedBlockingQueue<Message>();
         replyQueues.add(replies);
         Connection connection =
             client.call(() -> client.connect(member, (source, reply) -> replies.add(reply)));
+        sendFills(client, connection, List.of(new byte[1]));
+        replies.take();
         if (seed == 0) {
           client.execute(() -> connection.setMaxTurnBytes(8192));
         }
-        do {
-          sendFills(client, connection, List.of(new byte[1]));
-          replies.take();
-        } while (transport == Transport.SHARED_MEMORY
-            && SharedMemoryTest.countUpgrades(client) <= seed);
         sendFills(client, connection, createValues(seed));
       }
 

@@ -5,8 +5,6 @@ import static dev.fencecache.transport.RawFrames.writeMessage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.fencecache.core.cluster.Member;
-import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.codec.MessageCodec;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
@@ -20,10 +18,7 @@ import dev.fencecache.core.message.ControlMessage.Failure;
 import dev.fencecache.core.message.ControlMessage.Ping;
 import dev.fencecache.core.message.ControlMessage.Pong;
 import dev.fencecache.core.message.HandshakeMessage;
-import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
-import dev.fencecache.core.runtime.Connection;
-import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.Permission;
 import io.netty.handler.ssl.JdkSslContext;
@@ -33,92 +28,15 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLSocket;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(120)
-class NettyRuntimeTest {
-  private static final String CREDENTIAL = "reader-secret";
-  private static final String CLOSED = "closed";
-  private final List<NettyRuntime> runtimes = new ArrayList<>();
-  private final TransportSettings settings =
-      TransportSettings.createDefault()
-          .withCredential(CREDENTIAL)
-          .withAccessPolicy(AccessPolicy.NONE.withGrant(CREDENTIAL, Permission.READ));
-  @TempDir Path directory;
-  private NettyRuntime server;
-  private int port;
-
-  private final class Peer implements ConnectionHandler {
-    final BlockingQueue<Object> events = new LinkedBlockingQueue<>();
-    final NettyRuntime runtime;
-    final Connection connection;
-
-    Peer(TransportSettings peerSettings) {
-      runtime = startRuntime("client-" + runtimes.size(), peerSettings);
-      connection =
-          runtime.call(
-              () -> runtime.connect(new Member("cache-1", Role.CACHE, "localhost", port), this));
-    }
-
-    void send(Message message) {
-      runtime.execute(() -> connection.send(message));
-    }
-
-    Object exchange(Message message) throws InterruptedException {
-      send(message);
-      return events.take();
-    }
-
-    @Override
-    public void onMessage(Connection source, Message message) {
-      events.add(message instanceof CacheMessage.Hit hit ? hit.callId() : message);
-    }
-
-    @Override
-    public void onClose(Connection source) {
-      events.add(CLOSED);
-    }
-  }
-
-  private NettyRuntime startRuntime(String id, TransportSettings runtimeSettings) {
-    var runtime = new NettyRuntime(id, runtimeSettings);
-    runtimes.add(runtime);
-    return runtime;
-  }
-
-  private void startServer(TransportSettings serverSettings) {
-    var largestAnswer = new Answer(1, new byte[Limits.MAX_VALUE_BYTES], 1, 1, 1);
-    server = startRuntime("cache-1", serverSettings);
-    port =
-        server
-            .listen(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                (connection, message) ->
-                    connection.send(
-                        message instanceof CacheMessage.Get
-                            ? new CacheMessage.Hit(message.callId(), largestAnswer)
-                            : new Pong(message.callId())))
-            .getPort();
-  }
-
-  @AfterEach
-  void closeRuntimes() {
-    runtimes.forEach(NettyRuntime::close);
-  }
-
+class NettyRuntimeTest extends TransportFixture {
   @Test
   void deliversRepliesInOrderWhenTheyExceedTheBufferLimit() throws Exception {
     startServer(settings.withLimits(10, MessageCodec.MAX_MESSAGE_BYTES));
@@ -185,13 +103,6 @@ class NettyRuntimeTest {
           .contains("frame_bytes=");
     }
     assertThat(peer.exchange(new Ping(1))).isEqualTo(new Pong(1));
-  }
-
-  @Test
-  void closesConnectionsBeyondTheLimit() throws Exception {
-    startServer(settings.withLimits(1, settings.maxBufferedBytes()));
-    assertThat(new Peer(settings).exchange(new Ping(1))).isEqualTo(new Pong(1));
-    assertThat(new Peer(settings).exchange(new Ping(1))).isEqualTo(CLOSED);
   }
 
   @Test
@@ -266,6 +177,8 @@ class NettyRuntimeTest {
       writeMessage(
           tlsSocket,
           new HandshakeMessage.Hello(HandshakeMessage.PROTOCOL_VERSION, "client-1", CREDENTIAL));
+      writeMessage(tlsSocket, settings.codec().getCapabilities());
+      readMessage(tlsSocket);
       readMessage(tlsSocket);
       for (long callId = 1; callId <= 3; callId++) {
         // On an open TLS 1.3 connection, this updates the keys of both directions.

@@ -28,6 +28,7 @@ final class NodeProtocol implements WireProtocol {
         output,
         new HandshakeMessage.Hello(
             HandshakeMessage.PROTOCOL_VERSION, "client-benchmark", AccessPolicy.ANONYMOUS));
+    writeFrame(output, CODEC.getCapabilities());
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fencecache.core.codec.MalformedMessageException;
 import dev.fencecache.core.codec.MessageCodec;
 import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.UnknownMessage;
 import dev.fencecache.store.StoreCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -24,7 +25,7 @@ final class WireCodecTarget implements FuzzTarget {
   public List<byte[]> createSeeds() {
     var random = new SplittableRandom(1);
     var seeds = new ArrayList<byte[]>();
-    for (int typeId = 0; typeId < 256; typeId++) {
+    for (int typeId : codec.getCapabilities().typeIds().stream().toArray()) {
       for (int attempt = 0; attempt < SEED_ATTEMPT_COUNT; attempt++) {
         byte[] input = new byte[1 + random.nextInt(64)];
         for (int count = random.nextInt(4); count > 0; count--) {
@@ -35,9 +36,7 @@ final class WireCodecTarget implements FuzzTarget {
           seeds.add(encodeMessage(codec.decodeMessage(Unpooled.wrappedBuffer(input))));
           break;
         } catch (MalformedMessageException e) {
-          if (e.getMessage().contains("type_id=")) {
-            break;
-          }
+          // The next attempt has another body.
         }
       }
     }
@@ -51,6 +50,10 @@ final class WireCodecTarget implements FuzzTarget {
     try {
       message = codec.decodeMessage(Unpooled.wrappedBuffer(input));
     } catch (MalformedMessageException e) {
+      return;
+    }
+    if (message instanceof UnknownMessage unknown) {
+      assertThat(codec.getCapabilities().typeIds().get(unknown.typeId())).isFalse();
       return;
     }
     byte[] encoded = encodeMessage(message);

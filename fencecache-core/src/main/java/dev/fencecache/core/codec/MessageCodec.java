@@ -1,20 +1,34 @@
 package dev.fencecache.core.codec;
 
+import dev.fencecache.core.message.HandshakeMessage;
 import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.UnknownMessage;
 import io.netty.buffer.ByteBuf;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Encodes a message as a type byte and its fields. Thread-safe once registration has ended. */
+/**
+ * Encodes a message as a type byte and its fields. Thread-safe once registration has ended.
+ *
+ * <p>Releases stay compatible under two kinds of change. A new type gets an id that was never used;
+ * peers tell each other which ids they know. A new field goes at the end of its message and is read
+ * with {@link WireReader#readAppended}; an earlier release skips it, so a field whose omission
+ * would be unsafe needs a new type instead, as does any other change.
+ */
 public final class MessageCodec {
   /** The largest encoded message; the largest transaction fits in it. */
   public static final int MAX_MESSAGE_BYTES = 24 * 1024 * 1024;
 
   /** Type ids from here to 255 belong to database implementations. */
   public static final int FIRST_DATABASE_TYPE_ID = 128;
+
+  static final int TYPE_ID_COUNT = 256;
 
   private record MessageType<T extends Message>(
       int id,
@@ -27,10 +41,11 @@ public final class MessageCodec {
   }
 
   private final Map<Class<?>, MessageType<?>> typesByClass = new HashMap<>();
-  private final @Nullable MessageType<?>[] typesById = new MessageType<?>[256];
+  private final @Nullable MessageType<?>[] typesById = new MessageType<?>[TYPE_ID_COUNT];
 
   /** Creates a codec for the control, origin, stream and cache messages. */
   public MessageCodec() {
+    HandshakeMessageCodec.registerTypes(this);
     ControlMessageCodec.registerTypes(this);
     OriginMessageCodec.registerTypes(this);
     StreamMessageCodec.registerTypes(this);
@@ -50,6 +65,23 @@ public final class MessageCodec {
     typesByClass.put(messageClass, type);
   }
 
+  public HandshakeMessage.Capabilities getCapabilities() {
+    var typeIds = new BitSet();
+    typesByClass.values().forEach(type -> typeIds.set(type.id()));
+    return new HandshakeMessage.Capabilities(typeIds);
+  }
+
+  /** Returns the registered message classes that a peer with {@code capabilities} cannot decode. */
+  public Set<Class<?>> findMissingClasses(HandshakeMessage.Capabilities capabilities) {
+    Set<Class<?>> missing = new HashSet<>();
+    for (MessageType<?> type : typesByClass.values()) {
+      if (!capabilities.typeIds().get(type.id())) {
+        missing.add(type.messageClass());
+      }
+    }
+    return Set.copyOf(missing);
+  }
+
   public void encodeMessage(Message message, ByteBuf buffer) {
     MessageType<?> type = typesByClass.get(message.getClass());
     if (type == null) {
@@ -63,9 +95,8 @@ public final class MessageCodec {
   public Message decodeMessage(ByteBuf buffer) {
     int typeId = buffer.isReadable() ? buffer.readUnsignedByte() : 0;
     MessageType<?> type = typesById[typeId];
-    if (type == null) {
-      throw new MalformedMessageException("type_id=" + typeId + " is unknown");
-    }
-    return WireReader.decodeFully(buffer, type.decoder());
+    return type == null
+        ? new UnknownMessage(typeId)
+        : WireReader.decodeKnownFields(buffer, type.decoder());
   }
 }

@@ -23,15 +23,28 @@ public final class WireReader {
 
   /** Decodes all readable bytes of {@code buffer}, or throws {@link MalformedMessageException}. */
   public static <T> T decodeFully(ByteBuf buffer, Function<WireReader, T> decoder) {
+    T result = decodeKnownFields(buffer, decoder);
+    if (buffer.isReadable()) {
+      throw new MalformedMessageException(
+          "trailing_bytes=" + buffer.readableBytes() + " must be 0");
+    }
+    return result;
+  }
+
+  /** Like {@link #decodeFully}, but ignores the fields that a later release has appended. */
+  public static <T> T decodeKnownFields(ByteBuf buffer, Function<WireReader, T> decoder) {
     try {
-      T result = decoder.apply(new WireReader(buffer));
-      Limits.checkRange("trailing_bytes", buffer.readableBytes(), 0, 0);
-      return result;
+      return decoder.apply(new WireReader(buffer));
     } catch (IndexOutOfBoundsException e) {
       throw new MalformedMessageException("the encoding is truncated", e);
     } catch (IllegalArgumentException e) {
       throw new MalformedMessageException(String.valueOf(e.getMessage()), e);
     }
+  }
+
+  /** Reads a final field, or returns {@code absentValue} if the sender's release predates it. */
+  public <T> T readAppended(Function<WireReader, T> decoder, T absentValue) {
+    return buffer.isReadable() ? decoder.apply(this) : absentValue;
   }
 
   public boolean readBoolean() {

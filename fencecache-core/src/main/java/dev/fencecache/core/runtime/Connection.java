@@ -3,6 +3,7 @@ package dev.fencecache.core.runtime;
 import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.message.Message;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A bidirectional message channel, confined to its event loop. Messages normally arrive once and in
@@ -16,7 +17,9 @@ public interface Connection {
   /**
    * Queues {@code message}, which must not be modified afterwards. Messages sent in one event loop
    * iteration share a system call. Before the connection opens they are buffered, and after it
-   * closes they are discarded. A connection whose send buffer overflows is closed.
+   * closes they are discarded. A connection whose send buffer overflows or cannot be allocated is
+   * closed. A message of a type that the peer does not know is discarded, and its call fails with
+   * {@code UNSUPPORTED}.
    */
   void send(Message message);
 
@@ -39,6 +42,18 @@ public interface Connection {
    * task.
    */
   void close();
+
+  /**
+   * Returns the error that closed the connection, for error messages, or null if there was none.
+   */
+  default @Nullable String getCloseReason() {
+    return null;
+  }
+
+  /** Returns false if the connection has opened and its peer does not know {@code messageClass}. */
+  default boolean isSupported(Class<? extends Message> messageClass) {
+    return true;
+  }
 
   /** Returns the id of the node or client at the other end. */
   String getPeerId();

@@ -32,15 +32,6 @@ public interface NodeContext {
   /** Runs {@code task} on the event loop, after the events now being handled. Thread-safe. */
   void execute(Runnable task);
 
-  /**
-   * Runs {@code task} on the calling thread as an event of the loop, which saves waking the loop.
-   * Returns false without running it unless the loop is asleep. The task must not block.
-   * Thread-safe.
-   */
-  default boolean tryRunInline(Runnable task) {
-    return false;
-  }
-
   /** Runs {@code task} once, no sooner than {@code delayNanos} from now. */
   Timer schedule(long delayNanos, Runnable task);
 

@@ -2,11 +2,11 @@ package dev.fencecache.gateway.connection;
 
 import dev.fencecache.gateway.command.CommandQueue;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
@@ -91,7 +91,8 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
     // One read per turn, so that flow control applies before a decoder expands much input.
     channel
         .config()
-        .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator().maxMessagesPerRead(1));
+        .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+        .maxMessagesPerRead(1);
     registry.add(this);
   }
 

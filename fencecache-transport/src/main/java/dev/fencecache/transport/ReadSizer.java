@@ -1,0 +1,31 @@
+package dev.fencecache.transport;
+
+import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
+
+/**
+ * Sizes each read of one channel from the previous one. Unlike Netty's adaptive allocator, its
+ * limit can change while the channel is open.
+ */
+final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
+  private static final int READS_PER_TURN = 2;
+  private static final int GROWTH_FACTOR = 4;
+  private static final int MIN_READ_BYTES = 4096;
+  private static final int MAX_READ_BYTES = 256 * 1024;
+
+  private int maxReadBytes = 64 * 1024;
+
+  void setMaxTurnBytes(int byteCount) {
+    maxMessagesPerRead(READS_PER_TURN);
+    maxReadBytes = Math.min(MAX_READ_BYTES, byteCount / READS_PER_TURN);
+  }
+
+  @Override
+  public ExtendedHandle newHandle() {
+    return new MaxMessageHandle() {
+      @Override
+      public int guess() {
+        return Math.min(maxReadBytes, Math.max(MIN_READ_BYTES, GROWTH_FACTOR * lastBytesRead()));
+      }
+    };
+  }
+}

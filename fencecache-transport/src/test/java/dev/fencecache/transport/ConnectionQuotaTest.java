@@ -1,0 +1,106 @@
+package dev.fencecache.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.message.ControlMessage.Ping;
+import dev.fencecache.core.message.ControlMessage.Pong;
+import dev.fencecache.core.message.HandshakeMessage;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.Connection;
+import io.netty.channel.Channel;
+import java.io.FileInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.util.ArrayList;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ConnectionQuotaTest extends TransportFixture {
+  private static final int DESCRIPTOR_LIMIT = 256;
+  private static final int IDLE_CALLER_COUNT = 400;
+
+  enum Caller {
+    SILENT,
+    AUTHENTICATED,
+    OTHER_PROTOCOL
+  }
+
+  /** Prints its two ports, and answers a ping only if it can open files, as a log must. */
+  static final class FileOpeningServer extends TransportFixture {
+    private static final int FILE_COUNT = 32;
+
+    public static void main(String[] arguments) throws IOException {
+      try (var runtime = new NettyRuntime("primary-1", new FileOpeningServer().settings)) {
+        System.out.println(runtime.listen(ANY_PORT, FileOpeningServer::answerPing).getPort());
+        Channel listener = runtime.bindServer(ANY_PORT, null, channel -> {});
+        System.out.println(((InetSocketAddress) listener.localAddress()).getPort());
+        System.in.transferTo(System.out);
+      }
+    }
+
+    private static void answerPing(Connection connection, Message ping) {
+      try {
+        var files = new ArrayList<InputStream>();
+        while (files.size() < FILE_COUNT) {
+          files.add(new FileInputStream("/dev/null"));
+        }
+        for (InputStream file : files) {
+          file.close();
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      connection.send(new Pong(ping.callId()));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void servesANewNodeAndOpensFilesWhenIdleCallersExceedTheDescriptorLimit(Caller caller)
+      throws Exception {
+    Process process = startJvm(DESCRIPTOR_LIMIT, "-Xmx128m", FileOpeningServer.class);
+    var sockets = new ArrayList<Socket>();
+    try {
+      port = Integer.parseInt(process.inputReader().readLine());
+      int otherPort = Integer.parseInt(process.inputReader().readLine());
+      while (sockets.size() < IDLE_CALLER_COUNT) {
+        var socket =
+            new Socket(ANY_PORT.getAddress(), caller == Caller.OTHER_PROTOCOL ? otherPort : port);
+        sockets.add(socket);
+        if (caller == Caller.AUTHENTICATED) {
+          RawFrames.writeMessage(
+              socket,
+              new HandshakeMessage.Hello(HandshakeMessage.PROTOCOL_VERSION, "idle", CREDENTIAL));
+          RawFrames.readMessage(socket);
+        }
+      }
+      if (caller == Caller.OTHER_PROTOCOL) {
+        assertThat(sockets.get(IDLE_CALLER_COUNT - 1).getInputStream()).isEmpty();
+      }
+
+      assertThat(new Peer(settings.withCredential(NODE_CREDENTIAL)).exchange(new Ping(1)))
+          .isEqualTo(new Pong(1));
+    } finally {
+      process.destroyForcibly();
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  @Test
+  void refusesAClientBeyondTheLimitByNameButAdmitsANode() throws Exception {
+    startServer(settings.withLimits(1, settings.maxBufferedBytes()));
+    assertThat(new Peer(settings).exchange(new Ping(1))).isEqualTo(new Pong(1));
+
+    var refused = new Peer(settings);
+    assertThat(refused.exchange(new Ping(1))).isEqualTo(CLOSED);
+    assertThat(refused.runtime.getLastHandshakeError().detail()).contains("max_connection_count=1");
+    assertThat(new Peer(settings.withCredential(NODE_CREDENTIAL)).exchange(new Ping(1)))
+        .isEqualTo(new Pong(1));
+  }
+}
