@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +34,7 @@ public final class ViewExpansion {
   private final ReadRequirement requirement;
   private final Consumer<List<ViewOutcome>> callback;
   private final Map<Key, Part> partsByKey = new HashMap<>();
-  private final Function<Key, Part> partFinder = key -> partsByKey.computeIfAbsent(key, Part::new);
+
   private final List<Part> roots = new ArrayList<>();
   private final List<Part> queuedParts = new ArrayList<>();
   private @Nullable LogPosition repeatFloor;
@@ -69,11 +68,15 @@ public final class ViewExpansion {
       Consumer<List<ViewOutcome>> callback) {
     var expansion = new ViewExpansion(source, requirement, callback);
     for (int index = 0; index < keys.size(); index++) {
-      Part root = expansion.partFinder.apply(keys.get(index));
-      root.setOutcome(outcomes.get(index), expansion.partFinder);
+      Part root = expansion.findOrAddPart(keys.get(index));
+      root.setOutcome(outcomes.get(index), expansion::findOrAddPart);
       expansion.roots.add(root);
     }
     expansion.runRound();
+  }
+
+  private Part findOrAddPart(Key key) {
+    return partsByKey.computeIfAbsent(key, Part::new);
   }
 
   private void runRound() {
@@ -184,7 +187,9 @@ public final class ViewExpansion {
         partRequirement,
         outcomes -> {
           for (int index = startIndex; index < endIndex; index++) {
-            queuedParts.get(index).setOutcome(outcomes.get(index - startIndex), partFinder);
+            queuedParts
+                .get(index)
+                .setOutcome(outcomes.get(index - startIndex), this::findOrAddPart);
           }
           if (endIndex < queuedParts.size()) {
             readQueuedParts(endIndex, partRequirement);
