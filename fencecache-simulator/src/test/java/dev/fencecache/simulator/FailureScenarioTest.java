@@ -211,6 +211,7 @@ class FailureScenarioTest {
   @Test
   void heartbeatsDoNotOvertakeQueuedInvalidations() {
     Scenario scenario = startWithCachedValue(DatabaseKind.STORE);
+    long startPosition = scenario.cluster.getBackend().getHead().position() - 1;
     scenario.faults.throttleOutbox(10);
     IntStream.range(0, 100)
         .forEach(id -> scenario.commitWithoutClient(Key.of("other:" + id), "v1"));
@@ -218,7 +219,7 @@ class FailureScenarioTest {
 
     assertThat(scenario.readRepeatedly(scenario.reader, 8)).endsWith("v2");
 
-    assertThat(scenario.getStreamPosition()).isBetween(60L, 90L);
+    assertThat(scenario.getStreamPosition() - startPosition).isBetween(60L, 90L);
   }
 
   @ParameterizedTest

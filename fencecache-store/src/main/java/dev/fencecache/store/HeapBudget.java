@@ -40,6 +40,14 @@ record HeapBudget(long heapBytes) {
         Math.min(settings.replicaBufferBytes(), heapBytes / 4));
   }
 
+  long computeGeneratedIdBytes() {
+    return Math.min(384 * MIB, heapBytes / 8);
+  }
+
+  long computeChosenIdBytes() {
+    return heapBytes / 16;
+  }
+
   /** Returns the memory that rows may take without starving the buffers or the collector. */
   long computeMaxRowBytes() {
     return (long)

@@ -70,13 +70,11 @@ public final class StoreCodec {
         FetchReply.class,
         (out, message) ->
             out.writeVarLong(message.callId())
-                .writeLong(message.historyId())
                 .writeVarLong(message.ageMillis())
                 .writeList(message.entries(), StoreCodec::writeEntry),
         in ->
             new FetchReply(
                 in.readVarLong(),
-                in.readLong(),
                 in.readVarLong(),
                 in.readList(MAX_MESSAGE_BYTES, StoreCodec::readEntry)));
     codec.registerType(

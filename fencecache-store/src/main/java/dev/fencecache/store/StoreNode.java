@@ -60,6 +60,8 @@ public final class StoreNode implements AutoCloseable {
     var node =
         new RaftNode(context, view, budget.limitBuffers(settings), raftSettings, fatalErrorHandler);
     node.getMember().setMaxRowBytes(budget.computeMaxRowBytes());
+    node.getMember()
+        .setMaxRequestBytes(budget.computeGeneratedIdBytes(), budget.computeChosenIdBytes());
     budget.startTracking(context, node.getMember(), MEMBER_RESERVE_SHARE);
     return new StoreNode(
         context, node.getMember(), node::wrapHandler, node::updateView, node::close);

@@ -27,12 +27,14 @@ import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +131,11 @@ public final class ClientEngine {
   /** Returns the current history, or {@link LogPosition#NO_HISTORY} before the first probe. */
   public long getHistoryId() {
     return prober.getWindow().historyId;
+  }
+
+  /** Returns what the current history shares with earlier ones. */
+  public Lineage getLineage() {
+    return prober.getWindow().lineage;
   }
 
   /** Returns {@code message} with the reason why the primary refuses probes, if any. */
@@ -229,14 +236,15 @@ public final class ClientEngine {
    * nothing if the session is in another history. Call it on the event loop.
    */
   public void raiseKeyFloor(SessionState session, long keyHash, LogPosition floor) {
-    session.enterFirstHistory(prober.getWindow());
+    session.tryEnterHistory(prober.getWindow());
     session.raiseKeyFloor(keyHash, floor, prober.getWindow());
   }
 
   /** Like {@link #raiseKeyFloor}, for every key. */
   public void raiseBaseFloor(SessionState session, LogPosition floor) {
-    session.enterFirstHistory(prober.getWindow());
-    session.raiseBaseFloor(floor);
+    session.tryEnterHistory(prober.getWindow());
+    session.raiseBaseFloor(
+        Objects.requireNonNullElse(getLineage().translatePosition(floor), floor));
   }
 
   /** Delivers a verified position at or after every floor of an untrusted token. */

@@ -1,7 +1,6 @@
 package dev.fencecache.core.codec;
 
 import dev.fencecache.core.data.Limits;
-import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.HandshakeMessage;
 import java.util.UUID;
@@ -51,15 +50,12 @@ final class ControlMessageCodec {
         (out, message) ->
             out.writeLong(message.callId())
                 .writeObject(message.position(), DataCodec::writePosition)
-                .writeNullable(
-                    message.forks(),
-                    (writer, forks) -> writer.writeList(forks, DataCodec::writePosition)),
+                .writeNullable(message.lineage(), DataCodec::writeLineage),
         in ->
             new ControlMessage.ProbeReply(
                 in.readLong(),
                 DataCodec.readPosition(in),
-                in.readNullable(
-                    reader -> reader.readList(Lineage.MAX_FORK_COUNT, DataCodec::readPosition))));
+                in.readNullable(DataCodec::readLineage)));
     codec.registerType(
         8,
         ControlMessage.WatchView.class,

@@ -4,6 +4,7 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.RequestError;
@@ -24,6 +25,19 @@ public final class DataCodec {
 
   public static LogPosition readPosition(WireReader in) {
     return new LogPosition(in.readLong(), in.readLong());
+  }
+
+  public static void writeLineage(WireWriter out, Lineage lineage) {
+    out.writeLong(lineage.historyId())
+        .writeList(lineage.forks(), DataCodec::writePosition)
+        .writeBoolean(lineage.canRewind());
+  }
+
+  public static Lineage readLineage(WireReader in) {
+    return new Lineage(
+        in.readLong(),
+        in.readList(Lineage.MAX_FORK_COUNT, DataCodec::readPosition),
+        in.readBoolean());
   }
 
   public static void writeSignature(WireWriter out, Signature signature) {

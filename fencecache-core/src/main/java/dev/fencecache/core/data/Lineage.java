@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  * or lowering a fork, is always safe.
  *
  * @param forks for each ancestor, newest first, its last position that {@code historyId} shares
+ * @param canRewind whether state from beyond a fork may be cut back to it. That requires that the
+ *     ancestor had committed the fork's position, which the tail of a copied Raft log need not be
  */
-public record Lineage(long historyId, List<LogPosition> forks) {
+public record Lineage(long historyId, List<LogPosition> forks, boolean canRewind) {
   /** The result of {@link #findFork} for a history that shares no position. */
   public static final long NO_FORK = -1;
 
@@ -23,6 +25,11 @@ public record Lineage(long historyId, List<LogPosition> forks) {
   public Lineage {
     forks = List.copyOf(forks);
     Limits.checkRange("fork_count", forks.size(), 0, MAX_FORK_COUNT);
+  }
+
+  /** Creates a lineage whose forks are positions that the ancestors had committed. */
+  public Lineage(long historyId, List<LogPosition> forks) {
+    this(historyId, forks, /* canRewind= */ true);
   }
 
   /** Returns the lineage of a history without ancestors. */
@@ -40,7 +47,8 @@ public record Lineage(long historyId, List<LogPosition> forks) {
                 ancestor ->
                     new LogPosition(ancestor.historyId(), Math.min(fork, ancestor.position())))
             .limit(MAX_FORK_COUNT)
-            .toList());
+            .toList(),
+        canRewind);
   }
 
   /**
@@ -62,6 +70,17 @@ public record Lineage(long historyId, List<LogPosition> forks) {
   /** Returns whether {@code position} denotes the same prefix of the log in this history. */
   public boolean containsPosition(LogPosition position) {
     return position.position() <= findFork(position.historyId());
+  }
+
+  /**
+   * Returns the position through which a process that has reached {@code reached} may keep its
+   * state, or {@link #NO_FORK}.
+   */
+  public long findRetainedPosition(LogPosition reached) {
+    if (containsPosition(reached)) {
+      return reached.position();
+    }
+    return canRewind ? findFork(reached.historyId()) : NO_FORK;
   }
 
   /** Returns {@code position} as a position of this history, or null if it may have been lost. */

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 
 /** Samples when this instance reached which position, on the local monotonic clock. */
-final class PositionTimeline {
+public final class PositionTimeline {
   private static final int SAMPLES_PER_RETENTION = 750;
 
   private record Sample(long atNanos, long position) {}
@@ -14,12 +14,12 @@ final class PositionTimeline {
   private final long retentionNanos;
   private final ArrayDeque<Sample> samples = new ArrayDeque<>();
 
-  PositionTimeline(Clock clock, Duration retention) {
+  public PositionTimeline(Clock clock, Duration retention) {
     this.clock = clock;
     this.retentionNanos = retention.toNanos();
   }
 
-  void recordPosition(long position) {
+  public void recordPosition(long position) {
     long nowNanos = clock.readNanos();
     long intervalNanos = Math.max(1, retentionNanos / SAMPLES_PER_RETENTION);
     if (!samples.isEmpty()
@@ -36,7 +36,7 @@ final class PositionTimeline {
   }
 
   /** Returns the highest position sampled at least {@code age} ago, or 0. */
-  long findPosition(Duration age) {
+  public long findPosition(Duration age) {
     long cutoffNanos = clock.readNanos() - age.toNanos();
     long position = 0;
     for (Sample sample : samples) {
@@ -48,7 +48,7 @@ final class PositionTimeline {
     return position;
   }
 
-  void clear() {
+  public void clear() {
     samples.clear();
   }
 }

@@ -207,8 +207,8 @@ public final class FailoverProber implements ProbeSource {
   }
 
   private void handleReply(Candidate source, ControlMessage.ProbeReply reply) {
-    if (reply.forks() != null) {
-      lineage = new Lineage(reply.position().historyId(), reply.forks());
+    if (reply.lineage() != null) {
+      lineage = reply.lineage();
     } else if (reply.position().historyId() != lineage.historyId()) {
       // A reply from another history has replaced the lineage that the request named.
       return;

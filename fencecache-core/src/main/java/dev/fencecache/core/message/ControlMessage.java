@@ -5,7 +5,6 @@ import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotSet;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Messages that origins, relays and cache nodes all serve. */
@@ -40,14 +39,14 @@ public sealed interface ControlMessage extends Message {
   /**
    * A position at or after every write committed before the {@link ProbeRequest} was sent.
    *
-   * @param forks the {@link Lineage#forks} of the position's history, or null if that is the
-   *     request's {@code knownHistoryId}
+   * @param lineage that of the position's history, or null if that is the request's {@code
+   *     knownHistoryId}
    */
-  record ProbeReply(long callId, LogPosition position, @Nullable List<LogPosition> forks)
+  record ProbeReply(long callId, LogPosition position, @Nullable Lineage lineage)
       implements ControlMessage {
     /** Creates a reply from a history without ancestors. */
     public ProbeReply(long callId, LogPosition position) {
-      this(callId, position, List.of());
+      this(callId, position, Lineage.of(position.historyId()));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.fencecache.server.cache;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotSet;
@@ -143,24 +144,35 @@ public final class CacheNode implements ConnectionHandler {
   }
 
   private void adoptHistory(LogPosition probe) {
+    Lineage lineage = prober.getLineage();
+    long fork = Lineage.NO_FORK;
+    CacheService retained = null;
     if (service != null) {
       service.close(createMismatchError(probe.historyId()));
+      fork = lineage.findFork(service.getHistoryId());
+      retained = service.getState().tryAdoptHistory(lineage) ? service : null;
     }
-    var state =
-        new CacheState(probe.historyId(), memory, settings.fenceCapacity(), context.getMetrics());
+    CacheState state =
+        retained != null
+            ? retained.getState()
+            : new CacheState(
+                probe.historyId(), memory, settings.fenceCapacity(), context.getMetrics());
     var repairer = new GapRepairer(context, state, control.getView());
     var heartbeatTracker = new HeartbeatTracker(context, state, repairer);
     var follower =
         new StreamFollower(
             context, state, heartbeatTracker, historyTracker::verifyHistory, this::updateView);
+    if (retained != null) {
+      follower.resumeStream(retained.getFollower(), fork);
+    }
     if (poller != null) {
       poller.close();
     }
     poller =
         new HeartbeatPoller(
             context, probe.historyId(), follower, repairer.getLocator(), freshness::getAgeSeconds);
-    // A change of history empties the other nodes too, so copying would only delay the first fills.
-    boolean copyFromPeers = service == null;
+    // A history that empties this node empties the others too, so copying would only delay fills.
+    boolean copyFromPeers = service == null || (retained != null && retained.isStarting());
     service = new CacheService(context, signer, settings, state, follower, repairer);
     service.applyView(control.getView(), copyFromPeers);
   }

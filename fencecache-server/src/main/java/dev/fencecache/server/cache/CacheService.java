@@ -21,7 +21,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Queue;
 
-/** Serves requests within one history. A new history replaces the whole service. */
+/**
+ * Serves requests within one history. A new history replaces the service, and can keep its state.
+ */
 final class CacheService {
 
   private static final RequestError MISS_ERROR =
@@ -62,6 +64,14 @@ final class CacheService {
 
   long getHistoryId() {
     return state.getHistoryId();
+  }
+
+  CacheState getState() {
+    return state;
+  }
+
+  StreamFollower getFollower() {
+    return follower;
   }
 
   List<KeyStatistic> findHottestKeys() {

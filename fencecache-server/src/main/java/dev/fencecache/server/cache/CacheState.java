@@ -2,6 +2,8 @@ package dev.fencecache.server.cache;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.PrefixKeys;
 import dev.fencecache.core.message.BorrowedHit;
@@ -13,6 +15,7 @@ import dev.fencecache.server.cache.entries.EntryPrefetcher;
 import dev.fencecache.server.cache.entries.EntryStore;
 import java.lang.foreign.MemorySegment;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +28,6 @@ final class CacheState {
   /** The applied position of a slot without a stream. */
   static final long NO_STREAM = -1;
 
-  private final long historyId;
   private final FenceTable fences;
   private final EntryStore entries;
   private final @Nullable SlotStream[] streams = new SlotStream[Key.SLOT_COUNT];
@@ -34,6 +36,10 @@ final class CacheState {
   private final Counter rejectedFillCounter;
   private final Counter redundantFillCounter;
   private final Counter streamRestartCounter;
+  private long historyId;
+
+  // At or after validFrom and validThrough of every entry.
+  private long highestEntryPosition;
 
   /** Creates an empty state in {@code memory}, which an earlier state must no longer use. */
   CacheState(long historyId, MemorySegment memory, int fenceCapacity, Metrics metrics) {
@@ -53,6 +59,42 @@ final class CacheState {
 
   long getHistoryId() {
     return historyId;
+  }
+
+  /**
+   * Moves to the history of {@code lineage}, without whatever depends on a position after the fork.
+   *
+   * @return false if nothing can be kept; the state must then be discarded
+   */
+  boolean tryAdoptHistory(Lineage lineage) {
+    long highestPosition =
+        IntStream.range(0, Key.SLOT_COUNT)
+            .mapToLong(this::getAppliedPosition)
+            .reduce(Math.max(highestEntryPosition, fences.findHighestFence()), Math::max);
+    long retainedPosition =
+        lineage.findRetainedPosition(new LogPosition(historyId, highestPosition));
+    if (retainedPosition <= 0) {
+      return false;
+    }
+    if (retainedPosition < highestPosition) {
+      rewindTo(retainedPosition);
+    }
+    historyId = lineage.historyId();
+    return true;
+  }
+
+  private void rewindTo(long position) {
+    fences.rewindTo(position);
+    highestEntryPosition = position;
+    for (int slot = 0; slot < Key.SLOT_COUNT; slot++) {
+      entries.rewindSlot(slot, position);
+      // The new history gives the sequences of lost writes to other writes.
+      sequences[slot] = null;
+      SlotStream stream = streams[slot];
+      if (stream != null) {
+        stream.rewindTo(position);
+      }
+    }
   }
 
   EntryPrefetcher createPrefetcher() {
@@ -123,6 +165,8 @@ final class CacheState {
     boolean stored = entries.putEntry(key, proven);
     if (stored) {
       storedFillCounter.increment();
+      highestEntryPosition =
+          Math.max(highestEntryPosition, Math.max(proven.validFrom(), proven.validThrough()));
     }
     return stored;
   }

@@ -14,8 +14,9 @@ import java.util.List;
 /**
  * The fences of the latest invalidations, in fixed memory, and each slot's {@code fenceFloor}.
  *
- * <p>Invariant: {@link #getFence} never falls. A fence is forgotten, oldest first, only by raising
- * its slot's floor to it. Keys with equal hashes share a fence, which can only make it higher.
+ * <p>Invariant: within a history, {@link #getFence} never falls. A fence is forgotten, oldest
+ * first, only by raising its slot's floor to it. Keys with equal hashes share a fence, which can
+ * only make it higher.
  */
 final class FenceTable {
   private static final int NEXT_INDEX_OFFSET = 2 * Long.BYTES;
@@ -140,6 +141,20 @@ final class FenceTable {
 
   void raiseFenceFloor(int slot, long position) {
     fenceFloors[slot] = Math.max(fenceFloors[slot], position);
+  }
+
+  /** Lowers every fence to at most {@code position}, because the writes after it were lost. */
+  void rewindTo(long position) {
+    Arrays.setAll(fenceFloors, slot -> Math.min(fenceFloors[slot], position));
+    Arrays.setAll(blockPositions, block -> Math.min(blockPositions[block], position));
+    highestPosition = Math.min(highestPosition, position);
+    for (int index = 0; index < capacity; index++) {
+      setFence(index, getKeyHash(index), Math.min(getPosition(index), position));
+    }
+  }
+
+  long findHighestFence() {
+    return Arrays.stream(fenceFloors).reduce(highestPosition, Math::max);
   }
 
   /** Makes the element that is about to be overwritten the newest of {@code slot}. */

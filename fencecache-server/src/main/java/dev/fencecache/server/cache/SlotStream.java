@@ -5,7 +5,7 @@ package dev.fencecache.server.cache;
  * been applied as an invalidation.
  */
 final class SlotStream {
-  private final long streamStart;
+  private long streamStart;
   private long appliedPosition;
 
   SlotStream(long streamStart) {
@@ -19,6 +19,11 @@ final class SlotStream {
 
   void advanceThrough(long position) {
     appliedPosition = Math.max(appliedPosition, position);
+  }
+
+  void rewindTo(long position) {
+    streamStart = Math.min(streamStart, position);
+    appliedPosition = Math.min(appliedPosition, position);
   }
 
   /** Returns how far an entry that was stored with {@code validThrough} is proven now. */

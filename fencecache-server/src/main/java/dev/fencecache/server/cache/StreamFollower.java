@@ -2,6 +2,7 @@ package dev.fencecache.server.cache;
 
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.SlotCounts;
@@ -66,6 +67,16 @@ final class StreamFollower implements StreamListener {
     return lowestAppliedPosition;
   }
 
+  /**
+   * Makes the first subscription continue that of {@code previous}, whose state this one shares.
+   */
+  void resumeStream(StreamFollower previous, long fork) {
+    slotSet = previous.slotSet;
+    slots = previous.slots;
+    streamPosition = Math.min(previous.streamPosition, fork);
+    updateLowestAppliedPosition();
+  }
+
   /** Tracks {@code newSlots} through the relays of {@code view}. */
   void trackSlots(ClusterView view, SlotSet newSlots) {
     if (subscriber != null && newSlots.equals(slotSet)) {
@@ -78,13 +89,18 @@ final class StreamFollower implements StreamListener {
         state.dropSlot(slot);
       }
     }
+    // A subscription for other slots replays recent records for the new ones; the rest skip them.
+    long after = newSlots.equals(slotSet) ? streamPosition : StreamSubscriber.NO_POSITION;
     slotSet = newSlots;
     slots = newSlots.toArray();
-    // The new subscription replays recent records for the new slots; the others skip them.
     close();
     subscriber =
         new StreamSubscriber(
-            context, view.getMembers(Role.RELAY), state.getHistoryId(), newSlots, this);
+            context,
+            view.getMembers(Role.RELAY),
+            new LogPosition(state.getHistoryId(), after),
+            newSlots,
+            this);
   }
 
   void close() {

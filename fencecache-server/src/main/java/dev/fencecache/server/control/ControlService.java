@@ -13,7 +13,6 @@ import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -100,7 +99,7 @@ public final class ControlService {
             position ->
                 connection.send(
                     new ControlMessage.ProbeReply(
-                        callId, position, selectForks(request, position))),
+                        callId, position, selectLineage(request, position))),
             error -> connection.send(new ControlMessage.Failure(callId, error))));
   }
 
@@ -109,13 +108,13 @@ public final class ControlService {
     watcherVersions.remove(connection);
   }
 
-  private @Nullable List<LogPosition> selectForks(
+  private @Nullable Lineage selectLineage(
       ControlMessage.ProbeRequest request, LogPosition position) {
     if (position.historyId() == request.knownHistoryId()) {
       return null;
     }
     Lineage lineage = lineageSupplier.get();
-    return lineage.historyId() == position.historyId() ? lineage.forks() : List.of();
+    return lineage.historyId() == position.historyId() ? lineage : Lineage.of(position.historyId());
   }
 
   private void sendViewIfNewer(Connection connection, long knownVersion) {

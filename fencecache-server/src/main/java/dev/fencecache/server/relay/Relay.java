@@ -6,6 +6,7 @@ import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.RequestError;
@@ -68,7 +69,7 @@ public final class Relay implements ConnectionHandler {
     this.cacheNodeIds = collectCacheNodeIds(view);
     this.locator = new PrimaryLocator(context, view, this::followPrimary);
     this.cacheNodeProbes = new ProbeBatcher(context, locator, CACHE_NODE_PROBE_INTERVAL);
-    this.history = new HistoryTracker(context, locator, probe -> startHistory(probe.historyId()));
+    this.history = new HistoryTracker(context, locator, _ -> adoptHistory(locator.getLineage()));
     this.control = new ControlService(context, view, locator, locator::getLineage);
     this.subscriptions = new SubscriptionTable(context);
     this.freshness = new FreshnessMonitor(context, locator, this::hasReached);
@@ -166,17 +167,29 @@ public final class Relay implements ConnectionHandler {
     }
   }
 
-  private void startHistory(long historyId) {
+  /** Continues the stream from the part of the log that the new history shares, if any. */
+  private void adoptHistory(Lineage lineage) {
     if (upstream != null) {
       upstream.close();
     }
-    fanOut = null;
+    long resumePosition = StreamSubscriber.NO_POSITION;
+    if (fanOut != null && fanOut.getLog().tryAdoptHistory(lineage)) {
+      resumePosition = fanOut.getLog().getHead();
+    } else {
+      fanOut = null;
+    }
     unsentCounts = null;
-    appliedPosition = 0;
+    appliedPosition = Math.max(0, resumePosition);
     subscriptions.failAllSubscriptions(
-        createError(ErrorCode.HISTORY_MISMATCH, "adopted historyId=" + historyId));
+        createError(ErrorCode.HISTORY_MISMATCH, "adopted historyId=" + lineage.historyId()));
     List<Member> sources = Stream.ofNullable(locator.getPrimary()).toList();
-    upstream = new StreamSubscriber(context, sources, historyId, SlotSet.ALL, new Receiver());
+    upstream =
+        new StreamSubscriber(
+            context,
+            sources,
+            new LogPosition(lineage.historyId(), resumePosition),
+            SlotSet.ALL,
+            new Receiver());
   }
 
   private RequestError createError(ErrorCode code, String predicate) {

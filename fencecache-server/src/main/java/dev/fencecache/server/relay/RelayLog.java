@@ -1,5 +1,6 @@
 package dev.fencecache.server.relay;
 
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
@@ -19,7 +20,7 @@ final class RelayLog {
 
   private final Clock clock;
   private final RelaySettings settings;
-  private final long historyId;
+  private long historyId;
   // Invariant: the segments hold every record in (start, head]. Each is keyed by the end of its
   // interval; an interval without records has no segment.
   private final NavigableMap<Long, LogSegment> segments = new TreeMap<>();
@@ -71,6 +72,24 @@ final class RelayLog {
       start = evicted.getKey();
       byteCount -= evicted.getValue().getByteCount();
     }
+  }
+
+  /**
+   * Keeps the records that {@code lineage} shares. Returns false if it shares no retained position.
+   */
+  boolean tryAdoptHistory(Lineage lineage) {
+    long position = lineage.findRetainedPosition(new LogPosition(historyId, head));
+    if (position < start) {
+      return false;
+    }
+    historyId = lineage.historyId();
+    head = position;
+    while (!segments.isEmpty() && segments.lastKey() > head) {
+      LogSegment removed = segments.pollLastEntry().getValue();
+      head = Math.min(head, removed.getAfter());
+      byteCount -= removed.getByteCount();
+    }
+    return true;
   }
 
   /** Returns the position at which a new subscriber starts. */

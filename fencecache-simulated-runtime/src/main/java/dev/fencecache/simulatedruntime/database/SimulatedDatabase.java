@@ -4,6 +4,7 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
@@ -71,6 +72,11 @@ public final class SimulatedDatabase implements Database {
   @Override
   public DatabaseState getState() {
     return state;
+  }
+
+  @Override
+  public Lineage getLineage() {
+    return isCurrentPrimary() ? group.getLineage() : Lineage.of(state.historyId());
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.PrefixKeys;
@@ -36,8 +37,10 @@ public final class SimulatedDatabaseGroup {
   private final RandomGenerator random;
   private final Map<String, SimulatedDatabase> instances = new LinkedHashMap<>();
   private final Map<RequestId, Receipt> receipts = new HashMap<>();
+  private final Map<RequestId, Long> commitPositions = new HashMap<>();
   private final long[] slotCounts = new long[Key.SLOT_COUNT];
   private SimulatedHistory history;
+  private Lineage lineage;
   private @Nullable String primaryId;
   private long head;
   // Exceeds head while writes wait for a probe to sequence them.
@@ -50,6 +53,7 @@ public final class SimulatedDatabaseGroup {
     this.model = model;
     this.random = random;
     this.history = new SimulatedHistory(random.nextLong(1, Long.MAX_VALUE));
+    this.lineage = Lineage.of(history.getHistoryId());
   }
 
   /** Opens the instance of the node {@code context}, replacing that of an earlier incarnation. */
@@ -78,13 +82,28 @@ public final class SimulatedDatabaseGroup {
     replicateState();
   }
 
-  /** Starts a new history that lacks the writes after {@code position}. */
+  /** Starts a history that records its fork at {@code position}, as after a crash or promotion. */
+  public void continueHistory(long position) {
+    history = history.continueHistory(random.nextLong(1, Long.MAX_VALUE), position);
+    lineage = lineage.createChild(history.getHistoryId(), position);
+    head = position;
+    lastWritePosition = position;
+    truncatedThrough = Math.min(truncatedThrough, position);
+    commitPositions.values().removeIf(commitPosition -> commitPosition > position);
+    receipts.keySet().retainAll(commitPositions.keySet());
+    System.arraycopy(history.countSlotWrites(position), 0, slotCounts, 0, slotCounts.length);
+    replicateState();
+  }
+
+  /** Starts a history without ancestors that lacks the writes after {@code position}. */
   public void forkHistory(long position) {
     history = history.forkHistory(random.nextLong(1, Long.MAX_VALUE), position);
     head = position;
     lastWritePosition = position;
     truncatedThrough = position;
     receipts.clear();
+    commitPositions.clear();
+    lineage = Lineage.of(history.getHistoryId());
     Arrays.fill(slotCounts, 0);
     replicateState();
   }
@@ -140,6 +159,10 @@ public final class SimulatedDatabaseGroup {
     return getHead();
   }
 
+  Lineage getLineage() {
+    return lineage;
+  }
+
   PositionModel getModel() {
     return model;
   }
@@ -155,7 +178,12 @@ public final class SimulatedDatabaseGroup {
     } else {
       callback.onSuccess(
           receipts.computeIfAbsent(
-              transaction.requestId(), id -> commitWrites(transaction.writes())));
+              transaction.requestId(),
+              id -> {
+                Receipt receipt = commitWrites(transaction.writes());
+                commitPositions.put(id, lastWritePosition);
+                return receipt;
+              }));
     }
   }
 

@@ -103,6 +103,14 @@ public final class SimulatedHistory {
     return new OutboxBatch(historyId, after, through, false, records);
   }
 
+  /** Returns a new history whose log equals this one's through {@code position}. */
+  public SimulatedHistory continueHistory(long newHistoryId, long position) {
+    var child = new SimulatedHistory(newHistoryId);
+    findWrites(0, position).forEach(child::addWrite);
+    child.everyKeyPositions.addAll(everyKeyPositions.headSet(position, true));
+    return child;
+  }
+
   /** Returns a new history with the writes through {@code position} and slot counts of 0. */
   SimulatedHistory forkHistory(long newHistoryId, long position) {
     var fork = new SimulatedHistory(newHistoryId);

@@ -9,6 +9,7 @@ import dev.fencecache.simulatedruntime.database.SimulatedHistory;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -20,7 +21,7 @@ import java.util.function.Predicate;
  * <p>A state of a key is identified by its write count: the number of writes that it reflects.
  */
 public final class AnswerChecker {
-  private final Map<Long, SimulatedHistory> histories = new HashMap<>();
+  private final Map<Long, SimulatedHistory> histories = new LinkedHashMap<>();
   private final Map<Long, Long> endTimesNanos = new HashMap<>();
   private final List<Write> refusedWrites = new ArrayList<>();
 
@@ -72,6 +73,26 @@ public final class AnswerChecker {
     return endTimesNanos.getOrDefault(historyId, Long.MAX_VALUE) < timeNanos
         ? Integer.MAX_VALUE
         : countWrites(getWrites(historyId, key), write -> write.committedAtNanos() < timeNanos);
+  }
+
+  /** Returns whether two histories have the same first {@code writeCount} writes to {@code key}. */
+  boolean isStateShared(Key key, int writeCount, long historyId, long otherId) {
+    List<CommittedWrite> otherWrites = getWrites(otherId, key);
+    return writeCount == 0
+        || (writeCount <= otherWrites.size()
+            && isSameWrite(
+                getWrites(historyId, key).get(writeCount - 1), otherWrites.get(writeCount - 1)));
+  }
+
+  boolean isLaterHistory(long historyId, long otherId) {
+    List<Long> historyIds = List.copyOf(histories.keySet());
+    return historyIds.indexOf(historyId) > historyIds.indexOf(otherId);
+  }
+
+  private static boolean isSameWrite(CommittedWrite first, CommittedWrite second) {
+    return first.committedAtNanos() == second.committedAtNanos()
+        && first.version() == second.version()
+        && Arrays.equals(first.value(), second.value());
   }
 
   /** Checks that the database has {@code write}, and returns the write count that it produced. */

@@ -18,6 +18,8 @@ public enum Invariant {
   ANSWER_IS_PROVEN,
   /** A session that moves to another history fails once, explicitly. */
   HISTORY_CHANGE_IS_REPORTED,
+  /** The built-in store never gives the version of a lost commit to another. */
+  VERSION_IS_UNIQUE,
   /** No database instance is asked for more than its read capacity. */
   READ_CAPACITY_IS_RESPECTED,
   /** Every call of a running client completes exactly once. */

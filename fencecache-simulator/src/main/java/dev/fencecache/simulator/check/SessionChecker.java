@@ -7,8 +7,10 @@ import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Write;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Checks the results that one session receives, in true time. */
 public final class SessionChecker {
@@ -19,6 +21,9 @@ public final class SessionChecker {
   private final long clientStartedAtNanos;
   private final Map<Key, State> writtenStates = new HashMap<>();
   private final Map<Key, State> readStates = new HashMap<>();
+
+  // The states that the session has received since it was last told of a loss.
+  private final Set<Map.Entry<Key, State>> dependencies = new LinkedHashSet<>();
   private long historyId = LogPosition.NO_HISTORY;
   private boolean historyChangeUnreported;
 
@@ -28,10 +33,6 @@ public final class SessionChecker {
 
     private State merge(State later) {
       return later.historyId == historyId && later.writeCount < writeCount ? this : later;
-    }
-
-    private int getMinWriteCount(Answer answer) {
-      return answer.historyId() == historyId ? writeCount : 0;
     }
   }
 
@@ -49,6 +50,7 @@ public final class SessionChecker {
     writtenStates.putAll(source.writtenStates);
     readStates.putAll(source.readStates);
     historyId = source.historyId;
+    dependencies.addAll(source.dependencies);
   }
 
   public Obligation beginRead(Key key, long maxStalenessNanos, long nowNanos) {
@@ -69,14 +71,15 @@ public final class SessionChecker {
     requireWriteCount(Invariant.ANSWER_IS_COMMITTED, key, answer, 0);
     requireWriteCount(Invariant.BOUNDED_STALENESS, key, answer, freshCount);
     requireWriteCount(
-        Invariant.READ_YOUR_WRITES, key, answer, obligation.written().getMinWriteCount(answer));
+        Invariant.READ_YOUR_WRITES,
+        key,
+        answer,
+        findMinWriteCount(key, obligation.written(), answer));
     requireWriteCount(
-        Invariant.MONOTONIC_READS, key, answer, obligation.read().getMinWriteCount(answer));
+        Invariant.MONOTONIC_READS, key, answer, findMinWriteCount(key, obligation.read(), answer));
     var state = new State(answer.historyId(), answers.checkAnswer(clientId, key, answer));
     readStates.merge(key, state, State::merge);
-    historyChangeUnreported |=
-        historyId != LogPosition.NO_HISTORY && historyId != state.historyId();
-    historyId = state.historyId();
+    addDependency(key, state);
   }
 
   public void checkCommit(List<Write> writes, Receipt receipt) {
@@ -84,9 +87,7 @@ public final class SessionChecker {
       Write write = writes.get(index);
       var state = new State(receipt.historyId(), answers.checkReceipt(receipt, index, write));
       writtenStates.merge(write.key(), state, State::merge);
-    }
-    if (historyId == LogPosition.NO_HISTORY) {
-      historyId = receipt.historyId();
+      addDependency(write.key(), state);
     }
   }
 
@@ -104,12 +105,34 @@ public final class SessionChecker {
     if (historyChangeReported) {
       historyId = LogPosition.NO_HISTORY;
       historyChangeUnreported = false;
+      dependencies.clear();
     } else if (historyChangeUnreported) {
       throw new InvariantViolationException(
           Invariant.HISTORY_CHANGE_IS_REPORTED,
-          "a session of client=%s moved to historyId=%d with no error"
+          "a session of client=%s lost a state in historyId=%d with no error"
               .formatted(clientId, historyId));
     }
+  }
+
+  private void addDependency(Key key, State state) {
+    if (state.historyId() != historyId) {
+      historyId = state.historyId();
+      historyChangeUnreported |=
+          dependencies.stream().anyMatch(entry -> isLost(entry.getKey(), entry.getValue()));
+    }
+    dependencies.add(Map.entry(key, state));
+  }
+
+  private boolean isLost(Key key, State state) {
+    return answers.isLaterHistory(historyId, state.historyId())
+        && !answers.isStateShared(key, state.writeCount(), state.historyId(), historyId);
+  }
+
+  /** P3 and P4 hold across a change of history for every state that survives it. */
+  private int findMinWriteCount(Key key, State state, Answer answer) {
+    return answers.isStateShared(key, state.writeCount(), state.historyId(), answer.historyId())
+        ? state.writeCount()
+        : 0;
   }
 
   private void requireWriteCount(Invariant invariant, Key key, Answer answer, int minCount) {

@@ -21,6 +21,12 @@ public interface DatabaseBackend {
    */
   record Instance(Database database, UnaryOperator<ConnectionHandler> handlerWrapper) {}
 
+  /** A copy of the database. */
+  interface Backup {
+    /** Replaces the database with the copy, and returns the nodes that must restart. */
+    List<String> restoreDatabase();
+  }
+
   Instance openInstance(SimulatedProcess process, Role role, ClusterView view);
 
   LogPosition getHead();
@@ -44,4 +50,6 @@ public interface DatabaseBackend {
 
   /** Starts a history that can lack committed writes, and returns the nodes that must restart. */
   List<String> startNewHistory();
+
+  Backup createBackup();
 }

@@ -84,8 +84,24 @@ final class ModelBackend implements DatabaseBackend {
 
   @Override
   public List<String> startNewHistory() {
-    group.forkHistory(Math.max(0, getHead().position() - random.nextInt(30)));
+    long position =
+        Math.max(0, getHead().position() - (random.nextInt(3) == 0 ? 0 : random.nextInt(30)));
+    if (random.nextInt(3) == 0) {
+      group.forkHistory(position);
+    } else {
+      group.continueHistory(position);
+    }
     checker.addHistory(group.getHistory(), network.getNowNanos());
     return List.of();
+  }
+
+  @Override
+  public Backup createBackup() {
+    long position = group.sequenceWrites().position();
+    return () -> {
+      group.continueHistory(position);
+      checker.addHistory(group.getHistory(), network.getNowNanos());
+      return List.of();
+    };
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
@@ -15,6 +16,8 @@ import dev.fencecache.simulatedruntime.SimulatedProcess;
 import dev.fencecache.simulatedruntime.database.CommittedWrite;
 import dev.fencecache.simulatedruntime.database.SimulatedHistory;
 import dev.fencecache.simulator.check.AnswerChecker;
+import dev.fencecache.simulator.check.Invariant;
+import dev.fencecache.simulator.check.InvariantViolationException;
 import dev.fencecache.store.group.CommitLog;
 import dev.fencecache.store.group.GroupMember;
 import dev.fencecache.store.replication.Replica;
@@ -24,12 +27,14 @@ import dev.fencecache.store.state.SnapshotLoader;
 import dev.fencecache.store.state.StoreState;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * Runs the built-in store's group members and replicas. Consensus is replaced by its specification:
@@ -38,12 +43,21 @@ import java.util.random.RandomGenerator;
 final class StoreBackend implements DatabaseBackend {
   private static final int SNAPSHOT_BLOCK_BYTES = 4096;
 
+  /** Marks the entries that no member proposed. */
+  private static final long DIRECT_PROPOSAL_ID = 0;
+
   private final SimulatedNetwork network;
   private final ClusterPlan plan;
   private final RandomGenerator random;
   private final AnswerChecker checker;
   private final Map<String, LogParticipant> participants = new LinkedHashMap<>();
   private final List<LogEntry> entries = new ArrayList<>();
+  private final Map<Long, Long> commitNanosByVersion = new HashMap<>();
+
+  // Direct commits that wait for the first leader after a restore.
+  private final List<List<Write>> deferredCommits = new ArrayList<>();
+  private boolean restored;
+  private int restoreCount;
   private StoreState committedState = new StoreState();
   private SimulatedHistory history = new SimulatedHistory(LogPosition.NO_HISTORY);
   private String leaderId = "";
@@ -54,7 +68,7 @@ final class StoreBackend implements DatabaseBackend {
     this.plan = plan;
     this.random = random;
     this.checker = checker;
-    startNewHistory();
+    restoreLog(List.of());
   }
 
   @Override
@@ -100,8 +114,11 @@ final class StoreBackend implements DatabaseBackend {
 
   @Override
   public void commitWrites(List<Write> writes) {
-    var requestId = new RequestId(random.nextLong(), random.nextLong());
-    commitEntry(createEntry(0, List.of(new Transaction(requestId, writes))));
+    if (restored) {
+      deferredCommits.add(writes);
+    } else {
+      commitEntry(createCommitEntry(history.getHistoryId(), writes));
+    }
   }
 
   @Override
@@ -111,29 +128,82 @@ final class StoreBackend implements DatabaseBackend {
 
   @Override
   public void truncateLog() {
-    commitEntry(createEntry(committedState.getPosition(), List.of()));
+    commitEntry(
+        LogEntry.encode(
+            DIRECT_PROPOSAL_ID, history.getHistoryId(), committedState.getPosition(), List.of()));
   }
 
-  /** Erases every member's disk. */
+  /** Erases every member's disk, or replaces it with an earlier copy. */
   @Override
   public List<String> startNewHistory() {
+    int[] startIndexes =
+        IntStream.range(1, entries.size())
+            .filter(
+                index ->
+                    entries.get(index).decodeHeader().startPosition() != 0
+                        && entries.get(index).decodeHeader().historyId() != LogPosition.NO_HISTORY)
+            .toArray();
+    List<CommittedWrite> writes =
+        history.findWrites(0, Long.MAX_VALUE).stream()
+            .filter(write -> !write.key().equals(ClusterView.ROW_KEY))
+            .toList();
+    int kind = random.nextInt(4);
+    if (kind == 0) {
+      return restoreLog(List.of());
+    }
+    if (kind == 1 && startIndexes.length > 0 && !writes.isEmpty()) {
+      // The disk of a deposed leader ends with an entry that its successor overwrote.
+      var copy =
+          new ArrayList<>(entries.subList(0, startIndexes[random.nextInt(startIndexes.length)]));
+      long historyId = entries.get(copy.size()).decodeHeader().historyId();
+      Key key = writes.get(random.nextInt(writes.size())).key();
+      copy.add(createCommitEntry(historyId, List.of(new Write(key, null, Write.ANY_VERSION))));
+      return restoreLog(copy);
+    }
+    return restoreLog(
+        List.copyOf(entries.subList(0, Math.max(0, entries.size() - random.nextInt(100)))));
+  }
+
+  @Override
+  public Backup createBackup() {
+    List<LogEntry> copy = List.copyOf(entries);
+    return () -> restoreLog(copy);
+  }
+
+  /** The members are not told: to them, the copy looks like the log that they had before. */
+  private List<String> restoreLog(List<LogEntry> copy) {
     List<String> memberIds = List.copyOf(participants.keySet());
     participants.values().forEach(participant -> participant.isolated = true);
     participants.clear();
     entries.clear();
     committedState = new StoreState();
-    history = new SimulatedHistory(random.nextLong(1, Long.MAX_VALUE));
-    checker.addHistory(history, network.getNowNanos());
-    commitEntry(createEntry(0, List.of()));
+    history = new SimulatedHistory(LogPosition.NO_HISTORY);
+    restored = true;
+    restoreCount++;
+    copy.forEach(this::applyEntry);
     return memberIds;
   }
 
-  private LogEntry createEntry(long truncateThrough, List<Transaction> transactions) {
+  private LogEntry createCommitEntry(long historyId, List<Write> writes) {
+    var requestId = new RequestId(random.nextLong(), random.nextLong());
     return LogEntry.encode(
-        random.nextLong(), history.getHistoryId(), truncateThrough, transactions);
+        DIRECT_PROPOSAL_ID, historyId, 0, List.of(new Transaction(requestId, writes)));
   }
 
   private void commitEntry(LogEntry entry) {
+    long previousHistoryId = history.getHistoryId();
+    restored &= entry.decodeHeader().startPosition() == 0;
+    applyEntry(entry);
+    if (history.getHistoryId() != previousHistoryId) {
+      checker.addHistory(history, network.getNowNanos());
+    }
+    while (!restored && !deferredCommits.isEmpty()) {
+      applyEntry(createCommitEntry(history.getHistoryId(), deferredCommits.removeFirst()));
+    }
+    participants.values().forEach(LogParticipant::scheduleCatchUp);
+  }
+
+  private void applyEntry(LogEntry entry) {
     entries.add(entry);
     Iterator<LogEntry.EncodedTransaction> transactions = entry.decodeTransactions().iterator();
     committedState.applyEntry(
@@ -144,10 +214,17 @@ final class StoreBackend implements DatabaseBackend {
             recordWrites(entry, writes, receipt);
           }
         });
-    participants.values().forEach(LogParticipant::scheduleCatchUp);
+    if (committedState.getHistoryId() != history.getHistoryId()) {
+      history = history.continueHistory(committedState.getHistoryId(), Long.MAX_VALUE);
+    }
   }
 
   private void recordWrites(LogEntry entry, LogEntry.EncodedWrite[] writes, Receipt receipt) {
+    Long earlierNanos = commitNanosByVersion.putIfAbsent(receipt.position(), network.getNowNanos());
+    if (earlierNanos != null && !restored) {
+      throw new InvariantViolationException(
+          Invariant.VERSION_IS_UNIQUE, "two commits have version=" + receipt.position());
+    }
     for (int index = 0; index < writes.length; index++) {
       LogEntry.EncodedWrite write = writes[index];
       int offset = write.valueOffset();
@@ -162,7 +239,7 @@ final class StoreBackend implements DatabaseBackend {
               receipt.versions()[index],
               receipt.position(),
               receipt.slotSequences()[index],
-              network.getNowNanos()));
+              earlierNanos == null ? network.getNowNanos() : earlierNanos));
     }
   }
 
@@ -174,6 +251,8 @@ final class StoreBackend implements DatabaseBackend {
   private final class LogParticipant implements CommitLog {
     private final SimulatedProcess process;
     private final GroupMember member;
+    private final int initialEntryCount = entries.size();
+    private final int initialRestoreCount = restoreCount;
     private int appliedEntryCount;
     private boolean isolated;
 
@@ -190,7 +269,8 @@ final class StoreBackend implements DatabaseBackend {
       network.schedule(
           drawLatencyNanos(),
           () -> {
-            if (isLeader() || (proposedAsLeader && !isolated && random.nextBoolean())) {
+            if (initialRestoreCount == restoreCount
+                && (isLeader() || (proposedAsLeader && !isolated && random.nextBoolean()))) {
               commitEntry(entry);
             }
             if (!isLeader()) {
@@ -218,7 +298,12 @@ final class StoreBackend implements DatabaseBackend {
     private void catchUp() {
       if (!isolated) {
         while (appliedEntryCount < entries.size()) {
-          member.applyEntry(entries.get(appliedEntryCount++));
+          LogEntry entry = entries.get(appliedEntryCount++);
+          member.applyEntry(entry);
+          if (appliedEntryCount > initialEntryCount
+              && entry.getProposalId() != DIRECT_PROPOSAL_ID) {
+            member.confirmHistory();
+          }
         }
         member.setRole(isLeader() ? Mode.PRIMARY : Mode.FOLLOWER, leaderId);
       }

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
  *
  * <ul>
  *   <li>{@link GroupMember#applyEntry} with each committed entry, in the same order on all members;
+ *   <li>{@link GroupMember#confirmHistory} after each entry of the current leader;
  *   <li>{@link GroupMember#setRole} when the member's role changes;
  *   <li>{@link GroupMember#restoreState} in place of the entries that a snapshot covers.
  * </ul>

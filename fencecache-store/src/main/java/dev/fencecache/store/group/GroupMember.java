@@ -23,35 +23,51 @@ import dev.fencecache.store.state.StoreState.Duplicate;
 import dev.fencecache.store.state.StoreState.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The database instance of a primary group member, over any {@link CommitLog}. While it is the
  * leader, it turns commits and probes into log entries. Confined to the event loop.
+ *
+ * <p>A leader serves only after its start entry, which moves the position to the wall clock's
+ * microseconds, above the versions of any log that this one replaced. Restored files look like a
+ * restart, so the entry also starts a history unless this process has seen the current one in use.
  */
 public final class GroupMember extends StoreInstance {
-  private static final long HISTORY_RETRY_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long START_RETRY_NANOS = Duration.ofMillis(50).toNanos();
+  private static final int FULL_RETRY_AFTER_MILLIS = 10_000;
 
   private final NodeContext context;
   private final StoreSettings settings;
   private final CommitLog log;
   private final ProposalQueue proposals;
   private final ReplicationSource replicationSource;
+  private final RequestRetention generatedIds;
+  private final RequestRetention chosenIds;
   private final Counter entryCount;
   private final Counter duplicateCount;
   private long maxRowBytes = Long.MAX_VALUE;
   private Mode role = Mode.UNAVAILABLE;
   private @Nullable String leaderId;
+  private long confirmedHistoryId = LogPosition.NO_HISTORY;
+
+  // Whether a start entry has been applied since this member became the leader.
+  private boolean started;
 
   public GroupMember(NodeContext context, StoreSettings settings, CommitLog log) {
     super(context, settings);
     this.context = context;
     this.settings = settings;
     this.log = log;
+    this.generatedIds = new RequestRetention(context.getClock(), /* callerChosen= */ false);
+    this.chosenIds = new RequestRetention(context.getClock(), /* callerChosen= */ true);
     this.entryCount = context.getMetrics().getCounter("store_log_entries_total");
     this.duplicateCount = context.getMetrics().getCounter("store_duplicate_commits_total");
     this.proposals = new ProposalQueue(context, settings, this::submitProposal);
-    this.replicationSource = new ReplicationSource(context, settings, this, this::getState);
+    this.replicationSource =
+        new ReplicationSource(context, settings, this, this::getState, this::getLineage);
   }
 
   /** Refuses writes that add data once the rows take {@code byteCount} of memory. */
@@ -63,6 +79,12 @@ public final class GroupMember extends StoreInstance {
         .registerGauge("store_row_bytes", () -> (double) getStoreState().estimateRowMemoryBytes());
   }
 
+  /** Limits the memory of the retained request ids of each kind. */
+  public void setMaxRequestBytes(long generatedBytes, long chosenBytes) {
+    generatedIds.setMaxBytes(generatedBytes);
+    chosenIds.setMaxBytes(chosenBytes);
+  }
+
   /** Returns a handler that serves replicas and passes all other messages to {@code next}. */
   public ConnectionHandler wrapHandler(ConnectionHandler next) {
     return new MessageRouter(ReplicationMessage.class, replicationSource, next);
@@ -70,16 +92,20 @@ public final class GroupMember extends StoreInstance {
 
   @Override
   public void commit(Transaction transaction, Callback<Receipt> callback) {
+    RequestError idRefusal =
+        (transaction.callerChosenId() ? chosenIds : generatedIds)
+            .checkCapacity(getStoreState(), transaction.requestId());
     if (getState().mode() != Mode.PRIMARY) {
       callback.onFailure(createNotPrimaryError());
     } else if (getStoreState().estimateRowMemoryBytes() >= maxRowBytes
-        && transaction.writes().stream().anyMatch(getStoreState()::isGrowingWrite)) {
+        && transaction.writes().stream().anyMatch(getStoreState()::isGrowingWrite)
+        && !getStoreState().containsRequest(transaction.requestId())) {
+      String detail =
+          "the store is full at row_bytes=" + maxRowBytes + "; delete rows or raise store_heap";
       callback.onFailure(
-          createError(
-              ErrorCode.OVERLOADED,
-              "the store is full at row_bytes="
-                  + maxRowBytes
-                  + "; delete rows or raise store_heap"));
+          new RequestError(ErrorCode.OVERLOADED, detail, FULL_RETRY_AFTER_MILLIS, null, null));
+    } else if (idRefusal != null) {
+      callback.onFailure(idRefusal);
     } else if (!proposals.offerCommit(transaction, callback)) {
       callback.onFailure(createError(ErrorCode.OVERLOADED, "the commit queue is full"));
     }
@@ -102,11 +128,27 @@ public final class GroupMember extends StoreInstance {
   public void setRole(Mode newRole, @Nullable String newLeaderId) {
     role = newRole;
     leaderId = newLeaderId;
-    publishState(role, leaderId);
+    started &= role == Mode.PRIMARY;
+    publishRole();
     if (role != Mode.PRIMARY && !proposals.isEmpty()) {
       proposals.failAll(createUnknownOutcomeError(), createNotPrimaryError());
     }
-    startHistory();
+    proposeStartEntry();
+  }
+
+  /**
+   * Records that the last applied entry is from a leader that has led since this process started.
+   * The history is therefore not that of restored files, and this member may continue it.
+   */
+  public void confirmHistory() {
+    confirmedHistoryId = getHistoryId();
+  }
+
+  /** Leads a new history from position 0. Only for data that replaces none. */
+  void startWithoutLog() {
+    applyEntry(LogEntry.encode(0, context.getRandom().nextLong(1, Long.MAX_VALUE), 0, List.of()));
+    started = true;
+    setRole(Mode.PRIMARY, context.getNodeId());
   }
 
   /** Sets whether this member forwards entries. Replicas then prefer the other follower. */
@@ -121,7 +163,13 @@ public final class GroupMember extends StoreInstance {
     var outcomes = new ArrayList<Outcome>();
     AppliedEntry applied = state.applyEntry(entry, outcomes::add);
     entryCount.increment();
-    publishState(role, leaderId);
+    generatedIds.recordPosition(applied.through());
+    chosenIds.recordPosition(applied.through());
+    if (proposal != null && !started) {
+      started = true;
+      confirmHistory();
+    }
+    publishRole();
     replicationSource.addEntry(applied, context.getClock().readNanos());
     if (proposal != null) {
       duplicateCount.add(outcomes.stream().filter(Duplicate.class::isInstance).count());
@@ -133,8 +181,13 @@ public final class GroupMember extends StoreInstance {
   public void restoreState(StoreState state) {
     replaceStoreState(state);
     replicationSource.clear();
-    publishState(role, leaderId);
+    generatedIds.clearPositions();
+    chosenIds.clearPositions();
+    confirmedHistoryId = LogPosition.NO_HISTORY;
+    started = false;
+    publishRole();
     proposals.failAll(createUnknownOutcomeError(), createNotPrimaryError());
+    proposeStartEntry();
   }
 
   @Override
@@ -142,26 +195,41 @@ public final class GroupMember extends StoreInstance {
     return replicationSource.getBacklogBytes();
   }
 
-  /** Commits a first entry, which assigns the history id, if this member leads an empty log. */
-  private void startHistory() {
-    if (role == Mode.PRIMARY
-        && getStoreState().getHistoryId() == LogPosition.NO_HISTORY
-        && proposals.isEmpty()) {
+  private void publishRole() {
+    publishState(role == Mode.PRIMARY && !started ? Mode.UNAVAILABLE : role, leaderId);
+  }
+
+  /** No other call is accepted until the member has started, so the entry has no transactions. */
+  private void proposeStartEntry() {
+    if (role == Mode.PRIMARY && !started && proposals.isEmpty()) {
       proposals.offerProbe(
           Callback.of(
-              position -> {}, error -> context.schedule(HISTORY_RETRY_NANOS, this::startHistory)));
+              position -> {},
+              error -> context.schedule(START_RETRY_NANOS, this::proposeStartEntry)));
     }
   }
 
   private void submitProposal(Proposal proposal) {
-    long historyId =
-        getStoreState().getHistoryId() == LogPosition.NO_HISTORY
-            ? context.getRandom().nextLong(1, Long.MAX_VALUE)
-            : getStoreState().getHistoryId();
-    long truncateThrough = planTruncation(proposal);
+    StoreState state = getStoreState();
+    boolean continuesHistory =
+        started
+            || (confirmedHistoryId != LogPosition.NO_HISTORY
+                && confirmedHistoryId == getHistoryId());
+    var header =
+        new LogEntry.Header(
+            proposal.id,
+            getHistoryId(),
+            planTruncation(proposal),
+            generatedIds.findExpiredPosition(state),
+            chosenIds.findExpiredPosition(state),
+            started
+                ? 0
+                : Math.max(1, TimeUnit.MILLISECONDS.toMicros(context.getClock().readWallMillis())),
+            continuesHistory
+                ? LogPosition.NO_HISTORY
+                : context.getRandom().nextLong(1, Long.MAX_VALUE));
     log.appendEntry(
-        () -> LogEntry.encode(proposal.id, historyId, truncateThrough, proposal.transactions),
-        () -> failProposal(proposal.id));
+        () -> LogEntry.encode(header, proposal.transactions), () -> failProposal(proposal.id));
   }
 
   /** Truncates faster than the proposal appends, but never enough at once to stall the loop. */

@@ -1,6 +1,5 @@
 package dev.fencecache.store.group;
 
-import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.store.state.LogEntry;
@@ -16,10 +15,10 @@ public final class InMemoryCommitLog implements CommitLog {
     this.member = new GroupMember(context, settings, this);
   }
 
-  /** Returns a member that becomes the primary in a later event loop task. */
+  /** Returns a member that is the primary of a new history. */
   public static GroupMember startMember(NodeContext context, StoreSettings settings) {
     GroupMember member = new InMemoryCommitLog(context, settings).member;
-    member.setRole(Mode.PRIMARY, context.getNodeId());
+    member.startWithoutLog();
     return member;
   }
 

@@ -2,6 +2,7 @@ package dev.fencecache.store.instance;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.database.AbstractDatabase;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.metrics.Metrics;
@@ -65,6 +66,11 @@ public abstract class StoreInstance extends AbstractDatabase {
       }
       callback.onSuccess(answers);
     }
+  }
+
+  @Override
+  public final Lineage getLineage() {
+    return storeState.getLineage();
   }
 
   /** Returns the size of the entries that are kept for replicas. */

@@ -2,8 +2,10 @@ package dev.fencecache.store.replication;
 
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.DatabaseState;
@@ -62,6 +64,7 @@ public final class Replica extends StoreInstance {
   /** The position through which data was received; null until a snapshot copy has begun. */
   private @Nullable LogPosition fetchedThrough;
 
+  private Lineage fetchedLineage = Lineage.NONE;
   private @Nullable SnapshotCopy copy;
 
   public Replica(NodeContext context, StoreSettings settings) {
@@ -69,7 +72,8 @@ public final class Replica extends StoreInstance {
     this.context = context;
     this.settings = settings;
     this.source = new SourceSelector(context, new SourceListener());
-    this.childSource = new ReplicationSource(context, settings, this, this::getFetchedState);
+    this.childSource =
+        new ReplicationSource(context, settings, this, this::getFetchedState, () -> fetchedLineage);
   }
 
   /** Follows the primary group of {@code view}. The first call starts the replica. */
@@ -142,6 +146,7 @@ public final class Replica extends StoreInstance {
       context.getMetrics().getCounter("replica_snapshot_copies_total").increment();
       copy = new SnapshotCopy(reply, context.getClock().readNanos());
       StoreState state = copy.loader.getState();
+      fetchedLineage = state.getLineage();
       fetchedThrough = new LogPosition(state.getHistoryId(), state.getPosition());
       return;
     }
@@ -164,7 +169,8 @@ public final class Replica extends StoreInstance {
     for (AppliedEntry entry : reply.entries()) {
       updates.add(new Update(committedAtNanos, entry.getByteCount(), () -> replayEntry(entry)));
       bufferedBytes += entry.getByteCount();
-      fetchedThrough = new LogPosition(reply.historyId(), entry.through());
+      fetchedLineage = entry.advanceLineage(fetchedLineage);
+      fetchedThrough = new LogPosition(fetchedLineage.historyId(), entry.through());
       if (hasChildren) {
         childSource.addEntry(entry, committedAtNanos);
       }
@@ -181,8 +187,13 @@ public final class Replica extends StoreInstance {
     (copy == null ? getStoreState() : copy.loader.getState()).replayEntry(entry);
   }
 
-  private void handleRefusal(ErrorCode code) {
-    if ((code == ErrorCode.TRUNCATED || code == ErrorCode.HISTORY_MISMATCH)
+  private void handleRefusal(RequestError error) {
+    LogPosition sourcePosition = error.sourcePosition();
+    // A source in an ancestor of this history has yet to apply the fork.
+    boolean diverged =
+        error.code() == ErrorCode.HISTORY_MISMATCH
+            && (sourcePosition == null || !fetchedLineage.containsPosition(sourcePosition));
+    if ((error.code() == ErrorCode.TRUNCATED || diverged)
         && ++refusalCount >= REFUSALS_BEFORE_COPY) {
       discardData();
     }
@@ -253,7 +264,7 @@ public final class Replica extends StoreInstance {
       switch (message) {
         case FetchReply reply -> handleEntries(reply);
         case BlockReply reply -> handleBlock(reply);
-        case Failure failure -> handleRefusal(failure.error().code());
+        case Failure failure -> handleRefusal(failure.error());
         default -> {}
       }
     }

@@ -20,7 +20,7 @@ public sealed interface ReplicationMessage extends Message {
    *
    * @param ageMillis how long ago the source applied the last of them
    */
-  record FetchReply(long callId, long historyId, long ageMillis, List<AppliedEntry> entries)
+  record FetchReply(long callId, long ageMillis, List<AppliedEntry> entries)
       implements ReplicationMessage {}
 
   /**

@@ -1,6 +1,8 @@
 package dev.fencecache.store.replication;
 
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Lineage;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.database.DatabaseState;
 import dev.fencecache.core.database.DatabaseState.Mode;
@@ -44,22 +46,25 @@ public final class ReplicationSource implements ConnectionHandler {
   private final StoreSettings settings;
   private final StoreInstance instance;
   private final Supplier<DatabaseState> stateSupplier;
+  private final Supplier<Lineage> lineageSupplier;
   private final EntryBacklog backlog;
   private final Map<String, Poll> pollsByReplica = new LinkedHashMap<>();
   private final Map<String, Transfer> transfersByReplica = new LinkedHashMap<>();
 
   private boolean fallbackOnly;
 
-  /** Creates a source whose mode and last added position come from {@code stateSupplier}. */
+  /** Creates a source whose suppliers describe the instance as of the last added entry. */
   public ReplicationSource(
       NodeContext context,
       StoreSettings settings,
       StoreInstance instance,
-      Supplier<DatabaseState> stateSupplier) {
+      Supplier<DatabaseState> stateSupplier,
+      Supplier<Lineage> lineageSupplier) {
     this.context = context;
     this.settings = settings;
     this.instance = instance;
     this.stateSupplier = stateSupplier;
+    this.lineageSupplier = lineageSupplier;
     this.backlog = new EntryBacklog(settings.backlogBytes());
   }
 
@@ -127,7 +132,7 @@ public final class ReplicationSource implements ConnectionHandler {
     long after = request.after().position();
     if (!canServe(request.allowPrimary())) {
       return createFailure(request, ErrorCode.UNAVAILABLE);
-    } else if (request.after().historyId() != state.historyId()) {
+    } else if (!lineageSupplier.get().containsPosition(request.after())) {
       return createFailure(request, ErrorCode.HISTORY_MISMATCH);
     } else if (after > state.position()) {
       return createFailure(request, ErrorCode.BEHIND);
@@ -147,8 +152,7 @@ public final class ReplicationSource implements ConnectionHandler {
 
       ageNanos = context.getClock().readNanos() - next.appliedAtNanos();
     }
-    return new FetchReply(
-        request.callId(), state.historyId(), Duration.ofNanos(ageNanos).toMillis(), entries);
+    return new FetchReply(request.callId(), Duration.ofNanos(ageNanos).toMillis(), entries);
   }
 
   private Message readBlock(String replicaId, BlockRequest request) {
@@ -190,13 +194,11 @@ public final class ReplicationSource implements ConnectionHandler {
   }
 
   private Failure createFailure(Message request, ErrorCode code) {
+    DatabaseState state = stateSupplier.get();
+    String detail = "the source has mode=" + state.mode() + " and position=" + state.position();
     return new Failure(
         request.callId(),
-        RequestError.of(
-            code,
-            "the source has mode="
-                + stateSupplier.get().mode()
-                + " and position="
-                + stateSupplier.get().position()));
+        new RequestError(
+            code, detail, 0, null, new LogPosition(state.historyId(), state.position())));
   }
 }

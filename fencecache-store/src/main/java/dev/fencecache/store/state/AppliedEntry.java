@@ -1,5 +1,7 @@
 package dev.fencecache.store.state;
 
+import dev.fencecache.core.data.Lineage;
+import dev.fencecache.core.data.LogPosition;
 import java.util.BitSet;
 
 /**
@@ -11,6 +13,12 @@ import java.util.BitSet;
 public record AppliedEntry(long after, long through, LogEntry entry, BitSet skippedTransactions) {
   /** Approximates the memory of the objects around the entry's bytes. */
   private static final int OVERHEAD_BYTES = 128;
+
+  /** Returns the lineage at {@code through}, given the one at {@code after}. */
+  public Lineage advanceLineage(Lineage lineage) {
+    long childId = entry.decodeHeader().childHistoryId();
+    return childId == LogPosition.NO_HISTORY ? lineage : lineage.createChild(childId, after);
+  }
 
   /** Returns the size that counts against the limits of queues and messages. */
   public int getByteCount() {

@@ -2,6 +2,7 @@ package dev.fencecache.store.state;
 
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.outbox.Bytes;
@@ -17,10 +18,13 @@ import java.util.List;
  *
  * <pre>
  * entry       = formatVersion:int8 proposalId:int64 historyId:int64 truncateThrough:int64
- *               transaction*
- * transaction = requestId:16 sha256OfWrites:32 writeCount:int32 write*
+ *               generatedIdsThrough:int64 chosenIdsThrough:int64
+ *               startPosition:int64 childHistoryId:int64 transaction*
+ * transaction = requestId:16 sha256OfWrites:32 callerChosenId:1bit writeCount:31bits write*
  * write       = expectedVersion:int64 keyLength:int16 valueLength:int32 key value
  * </pre>
+ *
+ * <p>In format 1, the transactions follow {@code truncateThrough}.
  *
  * @param bytes the encoded entry; never modified
  */
@@ -28,11 +32,11 @@ public record LogEntry(byte[] bytes) {
   static final int REQUEST_ID_BYTES = 16;
   static final int DIGEST_BYTES = 32;
 
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
   private static final int PROPOSAL_ID_OFFSET = 1;
-  private static final int HISTORY_ID_OFFSET = 9;
-  private static final int TRUNCATE_THROUGH_OFFSET = 17;
-  private static final int HEADER_BYTES = 25;
+  private static final int FORMAT_1_HEADER_BYTES = 25;
+  private static final int HEADER_BYTES = 57;
+  private static final int CHOSEN_ID_FLAG = Integer.MIN_VALUE;
   private static final int TRANSACTION_HEADER_BYTES = REQUEST_ID_BYTES + DIGEST_BYTES + 4;
   private static final int WRITE_HEADER_BYTES = 14;
 
@@ -49,15 +53,37 @@ public record LogEntry(byte[] bytes) {
    */
   public static final int TARGET_BYTES = 240_000;
 
+  /**
+   * The leader's decisions, which take effect before the entry's transactions.
+   *
+   * @param proposalId lets the proposer recognize the entry when it is applied
+   * @param historyId the proposer's history. A state that has none adopts it
+   * @param truncateThrough the position through which outbox records and tombstones are dropped
+   * @param generatedIdsThrough the position through which generated request ids are dropped
+   * @param chosenIdsThrough the position through which caller-chosen request ids are dropped
+   * @param startPosition in a leader's first entry, the position to continue from; otherwise 0
+   * @param childHistoryId the history that the entry starts, or {@link LogPosition#NO_HISTORY}
+   */
+  public record Header(
+      long proposalId,
+      long historyId,
+      long truncateThrough,
+      long generatedIdsThrough,
+      long chosenIdsThrough,
+      long startPosition,
+      long childHistoryId) {}
+
   /** A transaction whose request id, followed by its digest, is at {@code requestOffset}. */
-  public record EncodedTransaction(int requestOffset, EncodedWrite[] writes) {}
+  public record EncodedTransaction(
+      int requestOffset, boolean callerChosenId, EncodedWrite[] writes) {}
 
   /** A write whose value is still in the entry; {@link Row#NO_VALUE} is the length of a delete. */
   public record EncodedWrite(Key key, long expectedVersion, int valueOffset, int valueLength) {}
 
   public LogEntry {
-    Limits.checkRange("entry_bytes", bytes.length, HEADER_BYTES, MAX_BYTES);
+    Limits.checkRange("entry_bytes", bytes.length, FORMAT_1_HEADER_BYTES, MAX_BYTES);
     UnsupportedFormatException.checkVersion("log entry", bytes[0], FORMAT_VERSION);
+    Limits.checkRange("entry_bytes", bytes.length, getHeaderBytes(bytes[0]), MAX_BYTES);
   }
 
   /** Returns the number of bytes that {@code transaction} adds to an entry. */
@@ -70,21 +96,41 @@ public record LogEntry(byte[] bytes) {
   }
 
   /**
-   * Encodes an entry.
-   *
-   * @param proposalId lets the proposer recognize the entry when it is applied
-   * @param historyId becomes the database's history id if this is the first entry of the log
-   * @param truncateThrough the position through which outbox records, request ids and tombstones
-   *     are dropped, before the transactions are applied
+   * Encodes an entry of format 1, which drops generated request ids together with the outbox
+   * records.
    */
   public static LogEntry encode(
       long proposalId, long historyId, long truncateThrough, List<Transaction> transactions) {
-    int size = HEADER_BYTES;
+    return encode(
+        new Header(
+            proposalId, historyId, truncateThrough, truncateThrough, 0, 0, LogPosition.NO_HISTORY),
+        transactions,
+        (byte) 1);
+  }
+
+  public static LogEntry encode(Header header, List<Transaction> transactions) {
+    return encode(header, transactions, FORMAT_VERSION);
+  }
+
+  private static LogEntry encode(
+      Header header, List<Transaction> transactions, byte formatVersion) {
+    int size = getHeaderBytes(formatVersion);
     for (Transaction transaction : transactions) {
       size += computeSize(transaction);
     }
     ByteBuffer buffer = ByteBuffer.allocate(size);
-    buffer.put(FORMAT_VERSION).putLong(proposalId).putLong(historyId).putLong(truncateThrough);
+    buffer
+        .put(formatVersion)
+        .putLong(header.proposalId)
+        .putLong(header.historyId)
+        .putLong(header.truncateThrough);
+    if (formatVersion > 1) {
+      buffer
+          .putLong(header.generatedIdsThrough)
+          .putLong(header.chosenIdsThrough)
+          .putLong(header.startPosition)
+          .putLong(header.childHistoryId);
+    }
     MessageDigest digest = createDigest();
     for (Transaction transaction : transactions) {
       buffer.putLong(transaction.requestId().high()).putLong(transaction.requestId().low());
@@ -96,6 +142,10 @@ public record LogEntry(byte[] bytes) {
       }
       digest.update(buffer.array(), writesOffset, buffer.position() - writesOffset);
       buffer.put(digestOffset, digest.digest());
+      // The digest excludes the flag, so that a caller can repeat a generated id.
+      if (transaction.callerChosenId()) {
+        buffer.putInt(writesOffset, transaction.writes().size() | CHOSEN_ID_FLAG);
+      }
     }
     return new LogEntry(buffer.array());
   }
@@ -104,29 +154,44 @@ public record LogEntry(byte[] bytes) {
     return Bytes.getLong(bytes, PROPOSAL_ID_OFFSET);
   }
 
-  long getHistoryId() {
-    return Bytes.getLong(bytes, HISTORY_ID_OFFSET);
-  }
-
-  long getTruncateThrough() {
-    return Bytes.getLong(bytes, TRUNCATE_THROUGH_OFFSET);
+  public Header decodeHeader() {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).position(PROPOSAL_ID_OFFSET);
+    long proposalId = buffer.getLong();
+    long historyId = buffer.getLong();
+    long truncateThrough = buffer.getLong();
+    return bytes[0] == 1
+        ? new Header(
+            proposalId, historyId, truncateThrough, truncateThrough, 0, 0, LogPosition.NO_HISTORY)
+        : new Header(
+            proposalId,
+            historyId,
+            truncateThrough,
+            buffer.getLong(),
+            buffer.getLong(),
+            buffer.getLong(),
+            buffer.getLong());
   }
 
   public List<EncodedTransaction> decodeTransactions() {
     var transactions = new ArrayList<EncodedTransaction>();
-    ByteBuffer buffer = ByteBuffer.wrap(bytes).position(HEADER_BYTES);
+    ByteBuffer buffer = ByteBuffer.wrap(bytes).position(getHeaderBytes(bytes[0]));
     while (buffer.hasRemaining()) {
       int requestOffset = buffer.position();
       buffer.position(requestOffset + REQUEST_ID_BYTES + DIGEST_BYTES);
-      int writeCount = buffer.getInt();
+      int flagAndCount = buffer.getInt();
+      int writeCount = flagAndCount & ~CHOSEN_ID_FLAG;
       Limits.checkRange("write_count", writeCount, 1, Limits.MAX_TRANSACTION_ROW_COUNT);
       var writes = new EncodedWrite[writeCount];
       for (int i = 0; i < writeCount; i++) {
         writes[i] = decodeWrite(buffer);
       }
-      transactions.add(new EncodedTransaction(requestOffset, writes));
+      transactions.add(new EncodedTransaction(requestOffset, flagAndCount != writeCount, writes));
     }
     return transactions;
+  }
+
+  private static int getHeaderBytes(byte formatVersion) {
+    return formatVersion == 1 ? FORMAT_1_HEADER_BYTES : HEADER_BYTES;
   }
 
   private static void encodeWrite(Write write, ByteBuffer buffer) {

@@ -5,6 +5,7 @@ import static dev.fencecache.store.state.LogEntry.REQUEST_ID_BYTES;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.outbox.Bytes;
 import dev.fencecache.core.outbox.RecordQueue;
 import dev.fencecache.store.state.LogEntry.EncodedTransaction;
@@ -12,7 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The request id and digest of each transaction that is still in the outbox, for deduplication.
+ * The request id and digest of recent transactions, for deduplication.
  *
  * <pre>position:int64 requestId:16 digest:32</pre>
  *
@@ -30,6 +31,7 @@ final class RequestTable {
   private static final int RECORD_BYTES = ID_OFFSET + REQUEST_ID_BYTES + DIGEST_BYTES;
   private static final int SHARD_COUNT = 1024;
   private static final int INDEX_BYTES_PER_RECORD = 28;
+  static final int MEMORY_BYTES_PER_RECORD = RECORD_BYTES + INDEX_BYTES_PER_RECORD;
   private static final long EMPTY = 0;
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
@@ -73,6 +75,13 @@ final class RequestTable {
     return NOT_FOUND;
   }
 
+  boolean containsId(RequestId id) {
+    byte[] request = new byte[REQUEST_ID_BYTES + DIGEST_BYTES];
+    Bytes.putLong(request, 0, id.high());
+    Bytes.putLong(request, Long.BYTES, id.low());
+    return findPosition(request, 0) != NOT_FOUND;
+  }
+
   /** Records that the request whose id and digest start at {@code offset} has committed. */
   void addRequest(long position, byte[] source, int offset) {
     Bytes.putLong(buffer, 0, position);
@@ -95,13 +104,17 @@ final class RequestTable {
     records.removeBefore(records.findIndexAfter(position));
   }
 
+  long getRecordCount() {
+    return records.getEndIndex() - records.getStartIndex();
+  }
+
   long getByteCount() {
     return records.getByteCount();
   }
 
   /** Returns the approximate heap space of the records and the index. */
   long estimateMemoryBytes() {
-    return records.getByteCount() / RECORD_BYTES * (RECORD_BYTES + INDEX_BYTES_PER_RECORD);
+    return getRecordCount() * MEMORY_BYTES_PER_RECORD;
   }
 
   RecordQueue createView() {

@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class Snapshot implements AutoCloseable {
   static final byte ROW = 1;
   static final byte OUTBOX_RECORD = 2;
-  static final byte REQUEST = 3;
+  static final byte GENERATED_REQUEST = 3;
   static final byte END = 4;
+  static final byte CHOSEN_REQUEST = 5;
   static final int RECORD_HEADER_BYTES = 5;
 
   private static final int SMALL_BUFFER_BYTES = LogEntry.TARGET_BYTES + 20_000;
@@ -32,7 +33,8 @@ public final class Snapshot implements AutoCloseable {
   private final Queue<byte[]> overflowRows = new ArrayDeque<>();
 
   private final RecordQueue outboxRecords;
-  private final RecordQueue requestRecords;
+  private final RecordQueue generatedRequests;
+  private final RecordQueue chosenRequests;
   private byte[] buffer = new byte[0];
   private int blockLength;
 
@@ -43,11 +45,13 @@ public final class Snapshot implements AutoCloseable {
       SnapshotHeader header,
       RowTable rowTable,
       RecordQueue outboxRecords,
-      RecordQueue requestRecords) {
+      RecordQueue generatedRequests,
+      RecordQueue chosenRequests) {
     this.header = header;
     this.rows = rowTable.openView(header.position());
     this.outboxRecords = outboxRecords;
-    this.requestRecords = requestRecords;
+    this.generatedRequests = generatedRequests;
+    this.chosenRequests = chosenRequests;
   }
 
   /**
@@ -67,7 +71,8 @@ public final class Snapshot implements AutoCloseable {
     // With the outbox first, a replica can apply later entries while it still receives rows.
     appendRecords(OUTBOX_RECORD, outboxRecords, targetBytes);
     appendRows(targetBytes);
-    appendRecords(REQUEST, requestRecords, targetBytes);
+    appendRecords(GENERATED_REQUEST, generatedRequests, targetBytes);
+    appendRecords(CHOSEN_REQUEST, chosenRequests, targetBytes);
     if (blockLength < targetBytes) {
       appendRecord(END, buffer, 0, 0);
       endRead = true;

@@ -1,35 +1,53 @@
 package dev.fencecache.store.state;
 
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
+import dev.fencecache.core.data.LogPosition;
 import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
 
-/** The first block of a snapshot: the state's scalar fields and the write count of each slot. */
+/**
+ * The first block of a snapshot: the state's scalar fields, the write count of each slot and, from
+ * format 2 on, the forks of the lineage.
+ */
 record SnapshotHeader(
-    long historyId,
+    Lineage lineage,
     long position,
     long collectedThrough,
     long truncatedThrough,
     long[] slotCounts) {
-  private static final byte FORMAT_VERSION = 1;
+  private static final byte FORMAT_VERSION = 2;
 
   static SnapshotHeader decode(byte[] block) {
     ByteBuffer buffer = ByteBuffer.wrap(block);
     UnsupportedFormatException.checkVersion("snapshot", buffer.get(), FORMAT_VERSION);
-    var header =
-        new SnapshotHeader(
-            buffer.getLong(),
-            buffer.getLong(),
-            buffer.getLong(),
-            buffer.getLong(),
-            new long[Key.SLOT_COUNT]);
-    buffer.asLongBuffer().get(header.slotCounts);
-    return header;
+    LongBuffer fields = buffer.asLongBuffer();
+    long historyId = fields.get();
+    long position = fields.get();
+    long collectedThrough = fields.get();
+    long truncatedThrough = fields.get();
+    long[] slotCounts = new long[Key.SLOT_COUNT];
+    fields.get(slotCounts);
+    var forks = new ArrayList<LogPosition>();
+    while (fields.hasRemaining()) {
+      forks.add(new LogPosition(fields.get(), fields.get()));
+    }
+    return new SnapshotHeader(
+        StoreState.createLineage(historyId, forks),
+        position,
+        collectedThrough,
+        truncatedThrough,
+        slotCounts);
   }
 
   byte[] encode() {
-    ByteBuffer buffer = ByteBuffer.allocate(1 + (4 + slotCounts.length) * Long.BYTES);
-    buffer.put(FORMAT_VERSION).putLong(historyId).putLong(position);
-    buffer.putLong(collectedThrough).putLong(truncatedThrough).asLongBuffer().put(slotCounts);
+    int fieldCount = 4 + slotCounts.length + 2 * lineage.forks().size();
+    ByteBuffer buffer = ByteBuffer.allocate(1 + fieldCount * Long.BYTES).put(FORMAT_VERSION);
+    LongBuffer fields = buffer.asLongBuffer();
+    fields.put(lineage.historyId()).put(position).put(collectedThrough).put(truncatedThrough);
+    fields.put(slotCounts);
+    lineage.forks().forEach(fork -> fields.put(fork.historyId()).put(fork.position()));
     return buffer.array();
   }
 }

@@ -4,10 +4,12 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.outbox.Outbox;
 import dev.fencecache.core.outbox.RecordQueue;
@@ -18,6 +20,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +41,19 @@ public final class StoreState {
   /** The transaction changed nothing. */
   public record Rejected(RequestError error) implements Outcome {}
 
+  /** The approximate heap space of one retained request id. */
+  public static final int REQUEST_MEMORY_BYTES = RequestTable.MEMORY_BYTES_PER_RECORD;
+
+  /** Exceeds the number of transactions that a deposed leader can have left uncommitted. */
+  private static final long MIN_POSITION_JUMP = 1 << 17;
+
+  private static final long RANDOM_JUMP_MASK = (1 << 24) - 1;
+
   final RowTable rows = new RowTable();
-  final RequestTable requests = new RequestTable();
+  final RequestTable generatedRequests = new RequestTable();
+  final RequestTable chosenRequests = new RequestTable();
   private final Outbox outbox;
-  private long historyId;
+  private Lineage lineage;
   private long position;
 
   // Invariant: a key with no row and no tombstone was last deleted at or before collectedThrough.
@@ -53,18 +65,37 @@ public final class StoreState {
 
   /** Creates the state that precedes the first log entry. */
   public StoreState() {
-    this(new SnapshotHeader(LogPosition.NO_HISTORY, 0, 0, 0, new long[Key.SLOT_COUNT]));
+    this(
+        new SnapshotHeader(
+            createLineage(LogPosition.NO_HISTORY, List.of()), 0, 0, 0, new long[Key.SLOT_COUNT]));
   }
 
   StoreState(SnapshotHeader header) {
-    historyId = header.historyId();
+    lineage = header.lineage();
     position = header.position();
     collectedThrough = header.collectedThrough();
     outbox = new Outbox(header.truncatedThrough(), header.slotCounts());
   }
 
+  static Lineage createLineage(long historyId, List<LogPosition> forks) {
+    return new Lineage(historyId, forks, /* canRewind= */ false);
+  }
+
   public long getHistoryId() {
-    return historyId;
+    return lineage.historyId();
+  }
+
+  public Lineage getLineage() {
+    return lineage;
+  }
+
+  /** Returns the number of retained request ids of one kind. */
+  public long getRequestCount(boolean callerChosen) {
+    return getRequests(callerChosen).getRecordCount();
+  }
+
+  public boolean containsRequest(RequestId id) {
+    return generatedRequests.containsId(id) || chosenRequests.containsId(id);
   }
 
   public long getPosition() {
@@ -82,7 +113,10 @@ public final class StoreState {
 
   /** Returns the approximate size of a snapshot. */
   public long getByteCount() {
-    return rows.getByteCount() + outbox.getByteCount() + requests.getByteCount();
+    return rows.getByteCount()
+        + outbox.getByteCount()
+        + generatedRequests.getByteCount()
+        + chosenRequests.getByteCount();
   }
 
   /** Returns the approximate heap space of the rows. */
@@ -95,7 +129,8 @@ public final class StoreState {
     return estimateRowMemoryBytes()
         + rows.estimateViewBytes()
         + outbox.getByteCount()
-        + requests.estimateMemoryBytes();
+        + generatedRequests.estimateMemoryBytes()
+        + chosenRequests.estimateMemoryBytes();
   }
 
   /** Returns whether {@code write} would create a value or lengthen one. */
@@ -110,23 +145,24 @@ public final class StoreState {
     Row row = rows.findRow(key);
     long validFrom = row == null ? collectedThrough : row.getPosition();
     return row == null || row.isTombstone()
-        ? new Answer(historyId, null, Answer.NO_VERSION, validFrom, position)
-        : new Answer(historyId, row.copyValue(), validFrom, validFrom, position);
+        ? new Answer(getHistoryId(), null, Answer.NO_VERSION, validFrom, position)
+        : new Answer(getHistoryId(), row.copyValue(), validFrom, validFrom, position);
   }
 
   /** Applies a committed entry on a group member, reporting each transaction's outcome in order. */
   public AppliedEntry applyEntry(LogEntry entry, Consumer<Outcome> outcomeHandler) {
     List<EncodedTransaction> transactions = decodeAndPrefetch(entry);
-    if (historyId == LogPosition.NO_HISTORY) {
-      historyId = entry.getHistoryId();
-    } else if (!transactions.isEmpty() && entry.getHistoryId() != historyId) {
+    LogEntry.Header header = entry.decodeHeader();
+    if (getHistoryId() == LogPosition.NO_HISTORY) {
+      lineage = createLineage(header.historyId(), List.of());
+    } else if (!transactions.isEmpty() && lineage.findFork(header.historyId()) == Lineage.NO_FORK) {
       throw new IllegalStateException(
           "the leader has history_id=%d, but the local data has history_id=%d"
-              .formatted(entry.getHistoryId(), historyId));
+              .formatted(header.historyId(), getHistoryId()));
     }
-    truncateThrough(entry.getTruncateThrough());
-    requests.prefetchRequests(entry.bytes(), transactions);
     long after = position;
+    applyHeader(header);
+    generatedRequests.prefetchRequests(entry.bytes(), transactions);
     var skippedTransactions = new BitSet(0);
     for (int i = 0; i < transactions.size(); i++) {
       Outcome outcome = applyTransaction(entry, transactions.get(i));
@@ -142,7 +178,7 @@ public final class StoreState {
   public void replayEntry(AppliedEntry applied) {
     Limits.checkRange("after", applied.after(), position, position);
     List<EncodedTransaction> transactions = decodeAndPrefetch(applied.entry());
-    truncateThrough(applied.entry().getTruncateThrough());
+    applyHeader(applied.entry().decodeHeader());
     for (int i = 0; i < transactions.size(); i++) {
       if (!applied.skippedTransactions().get(i)) {
         writeRows(applied.entry(), transactions.get(i).writes());
@@ -155,13 +191,37 @@ public final class StoreState {
   public Snapshot openSnapshot(boolean includeRequestIds) {
     var header =
         new SnapshotHeader(
-            historyId,
+            lineage,
             position,
             collectedThrough,
             outbox.getTruncatedThrough(),
             outbox.copySlotCounts());
-    RecordQueue requestRecords = includeRequestIds ? requests.createView() : new RecordQueue();
-    return new Snapshot(header, rows, outbox.createView(), requestRecords);
+    return new Snapshot(
+        header,
+        rows,
+        outbox.createView(),
+        includeRequestIds ? generatedRequests.createView() : new RecordQueue(),
+        includeRequestIds ? chosenRequests.createView() : new RecordQueue());
+  }
+
+  private RequestTable getRequests(boolean callerChosen) {
+    return callerChosen ? chosenRequests : generatedRequests;
+  }
+
+  private void applyHeader(LogEntry.Header header) {
+    truncateThrough(header.truncateThrough());
+    generatedRequests.truncateThrough(header.generatedIdsThrough());
+    chosenRequests.truncateThrough(header.chosenIdsThrough());
+    if (header.childHistoryId() != LogPosition.NO_HISTORY) {
+      lineage = lineage.createChild(header.childHistoryId(), position);
+    }
+    if (header.startPosition() >= position + MIN_POSITION_JUMP) {
+      position = header.startPosition();
+    } else if (header.startPosition() != 0) {
+      // The leader's clock is behind, so only a random distance separates two continuations of one
+      // log.
+      position += MIN_POSITION_JUMP + (header.proposalId() & RANDOM_JUMP_MASK);
+    }
   }
 
   private List<EncodedTransaction> decodeAndPrefetch(LogEntry entry) {
@@ -177,24 +237,36 @@ public final class StoreState {
   }
 
   private Outcome applyTransaction(LogEntry entry, EncodedTransaction transaction) {
-    long firstPosition = requests.findPosition(entry.bytes(), transaction.requestOffset());
+    long firstPosition = generatedRequests.findPosition(entry.bytes(), transaction.requestOffset());
+    if (firstPosition == RequestTable.NOT_FOUND) {
+      firstPosition = chosenRequests.findPosition(entry.bytes(), transaction.requestOffset());
+    }
     if (firstPosition == RequestTable.DIGEST_MISMATCH) {
       return new Rejected(
           RequestError.of(
               ErrorCode.INVALID_REQUEST, "request_id was already committed with different writes"));
     }
     if (firstPosition != RequestTable.NOT_FOUND) {
-      List<OutboxRecord> records = outbox.readRecords(firstPosition - 1, 1);
-      long[] slotSequences = records.stream().mapToLong(OutboxRecord::slotSequence).toArray();
-      return new Duplicate(createReceipt(firstPosition, slotSequences));
+      return new Duplicate(
+          createReceipt(
+              firstPosition, findSlotSequences(firstPosition, transaction.writes().length)));
     }
     RequestError conflict = findConflict(transaction.writes());
     if (conflict != null) {
       return new Rejected(conflict);
     }
     long[] slotSequences = writeRows(entry, transaction.writes());
-    requests.addRequest(position, entry.bytes(), transaction.requestOffset());
+    getRequests(transaction.callerChosenId())
+        .addRequest(position, entry.bytes(), transaction.requestOffset());
     return new Committed(createReceipt(position, slotSequences));
+  }
+
+  private long[] findSlotSequences(long commitPosition, int writeCount) {
+    return commitPosition <= outbox.getTruncatedThrough()
+        ? LongStream.generate(() -> OutboxRecord.UNNUMBERED).limit(writeCount).toArray()
+        : outbox.readRecords(commitPosition - 1, 1).stream()
+            .mapToLong(OutboxRecord::slotSequence)
+            .toArray();
   }
 
   private @Nullable RequestError findConflict(EncodedWrite[] writes) {
@@ -236,14 +308,13 @@ public final class StoreState {
   private Receipt createReceipt(long commitPosition, long[] slotSequences) {
     long[] versions = new long[slotSequences.length];
     Arrays.fill(versions, commitPosition);
-    return new Receipt(historyId, commitPosition, true, versions, slotSequences);
+    return new Receipt(getHistoryId(), commitPosition, true, versions, slotSequences);
   }
 
   private void truncateThrough(long truncatedPosition) {
     if (!loading && truncatedPosition > outbox.getTruncatedThrough()) {
       Limits.checkRange("truncate_through", truncatedPosition, 0, position);
       outbox.truncateThrough(truncatedPosition, this::collectTombstone);
-      requests.truncateThrough(truncatedPosition);
     }
   }
 

@@ -6,12 +6,12 @@ public final class UnsupportedFormatException extends IllegalArgumentException {
     super(message);
   }
 
-  /** Throws unless {@code version} equals {@code supportedVersion}. */
-  public static void checkVersion(String subject, int version, int supportedVersion) {
-    if (version != supportedVersion) {
+  /** Throws unless {@code version} is between 1 and {@code latestVersion}. */
+  public static void checkVersion(String subject, int version, int latestVersion) {
+    if (version < 1 || version > latestVersion) {
       throw new UnsupportedFormatException(
-          "%s has format_version=%d, but this release reads format_version=%d"
-              .formatted(subject, version, supportedVersion));
+          "%s has format_version=%d, but this release reads up to format_version=%d"
+              .formatted(subject, version, latestVersion));
     }
   }
 }

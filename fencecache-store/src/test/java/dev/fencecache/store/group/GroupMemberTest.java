@@ -4,15 +4,18 @@ import static dev.fencecache.store.RecordingCallback.recordCall;
 import static dev.fencecache.store.Transactions.createDelete;
 import static dev.fencecache.store.Transactions.createPut;
 import static dev.fencecache.store.Transactions.createTransaction;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.SlotCounts;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
@@ -22,6 +25,9 @@ import dev.fencecache.simulatedruntime.SimulatedProcess;
 import dev.fencecache.store.RecordingCallback;
 import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.store.state.LogEntry;
+import dev.fencecache.store.state.Snapshot;
+import dev.fencecache.store.state.SnapshotLoader;
+import dev.fencecache.store.state.StoreState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -46,8 +52,8 @@ class GroupMemberTest {
 
   @BeforeEach
   void becomePrimary() {
-    member.setRole(Mode.PRIMARY, "primary-1");
-    commitEntries();
+    member.startWithoutLog();
+    network.runFor(WINDOW);
   }
 
   @Test
@@ -215,6 +221,75 @@ class GroupMemberTest {
   }
 
   @Test
+  void chosenIdCommitsOnceForTenMinutes() {
+    var first = startChosenCommit(1);
+    commitEntries();
+    commitPeriodically(Limits.CHOSEN_REQUEST_ID_RETENTION.minusSeconds(5));
+    var repeat = startChosenCommit(1);
+    commitEntries();
+
+    assertThat(readOutbox(0).getErrorCode()).isEqualTo(ErrorCode.TRUNCATED);
+    assertThat(repeat.getResult().versions()).isEqualTo(first.getResult().versions());
+    assertThat(readKeys(1).getResult().getFirst().value()).asString(UTF_8).isEqualTo("value");
+  }
+
+  @Test
+  void limitOfChosenIdsRefusesOnlyNewOnesUntilOldOnesExpire() {
+    member.setMaxRequestBytes(Long.MAX_VALUE, StoreState.REQUEST_MEMORY_BYTES);
+    startChosenCommit(1);
+    commitEntries();
+
+    var excess = startChosenCommit(2);
+    var repeat = startChosenCommit(1);
+    var generated = startCommit();
+    commitPeriodically(Limits.CHOSEN_REQUEST_ID_RETENTION.plusSeconds(10));
+    var later = startChosenCommit(2);
+    commitEntries();
+
+    assertThat(excess.getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(repeat.getResult().position()).isEqualTo(1);
+    assertThat(generated.hasSucceeded()).isTrue();
+    assertThat(later.hasSucceeded()).isTrue();
+  }
+
+  @Test
+  void generatedIdOutlivesOutboxThatReachedItsByteLimit() {
+    var transaction = new Transaction(new RequestId(-1, 1), List.of(createPut("key", "chosen")));
+    member.commit(transaction, new RecordingCallback<>());
+    for (int i = 0; i < 1000; i++) {
+      startCommit();
+      commitEntries();
+    }
+
+    var repeat = startChosenCommit(1);
+    commitEntries();
+
+    assertThat(repeat.getResult().position()).isEqualTo(1);
+  }
+
+  @Test
+  void leaderOfRestoredSnapshotServesOnlyInNewHistoryAndKeepsChosenIds() {
+    startChosenCommit(1);
+    commitEntries();
+    var before = new LogPosition(member.getState().historyId(), 1);
+    for (int i = 0; i < 2; i++) {
+      try (Snapshot snapshot = member.openSnapshot(true)) {
+        var loader = new SnapshotLoader(snapshot.readBlock(100_000));
+        assertThat(loader.addBlock(snapshot.readBlock(100_000))).isTrue();
+        member.restoreState(loader.getState());
+      }
+      assertThat(startCommit().getErrorCode()).isEqualTo(ErrorCode.NOT_PRIMARY);
+      commitEntries();
+    }
+
+    var repeat = startChosenCommit(1);
+    commitEntries();
+
+    assertThat(member.getLineage().forks()).hasSize(2).endsWith(before);
+    assertThat(repeat.getResult().position()).isEqualTo(1);
+  }
+
+  @Test
   void refusesCommitsBehindStandingQueue() {
     var submitted = new ArrayList<Transaction>();
     var queue =
@@ -257,9 +332,7 @@ class GroupMemberTest {
             process,
             StoreSettings.withReadCapacity(100),
             (encoder, _) -> uncommittedEntries.add(encoder.get()));
-    largeMember.setRole(Mode.PRIMARY, "primary-1");
-    network.runFor(WINDOW);
-    largeMember.applyEntry(uncommittedEntries.remove());
+    largeMember.startWithoutLog();
     var commits = new ArrayList<RecordingCallback<Receipt>>();
     for (int valueBytes : List.of(100_000, 100_000, 100_000, 300_000, 10, 10)) {
       Write write = createPut("key", "x".repeat(valueBytes));
@@ -283,6 +356,21 @@ class GroupMemberTest {
     while (!uncommittedEntries.isEmpty()) {
       member.applyEntry(uncommittedEntries.remove());
     }
+  }
+
+  private void commitPeriodically(Duration duration) {
+    for (int second = 0; second < duration.toSeconds(); second += 5) {
+      startCommit();
+      commitEntries();
+      network.runFor(Duration.ofSeconds(5));
+    }
+  }
+
+  private RecordingCallback<Receipt> startChosenCommit(long id) {
+    var transaction =
+        new Transaction(
+            new RequestId(-1, id), List.of(createPut("key", "chosen")), /* callerChosenId= */ true);
+    return recordCall(callback -> member.commit(transaction, callback));
   }
 
   private RecordingCallback<Receipt> startCommit() {

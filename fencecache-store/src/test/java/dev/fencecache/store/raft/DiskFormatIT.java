@@ -51,7 +51,7 @@ class DiskFormatIT {
             new RequestId(1, 1),
             List.of(createPut("in-snapshot", "first"), createPut("deleted", "first")));
     assertThat(group.commitTransaction(firstTransaction).position()).isEqualTo(1);
-    assertThat(group.commitValue("new", "value").position()).isEqualTo(7);
+    assertThat(group.commitValue("new", "value").position()).isGreaterThan(6);
   }
 
   @Test
@@ -65,7 +65,8 @@ class DiskFormatIT {
 
     group.startAll();
 
-    assertThat(group.commitValue("new", "value").position()).isEqualTo(6);
+    assertThat(group.commitValue("new", "value").position()).isGreaterThan(6);
+    assertThat(group.readAt("primary-1", 6, "in-log").value()).isNull();
     assertThat(group.readAt("primary-1", 6, "padding").version()).isEqualTo(5);
   }
 }

@@ -120,7 +120,7 @@ class FailoverIT {
     }
 
     group.stopMember(group.waitForLeader());
-    assertThat(group.commitValue("key", "last").position()).isEqualTo(receipt.position() + 1);
+    assertThat(group.commitValue("key", "last").position()).isGreaterThan(receipt.position());
   }
 
   /** A vote between a follower's term check and its reply is how Ratis loses a write. */

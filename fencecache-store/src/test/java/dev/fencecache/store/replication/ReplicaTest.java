@@ -52,7 +52,16 @@ class ReplicaTest {
   void startGroup() {
     for (String id : MEMBER_IDS) {
       SimulatedProcess memberProcess = network.startProcess(id);
-      var member = new GroupMember(memberProcess, SETTINGS, (encoder, failureHandler) -> {});
+      // The leader's start entry is replaced by one that keeps the position at 0.
+      var member =
+          new GroupMember(
+              memberProcess,
+              SETTINGS,
+              (encoder, _) ->
+                  members
+                      .getFirst()
+                      .applyEntry(
+                          LogEntry.encode(encoder.get().getProposalId(), historyId, 0, List.of())));
       member.setRole(members.isEmpty() ? Mode.PRIMARY : Mode.FOLLOWER, "primary-1");
       memberProcess.listen(member.wrapHandler((connection, message) -> {}));
       members.add(member);

@@ -197,10 +197,13 @@ public final class OutboxAudit {
       locator.probe(
           Callback.of(
               current -> {
-                if (error.code() == ErrorCode.TRUNCATED
-                    || current.historyId() != position.historyId()) {
+                LogPosition continued = locator.getLineage().translatePosition(position);
+                if (error.code() == ErrorCode.TRUNCATED || continued == null) {
                   gapFree = false;
                   position = current;
+                  sendSubscription();
+                } else if (!continued.equals(position)) {
+                  position = continued;
                   sendSubscription();
                 }
               },

@@ -108,7 +108,7 @@ public final class CommitOperation extends Operation {
   protected boolean detectHistoryChange(ProbeWindow window) {
     return unresolvedAttemptCount == 0
         ? super.detectHistoryChange(window)
-        : !session.isInHistoryOf(window);
+        : !session.tryEnterHistory(window);
   }
 
   @Override
@@ -119,7 +119,7 @@ public final class CommitOperation extends Operation {
   @Override
   protected void sendAttempt(ProbeWindow window) {
     if (unconfirmedReply != null) {
-      if (unconfirmedReply.receipt().historyId() == window.historyId) {
+      if (hasSurvived(unconfirmedReply.receipt(), window)) {
         acknowledgeCommit(unconfirmedReply, window);
       } else {
         failWithHistoryChange(window);
@@ -185,7 +185,7 @@ public final class CommitOperation extends Operation {
     // Also after the timeout: the write is committed, and its invalidation is still useful.
     cacheUpdater.sendInvalidations(transaction, reply);
     ProbeWindow window = prober.getWindow();
-    if (reply.receipt().historyId() == window.historyId) {
+    if (hasSurvived(reply.receipt(), window)) {
       acknowledgeCommit(reply, window);
     } else {
       // Acknowledging now would let the next read be served from a history without this write.
@@ -193,6 +193,11 @@ public final class CommitOperation extends Operation {
       prober.reportHistoryMismatch();
       awaitProbe();
     }
+  }
+
+  private static boolean hasSurvived(Receipt receipt, ProbeWindow window) {
+    return window.lineage.containsPosition(
+        new LogPosition(receipt.historyId(), receipt.position()));
   }
 
   private void acknowledgeCommit(OriginMessage.CommitReply reply, ProbeWindow window) {

@@ -68,7 +68,9 @@ public final class FreshnessRule {
                 && isProvenThrough(answer, ownProbe)
                 && ageNanos < ProbeWindow.MAX_SAMPLE_AGE_NANOS);
     return fresh
-            && (minimum == null || isProvenThrough(answer, minimum))
+            && (minimum == null
+                || (window.lineage.containsPosition(minimum)
+                    && answer.validThrough() >= minimum.position()))
             && session.tryAccept(
                 key, answer, window, earlierFloor != null && isProvenThrough(answer, earlierFloor))
         ? new FreshAnswer(answer, addClockError(ageNanos))

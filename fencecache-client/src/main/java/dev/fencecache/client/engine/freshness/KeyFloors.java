@@ -64,6 +64,10 @@ final class KeyFloors {
     return isFilteredOut(keyHash) ? 0 : pairs[(int) keyHash & (pairs.length - 2)];
   }
 
+  long getHighestFloor() {
+    return Math.max(baseFloor, highestEntryPosition);
+  }
+
   void raiseBaseFloor(long position) {
     baseFloor = Math.max(baseFloor, position);
   }

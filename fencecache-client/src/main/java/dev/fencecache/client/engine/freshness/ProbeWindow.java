@@ -1,7 +1,8 @@
 package dev.fencecache.client.engine.freshness;
 
-import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Lineage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -16,7 +17,7 @@ public final class ProbeWindow {
   public static final long UNKNOWN_AGE = Long.MAX_VALUE;
 
   public static final long MAX_SAMPLE_AGE_NANOS = ReadRequirement.DEFAULT.getMaxSampleAgeNanos();
-  static final ProbeWindow EMPTY = new ProbeWindow(LogPosition.NO_HISTORY, 0, new Sample[0]);
+  static final ProbeWindow EMPTY = new ProbeWindow(Lineage.NONE, 0, 0, new Sample[0]);
 
   // Bounds the sample count when callers probe continuously.
   private static final long MIN_SAMPLE_SPACING_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
@@ -39,21 +40,36 @@ public final class ProbeWindow {
   }
 
   public final long historyId;
+  public final Lineage lineage;
 
-  /** The position of this client's first probe in the history: the first {@code baseFloor}. */
+  /** The position of this client's first probe that survives: the first {@code baseFloor}. */
   public final long openingPosition;
+
+  /**
+   * The position of this client's first probe in the history, which covers every surviving write.
+   */
+  final long adoptionPosition;
 
   // Invariant: send times and positions both ascend. Omitting a sample can only raise a floor.
   private final Sample[] samples;
 
-  private ProbeWindow(long historyId, long openingPosition, Sample[] samples) {
-    this.historyId = historyId;
+  private ProbeWindow(
+      Lineage lineage, long openingPosition, long adoptionPosition, Sample[] samples) {
+    this.historyId = lineage.historyId();
+    this.lineage = lineage;
     this.openingPosition = openingPosition;
+    this.adoptionPosition = adoptionPosition;
     this.samples = samples;
   }
 
-  static ProbeWindow open(LogPosition openingProbe) {
-    return new ProbeWindow(openingProbe.historyId(), openingProbe.position(), new Sample[0]);
+  /** Returns the window of a new history, with the samples at or before its fork. */
+  ProbeWindow adoptHistory(Lineage newLineage, long probedPosition) {
+    long fork = newLineage.findFork(historyId);
+    return new ProbeWindow(
+        newLineage,
+        openingPosition <= fork ? openingPosition : probedPosition,
+        probedPosition,
+        Arrays.stream(samples).filter(sample -> sample.position() <= fork).toArray(Sample[]::new));
   }
 
   /**
@@ -81,7 +97,8 @@ public final class ProbeWindow {
       retained.remove(count - 1);
     }
     retained.add(new Sample(sentAtNanos, sentAtWallMillis, position, firstSeenAtNanos));
-    return new ProbeWindow(historyId, openingPosition, retained.toArray(new Sample[0]));
+    return new ProbeWindow(
+        lineage, openingPosition, adoptionPosition, retained.toArray(new Sample[0]));
   }
 
   /** Returns the smallest position among the samples of at most {@code maxAgeNanos}. */

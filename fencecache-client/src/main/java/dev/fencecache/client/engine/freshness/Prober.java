@@ -146,7 +146,7 @@ public final class Prober {
   }
 
   private void adoptHistory(LogPosition openingProbe) {
-    window = ProbeWindow.open(openingProbe);
+    window = window.adoptHistory(source.getLineage(), openingProbe.position());
     firstSequenceOfHistory = nextSequence;
     requestProbe();
   }

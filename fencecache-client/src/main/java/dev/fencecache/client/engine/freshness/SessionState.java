@@ -86,12 +86,13 @@ public final class SessionState {
   }
 
   /**
-   * Raises the floor of the keys with {@code keyHash}, unless {@code floor} is of another history.
+   * Raises the floor of the keys with {@code keyHash}, if the session's history contains {@code
+   * floor}.
    */
   public void raiseKeyFloor(long keyHash, LogPosition floor, ProbeWindow window) {
     long stamp = lock.writeLock();
     try {
-      if (floor.historyId() == historyId) {
+      if (historyId == window.historyId && window.lineage.containsPosition(floor)) {
         floors.raiseFloor(keyHash, floor.position(), window.getOldestPosition());
       }
     } finally {
@@ -134,44 +135,57 @@ public final class SessionState {
    * discarded floors; the caller must report it.
    */
   public boolean takeHistoryChange(ProbeWindow window) {
-    if (isInHistoryOf(window)) {
+    if (tryEnterHistory(window)) {
       return false;
     }
-    boolean hadHistory = historyId != LogPosition.NO_HISTORY;
     long stamp = lock.writeLock();
     try {
       historyId = window.historyId;
-      floors = new KeyFloors(window.openingPosition, maxKeyCount);
+      floors = new KeyFloors(window.adoptionPosition, maxKeyCount);
     } finally {
       lock.unlockWrite(stamp);
     }
-    return hadHistory;
+    return true;
   }
 
-  /** Moves a session that was opened before the first probe to the history of {@code window}. */
-  public void enterFirstHistory(ProbeWindow window) {
-    if (historyId == LogPosition.NO_HISTORY) {
-      takeHistoryChange(window);
+  /** Moves the session to the history of {@code window}, unless that lacks one of its floors. */
+  public boolean tryEnterHistory(ProbeWindow window) {
+    if (historyId == window.historyId) {
+      return true;
     }
-  }
-
-  public boolean isInHistoryOf(ProbeWindow window) {
-    return historyId == window.historyId;
+    long stamp = lock.writeLock();
+    try {
+      if (!haveFloorsSurvived(window)) {
+        return false;
+      }
+      historyId = window.historyId;
+      floors.raiseBaseFloor(window.openingPosition);
+      return true;
+    } finally {
+      lock.unlockWrite(stamp);
+    }
   }
 
   public SessionToken createToken(ProbeWindow window, @Nullable LogPosition minimum) {
     long stamp = lock.readLock();
     try {
-      if (minimum != null && historyId == LogPosition.NO_HISTORY) {
+      if (minimum != null && !window.lineage.containsPosition(minimum)) {
         return new SessionToken(minimum.historyId(), minimum.position(), List.of());
       }
-      long minimumPosition =
-          minimum != null && minimum.historyId() == historyId ? minimum.position() : 0;
-      long stalenessFloor = historyId == window.historyId ? window.getOldestPosition() : 0;
-      return floors.createToken(historyId, minimumPosition, stalenessFloor);
+      return haveFloorsSurvived(window)
+          ? floors.createToken(
+              window.historyId,
+              minimum == null ? 0 : minimum.position(),
+              window.getOldestPosition())
+          : floors.createToken(historyId, 0, 0);
     } finally {
       lock.unlockRead(stamp);
     }
+  }
+
+  private boolean haveFloorsSurvived(ProbeWindow window) {
+    return historyId == LogPosition.NO_HISTORY
+        || window.lineage.containsPosition(new LogPosition(historyId, floors.getHighestFloor()));
   }
 
   private boolean isAcceptable(Answer answer, long floor, boolean meetsEarlierFloor) {

@@ -53,7 +53,7 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
     return 1;
   }
 
-  /** Returns whether the operation must fail because its session's history has ended. */
+  /** Returns whether the operation must fail because a floor of its session was lost. */
   protected boolean detectHistoryChange(ProbeWindow window) {
     return session.takeHistoryChange(window);
   }
@@ -209,7 +209,9 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
     }
     boolean sameHistory = floor.historyId() == window.historyId;
     // Either side of a mismatch can be outdated; a probe sent after the token arrived decides.
-    if (sameHistory ? floor.position() <= window.getNewestPosition() : probeCount > 0) {
+    if (sameHistory
+        ? floor.position() <= window.getNewestPosition()
+        : (probeCount > 0 || window.lineage.containsPosition(floor))) {
       session.markVerified(window);
       return true;
     }

@@ -29,7 +29,8 @@ public final class ProbeOperation extends Operation {
 
   @Override
   protected void sendAttempt(ProbeWindow window) {
-    LogPosition result = tokenFloor == null ? ownProbe : tokenFloor;
+    LogPosition floor = tokenFloor == null ? ownProbe : tokenFloor;
+    LogPosition result = floor == null ? null : window.lineage.translatePosition(floor);
     if (result == null) {
       awaitProbe();
     } else if (tryFinish()) {

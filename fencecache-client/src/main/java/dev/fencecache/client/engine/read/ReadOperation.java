@@ -66,7 +66,7 @@ final class ReadOperation extends RoutedOperation {
   @Override
   protected void sendAttempt(ProbeWindow window) {
     LogPosition minimum = requirement.minimum();
-    if (minimum != null && minimum.historyId() != window.historyId) {
+    if (minimum != null && !window.lineage.containsPosition(minimum)) {
       failWithHistoryChange(window);
       return;
     }

@@ -172,6 +172,19 @@ public final class EntryStore {
             records.getValidThrough(address) < position && records.hasKeyPrefix(address, prefix));
   }
 
+  /**
+   * Removes the slot's entries that can hold a write after {@code position}, and caps the proof of
+   * the others there.
+   */
+  public void rewindSlot(int slot, long position) {
+    removeEntries(
+        slot,
+        address -> {
+          records.setValidThrough(address, Math.min(position, records.getValidThrough(address)));
+          return records.getValidFrom(address) > position;
+        });
+  }
+
   public void clearSlot(int slot) {
     removeEntries(slot, _ -> true);
   }

@@ -104,6 +104,14 @@ record Records(StoreMemory memory) {
     return memory.getInt(address + TAG_OFFSET);
   }
 
+  long getValidFrom(long address) {
+    return memory.getLong(address + VALID_FROM_OFFSET);
+  }
+
+  void setValidThrough(long address, long position) {
+    memory.setLong(address + VALID_THROUGH_OFFSET, position);
+  }
+
   long getValidThrough(long address) {
     return memory.getLong(address + VALID_THROUGH_OFFSET);
   }
