@@ -63,7 +63,27 @@ public record ClusterStatus(
         node ->
             node.readCapacity() != null
                 && exceedsLimit(node.readsPerS(), LOAD_WARNING_SHARE * node.readCapacity()));
+    addWarning(
+        warnings,
+        "The store is full and refuses writes that add data; delete rows or raise store_heap",
+        nodes,
+        node -> isStoreFull(current.get(node.id())));
+    addWarning(
+        warnings,
+        "Waiting to rejoin the primary group",
+        nodes,
+        node -> node.state().equals(NodeSummary.SERVING) && isRejoining(current.get(node.id())));
     return new ClusterStatus(primary == null ? null : primary.id(), warnings, nodes, keys);
+  }
+
+  private static boolean isStoreFull(@Nullable NodeStatus status) {
+    return status != null
+        && status.getMetric("store_row_limit_bytes") > 0
+        && status.getMetric("store_row_bytes") >= status.getMetric("store_row_limit_bytes");
+  }
+
+  private static boolean isRejoining(@Nullable NodeStatus status) {
+    return status != null && status.metrics().getOrDefault("raft_startup_gate_open", 1.0) == 0;
   }
 
   private static boolean exceedsLimit(@Nullable Double value, double limit) {

@@ -69,6 +69,29 @@ class ClusterStatusTest {
     assertThat(status.warnings().getFirst()).startsWith("No primary");
   }
 
+  @Test
+  void warnsOfFullStoreAndOfMemberOutsideGroup() {
+    Map<String, NodeStatus> statuses =
+        Map.of(
+            "primary-1",
+            createStatus(
+                1,
+                1000,
+                Map.of(
+                    "store_row_bytes",
+                    1000.0,
+                    "store_row_limit_bytes",
+                    1000.0,
+                    "raft_startup_gate_open",
+                    0.0)));
+
+    ClusterStatus status = ClusterStatus.of(MEMBERS, statuses, statuses, KeyStatistics.EMPTY);
+
+    assertThat(status.warnings())
+        .contains("Waiting to rejoin the primary group: primary-1")
+        .anyMatch(warning -> warning.matches("The store is full.*: primary-1"));
+  }
+
   private static NodeStatus createStatus(long pid, long uptimeMillis, Map<String, Double> metrics) {
     return new NodeStatus(
         "primary-1",

@@ -1,5 +1,6 @@
 package dev.fencecache.server.admin;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -8,6 +9,7 @@ import com.sun.net.httpserver.HttpsServer;
 import dev.fencecache.server.admin.Route.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.List;
@@ -27,7 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class AdminServer implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(AdminServer.class);
   private static final int MAX_BODY_BYTES = 256 * 1024;
-  private static final int MAX_CONNECTION_COUNT = 256;
+  private static final int MAX_CONNECTION_COUNT = computeMaxConnectionCount();
 
   static {
     // The JDK's server takes its limits only from system properties.
@@ -80,6 +82,15 @@ public final class AdminServer implements AutoCloseable {
   public void close() {
     server.stop(0);
     executor.shutdownNow();
+  }
+
+  /** Callers need no credential to connect, so they get only a small share of the descriptors. */
+  private static int computeMaxConnectionCount() {
+    long descriptorCount =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+            ? system.getMaxFileDescriptorCount()
+            : Long.MAX_VALUE;
+    return Math.clamp(descriptorCount / 8, 8, 256);
   }
 
   private static HttpServer createTlsServer(InetSocketAddress address, SSLContext tlsContext)
