@@ -13,9 +13,11 @@ final class AlignedFileReader implements Closeable {
   private static final int TRANSFER_BYTES = 2 * 1024 * 1024;
 
   private final ByteBuffer buffer = IoMode.allocateBuffer(TRANSFER_BYTES).limit(0);
+  private final Path file;
   private final FileChannel channel;
 
   AlignedFileReader(Path file, IoMode mode) throws IOException {
+    this.file = file;
     channel = mode.openChannel(file, StandardOpenOption.READ);
   }
 
@@ -23,7 +25,7 @@ final class AlignedFileReader implements Closeable {
     return ByteBuffer.wrap(readBytes(Integer.BYTES)).getInt();
   }
 
-  /** Returns the next {@code byteCount} bytes, or throws {@link EOFException}. */
+  /** Returns the next {@code byteCount} bytes, or throws {@link DamagedDataException}. */
   byte[] readBytes(int byteCount) throws IOException {
     byte[] bytes = new byte[byteCount];
     for (int offset = 0; offset < byteCount; ) {
@@ -43,9 +45,13 @@ final class AlignedFileReader implements Closeable {
   }
 
   private void fillBuffer() throws IOException {
-    // A direct read at an unaligned end of file fails instead of returning -1.
-    if (channel.position() >= channel.size() || channel.read(buffer.clear()) < 0) {
-      throw new EOFException();
+    try {
+      // A direct read at an unaligned end of file fails instead of returning -1.
+      if (channel.position() >= channel.size() || channel.read(buffer.clear()) < 0) {
+        throw new EOFException("it ends before the last block");
+      }
+    } catch (IOException e) {
+      throw DamagedDataException.classifyReadFailure(file, e);
     }
     buffer.flip();
   }

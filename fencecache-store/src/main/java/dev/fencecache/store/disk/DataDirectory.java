@@ -22,6 +22,7 @@ import org.apache.ratis.util.FileUtils;
  * lock
  * snapshot.partial            a snapshot being written
  * snapshot.retired            a snapshot being deleted
+ * raft/GROUP_ID/starts        the recorded starts of the members
  * raft/GROUP_ID/current/      log segments, term and vote
  * raft/GROUP_ID/sm/           the latest snapshot
  * raft/GROUP_ID/tmp/          a snapshot being received
@@ -72,6 +73,11 @@ public final class DataDirectory implements Closeable {
         .max(Comparator.comparingLong(SnapshotFile::index));
   }
 
+  /** Returns whether the directory has a snapshot or a log. */
+  public boolean hasData() throws IOException {
+    return findLatestSnapshot().isPresent() || !listSegments().isEmpty();
+  }
+
   /** Returns the files of the log, in order. */
   public List<LogSegment> listSegments() throws IOException {
     return listSegments(getLogDirectory());
@@ -119,6 +125,7 @@ public final class DataDirectory implements Closeable {
 
   /** Durably makes the partial snapshot the file {@code snapshot}. */
   public void publishSnapshot(SnapshotFile snapshot) throws IOException {
+    Files.createDirectories(getSnapshotDirectory());
     Files.move(getPartialSnapshotPath(), snapshot.path(), StandardCopyOption.ATOMIC_MOVE);
     syncPath(getSnapshotDirectory());
   }
@@ -199,7 +206,11 @@ public final class DataDirectory implements Closeable {
     }
   }
 
-  private Path getLogDirectory() {
+  Path getGroupDirectory() {
+    return groupDirectory;
+  }
+
+  Path getLogDirectory() {
     return groupDirectory.resolve("current");
   }
 

@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +40,14 @@ public final class LogReader {
       segment = null;
       reader = new SegmentReader();
     }
-    return log.get(index);
+    try {
+      return log.get(index);
+    } catch (RaftLogIOException e) {
+      // Ratis fails in the same way if a purge has deleted the segment meanwhile.
+      throw index < log.getStartIndex() || Thread.currentThread().isInterrupted()
+          ? e
+          : new DamagedDataException(directory.getLogDirectory(), e.toString());
+    }
   }
 
   private @Nullable LogEntryProto readFromClosedSegment(long index) throws IOException {

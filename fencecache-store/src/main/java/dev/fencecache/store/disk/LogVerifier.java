@@ -19,7 +19,13 @@ import org.slf4j.LoggerFactory;
 final class LogVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(LogVerifier.class);
 
-  private static final Pattern TERM_PROPERTY = Pattern.compile("(?m)^term=\\d{1,18}$");
+  /** Ratis writes comments and then the sorted properties, with no checksum. */
+  private static final Pattern TERM_FILE =
+      Pattern.compile("(?:#[^\\r\\n]*\\r?\\n)*term=\\d{1,18}\\r?\\nvotedFor=[\\w.-]*\\r?\\n");
+
+  /** These have no checksum either, and only repeat the configured member ids. */
+  private static final List<String> MEMBER_LIST_FILES =
+      List.of("raft-meta.conf", "raft-meta.bootstrap");
 
   /**
    * A segment whose first {@code byteCount} bytes are valid and end with entry {@code endIndex}.
@@ -37,6 +43,9 @@ final class LogVerifier {
     Path termFile = logDirectory.resolve("raft-meta");
     if (snapshotIndex >= 0 || !segments.isEmpty() || Files.exists(termFile)) {
       verifyTermFile(termFile);
+    }
+    for (String name : MEMBER_LIST_FILES) {
+      Files.deleteIfExists(logDirectory.resolve(name));
     }
     var reader = new SegmentReader();
     var verified = new ArrayList<VerifiedSegment>();
@@ -65,8 +74,8 @@ final class LogVerifier {
 
   private static void verifyTermFile(Path file) throws IOException {
     if (!Files.exists(file)
-        || !TERM_PROPERTY.matcher(Files.readString(file, StandardCharsets.ISO_8859_1)).find()) {
-      throw new DamagedDataException(file, "it is missing or has no term");
+        || !TERM_FILE.matcher(Files.readString(file, StandardCharsets.ISO_8859_1)).matches()) {
+      throw new DamagedDataException(file, "it is missing or has no term and vote");
     }
   }
 

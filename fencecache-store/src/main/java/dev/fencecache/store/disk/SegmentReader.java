@@ -32,15 +32,17 @@ final class SegmentReader {
 
   /** Reads the first {@code byteCount} bytes of the file, and moves before its first entry. */
   void openSegment(Path path, int byteCount) throws IOException {
-
     fileLength = byteCount;
     if (fileLength > bytes.length) {
       bytes = new byte[fileLength + fileLength / 8];
     }
-    try (var input = new DataInputStream(Files.newInputStream(path))) {
+    var input = new DataInputStream(Files.newInputStream(path));
+    try (input) {
       for (int start = 0; start < fileLength; start += READ_BYTES) {
         input.readFully(bytes, start, Math.min(READ_BYTES, fileLength - start));
       }
+    } catch (IOException e) {
+      throw DamagedDataException.classifyReadFailure(path, e);
     }
     boolean hasHeader =
         Arrays.equals(bytes, 0, Math.min(fileLength, HEADER.length), HEADER, 0, HEADER.length);

@@ -1,10 +1,8 @@
 package dev.fencecache.store.disk;
 
-import dev.fencecache.core.data.Limits;
 import dev.fencecache.store.state.Snapshot;
 import dev.fencecache.store.state.SnapshotLoader;
 import dev.fencecache.store.state.StoreState;
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -13,15 +11,13 @@ import java.util.Optional;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A snapshot on disk, as of the log entry {@code (term, index)}.
  *
- * <p>The file is a sequence of frames {@code length:int32 block crc32c:int32}. Each checksum covers
- * all blocks so far, so a missing or reordered frame is detected too. The first block is the file's
- * name, and the others are those of a {@link Snapshot}.
+ * <p>The file has the frames of a {@link FrameWriter}. The first block is the file's name, and the
+ * others are those of a {@link Snapshot}.
  */
 public record SnapshotFile(Path path, long term, long index, IoMode ioMode) {
   private static final Pattern NAME_PATTERN = Pattern.compile("snapshot-(\\d{1,18})-(\\d{1,18})");
@@ -49,48 +45,28 @@ public record SnapshotFile(Path path, long term, long index, IoMode ioMode) {
   /** Durably writes this file's content to {@code temporaryPath}. */
   public void writeTo(Path temporaryPath, BlockSource source)
       throws IOException, InterruptedException {
-    try (var output = new AlignedFileWriter(temporaryPath, ioMode)) {
-      var checksum = new CRC32C();
+    try (var writer = new FrameWriter(temporaryPath, ioMode)) {
       for (byte[] block = encodeName();
           block != null;
-          block = source.readBlock(output.getByteCount())) {
-        checksum.update(block);
-        output.writeInt(block.length);
-        output.writeBytes(block);
-        output.writeInt((int) checksum.getValue());
+          block = source.readBlock(writer.getByteCount())) {
+        writer.writeBlock(block);
       }
-      output.finishFile();
+      writer.finishFile();
     }
   }
 
   /** Loads the state, verifying every checksum and reporting the growing heap space. */
   public StoreState readState(LongConsumer memoryListener) throws IOException {
-    try (var input = new AlignedFileReader(path, ioMode)) {
-      var checksum = new CRC32C();
-      if (!Arrays.equals(readBlock(input, checksum), encodeName())) {
+    try (var reader = new FrameReader(path, ioMode)) {
+      if (!Arrays.equals(reader.readBlock(), encodeName())) {
         throw new DamagedDataException(path, "it was written under another name");
       }
-      var loader = new SnapshotLoader(readBlock(input, checksum));
-      while (!loader.addBlock(readBlock(input, checksum))) {
+      var loader = new SnapshotLoader(reader.readBlock());
+      while (!loader.addBlock(reader.readBlock())) {
         memoryListener.accept(loader.getState().estimateMemoryBytes());
       }
       return loader.getState();
-    } catch (EOFException e) {
-      throw new DamagedDataException(path, "it ends before the last block");
     }
-  }
-
-  private byte[] readBlock(AlignedFileReader input, CRC32C checksum) throws IOException {
-    int length = input.readInt();
-    if (length <= 0 || length > Limits.MAX_TRANSACTION_BYTES) {
-      throw new DamagedDataException(path, "block_bytes=" + length + " is out of range");
-    }
-    byte[] block = input.readBytes(length);
-    checksum.update(block);
-    if (input.readInt() != (int) checksum.getValue()) {
-      throw new DamagedDataException(path, "a block fails its checksum");
-    }
-    return block;
   }
 
   private byte[] encodeName() {

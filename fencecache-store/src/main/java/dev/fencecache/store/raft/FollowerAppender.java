@@ -2,8 +2,10 @@ package dev.fencecache.store.raft;
 
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.Clock;
+import dev.fencecache.store.disk.DamagedDataException;
 import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.LogReader;
+import dev.fencecache.store.disk.SnapshotChunkReader;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.raft.ReplicationChain.Route;
 import java.io.IOException;
@@ -19,11 +21,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
-import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
@@ -32,7 +36,6 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.statemachine.SnapshotInfo;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +55,7 @@ final class FollowerAppender extends LogAppenderBase {
   private static final int MAX_BYTES_IN_FLIGHT = 12_000_000;
   private static final int MAX_CATCH_UP_BYTES_IN_FLIGHT = 3_000_000;
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
+  private static final Duration REPAIR_DELAY = Duration.ofMillis(500);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
 
   /**
@@ -68,6 +72,7 @@ final class FollowerAppender extends LogAppenderBase {
    * What the appenders of all terms share.
    *
    * @param isAppending whether more entries of a group commit follow; a signal comes after the last
+   * @param damageHandler is told that the snapshot or a log segment cannot be read
    */
   record Services(
       Clock clock,
@@ -77,7 +82,8 @@ final class FollowerAppender extends LogAppenderBase {
       Duration callTimeout,
       CatchUpPacer pacer,
       StallLog stallLog,
-      Metrics metrics) {}
+      Metrics metrics,
+      Consumer<IOException> damageHandler) {}
 
   private record Call(
       AppendEntriesRequestProto request,
@@ -86,6 +92,7 @@ final class FollowerAppender extends LogAppenderBase {
       long nextIndex,
       long acknowledgedIndexAtSend) {}
 
+  private final long term;
   private final PeerChannel channel;
   private final PeerChannel otherFollowerChannel;
   private final ReplicationChain chain;
@@ -96,6 +103,8 @@ final class FollowerAppender extends LogAppenderBase {
   private final CatchUpPacer pacer;
   private final StallLog stallLog;
   private final Metrics metrics;
+  private final DataDirectory directory;
+  private final Consumer<IOException> damageHandler;
   private final Deque<Call> calls = new ArrayDeque<>();
   private final Semaphore signals = new Semaphore(0);
   private long announcedCommitIndex = RaftLog.INVALID_LOG_INDEX;
@@ -115,6 +124,7 @@ final class FollowerAppender extends LogAppenderBase {
       ReplicationChain chain,
       Services services) {
     super(server, leaderState, follower);
+    this.term = server.getInfo().getCurrentTerm();
     this.channel = services.peers.findChannel(follower.getId().toString()).orElseThrow();
     this.otherFollowerChannel = services.peers.getOtherChannel(channel.getPeerId());
     this.chain = chain;
@@ -126,6 +136,8 @@ final class FollowerAppender extends LogAppenderBase {
     this.pacer = services.pacer;
     this.stallLog = services.stallLog;
     this.metrics = services.metrics;
+    this.directory = services.directory;
+    this.damageHandler = services.damageHandler;
   }
 
   @Override
@@ -152,8 +164,12 @@ final class FollowerAppender extends LogAppenderBase {
         }
       } catch (InterruptedIOException e) {
         throw e;
+      } catch (DamagedDataException e) {
+        damageHandler.accept(e);
+        abandonCalls();
+        Thread.sleep(REPAIR_DELAY);
       } catch (IOException | IllegalStateException e) {
-        // Ratis throws the latter if the snapshot that is being sent has been replaced.
+        // Ratis throws the latter once its log is closed.
         LOGGER.debug("Replication to {} failed", getFollowerId(), e);
         metrics.getCounter("raft_failed_appends_total").increment();
         abandonCalls();
@@ -268,7 +284,7 @@ final class FollowerAppender extends LogAppenderBase {
             || (previous == null && nextIndex > RaftLog.LEAST_VALID_LOG_INDEX);
     if (purged) {
       abandonCalls();
-      sendSnapshot(getServer().getStateMachine().getLatestSnapshot());
+      sendSnapshot();
     } else if (previous == null) {
       // Without a previous entry, an empty request would commit entry 0 of the follower unchecked.
       sendEntries(Route.DIRECT, nextIndex, null, readEntries(nextIndex, nextIndex + 1));
@@ -368,26 +384,61 @@ final class FollowerAppender extends LogAppenderBase {
     getFollower().setNextIndex(Math.min(nextIndex, getRaftLog().getNextIndex()));
   }
 
-  private void sendSnapshot(SnapshotInfo snapshot) throws IOException, InterruptedException {
-    for (InstallSnapshotRequestProto request :
-        newInstallSnapshotRequests(UUID.randomUUID().toString(), snapshot)) {
+  private void sendSnapshot() throws IOException, InterruptedException {
+    TermIndex lastEntry = getSnapshotEntry();
+    try (var reader =
+        new SnapshotChunkReader(
+            directory.resolveSnapshot(lastEntry.getTerm(), lastEntry.getIndex()))) {
+      sendChunks(reader, lastEntry);
+    } catch (DamagedDataException e) {
+      throw lastEntry.equals(getSnapshotEntry())
+          ? e
+          : new IOException("the snapshot was replaced during its transfer", e);
+    }
+  }
+
+  private TermIndex getSnapshotEntry() {
+    return getServer().getStateMachine().getLatestSnapshot().getTermIndex();
+  }
+
+  private void sendChunks(SnapshotChunkReader reader, TermIndex lastEntry)
+      throws IOException, InterruptedException {
+    String transferId = UUID.randomUUID().toString();
+    for (boolean done = false; !done; ) {
+      FileChunkProto chunk = reader.readChunk();
+      InstallSnapshotRequestProto request = createSnapshotRequest(transferId, lastEntry, chunk);
       while (!pacer.canSend()) {
         Thread.sleep(POLL_INTERVAL);
       }
       pacer.recordSend(request.getSerializedSize());
       if (!isRunning()) {
-        // The request carries the server's current term, which may be a successor's.
         return;
       }
       InstallSnapshotReplyProto reply = getServerRpc().installSnapshot(request);
       getFollower().updateLastRpcResponseTime();
-      if (reply.getResult() == InstallSnapshotResult.ALREADY_INSTALLED) {
-        break;
-      } else if (reply.getResult() != InstallSnapshotResult.SUCCESS) {
-        throw handleRejection(reply.getTerm(), reply.getResult());
-      }
+      done =
+          switch (reply.getResult()) {
+            case ALREADY_INSTALLED -> true;
+            case SUCCESS -> chunk.getDone();
+            default -> throw handleRejection(reply.getTerm(), reply.getResult());
+          };
     }
-    recordMatch(snapshot.getIndex());
+    recordMatch(lastEntry.getIndex());
+  }
+
+  private InstallSnapshotRequestProto createSnapshotRequest(
+      String transferId, TermIndex lastEntry, FileChunkProto chunk) {
+    return InstallSnapshotRequestProto.newBuilder()
+        .setServerRequest(RatisMember.createRequestHeader(getServer().getId(), getFollowerId()))
+        .setLeaderTerm(term)
+        .setSnapshotChunk(
+            SnapshotChunkProto.newBuilder()
+                .setRequestId(transferId)
+                .setRequestIndex(chunk.getChunkIndex())
+                .setTermIndex(lastEntry.toProto())
+                .addFileChunks(chunk)
+                .setDone(chunk.getDone()))
+        .build();
   }
 
   private void recordMatch(long index) {

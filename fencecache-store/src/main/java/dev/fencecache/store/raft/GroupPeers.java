@@ -17,11 +17,17 @@ import org.slf4j.LoggerFactory;
 
 /** The channels to the other two members of the primary group. */
 record GroupPeers(List<PeerChannel> channels) {
+  static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
+
   private static final Logger LOG = LoggerFactory.getLogger(GroupPeers.class);
   private static final int GROUP_SIZE = 3;
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_DELAY = Duration.ofMillis(20);
   private static final int ATTEMPTS_PER_WARNING = 500;
+
+  /** A step of a member's start that needs another member. */
+  interface Attempt<T> {
+    T run() throws IOException;
+  }
 
   /** Starts to connect. Must be called on the event loop. */
   static GroupPeers connect(NodeContext context, ClusterView view, Runnable disconnectListener) {
@@ -80,29 +86,31 @@ record GroupPeers(List<PeerChannel> channels) {
       throws InterruptedException {
     var statuses = new ArrayList<MemberStatus>();
     for (PeerChannel channel : channels) {
-      statuses.add(waitForStatus(channel, condition));
+      statuses.add(repeatUntilSuccess(() -> fetchStatus(channel, condition)));
     }
     return statuses;
   }
 
-  private static MemberStatus waitForStatus(PeerChannel channel, Predicate<MemberStatus> condition)
-      throws InterruptedException {
-    for (long attempt = 1; ; attempt++) {
-      String outcome;
+  /** Returns the result of the first attempt that does not fail. */
+  static <T> T repeatUntilSuccess(Attempt<T> attempt) throws InterruptedException {
+    for (long attemptCount = 1; ; attemptCount++) {
       try {
-        MemberStatus status = channel.fetchStatus(STATUS_TIMEOUT);
-        if (condition.test(status)) {
-          return status;
-        }
-        outcome = status.toString();
+        return attempt.run();
       } catch (IOException e) {
-        outcome = e.toString();
-      }
-      if (attempt % ATTEMPTS_PER_WARNING == 0) {
-        LOG.warn(
-            "Waiting for {} before joining the primary group: {}", channel.getPeerId(), outcome);
+        if (attemptCount % ATTEMPTS_PER_WARNING == 0) {
+          LOG.warn("Waiting to join the primary group: {}", e.getMessage());
+        }
       }
       Thread.sleep(RETRY_DELAY);
     }
+  }
+
+  private static MemberStatus fetchStatus(PeerChannel channel, Predicate<MemberStatus> condition)
+      throws IOException {
+    MemberStatus status = channel.fetchStatus(CALL_TIMEOUT);
+    if (!condition.test(status)) {
+      throw new IOException(channel.getPeerId() + " reports " + status);
+    }
+    return status;
   }
 }

@@ -72,8 +72,9 @@ final class GuardedProtocol {
       case APPEND_ENTRIES -> appendEntries(Objects.requireNonNull(append)).toByteArray();
       case INSTALL_SNAPSHOT ->
           installSnapshot(InstallSnapshotRequestProto.parseFrom(payload)).toByteArray();
-      case FORWARD_APPEND ->
-          throw new IllegalArgumentException("AppendForwarder serves procedure=FORWARD_APPEND");
+      case FORWARD_APPEND, EXCHANGE_STARTS ->
+          throw new IllegalArgumentException(
+              "Ratis does not serve procedure=" + request.procedure());
       case START_ELECTION ->
           startElection(StartLeaderElectionRequestProto.parseFrom(payload)).toByteArray();
     };

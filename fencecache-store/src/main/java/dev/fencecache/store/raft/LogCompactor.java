@@ -24,6 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,6 +68,8 @@ final class LogCompactor {
   private final double thresholdFactor;
 
   private volatile boolean snapshotDue;
+  private volatile boolean rewriting;
+  private @Nullable TermIndex lastEntry;
   private boolean compacting;
   private long nextSnapshotAtNanos;
 
@@ -90,6 +93,7 @@ final class LogCompactor {
 
   /** Called on the event loop, right after {@code member} has applied {@code entry}. */
   void recordEntry(LogEntryProto entry, GroupMember member, RaftServer.Division division) {
+    lastEntry = TermIndex.valueOf(entry);
     long logBytes =
         logBytesSinceSnapshot.addAndGet(entry.getSerializedSize() + ENTRY_OVERHEAD_BYTES);
     long snapshotBytes = member.getByteCount();
@@ -99,14 +103,34 @@ final class LogCompactor {
             && logBytes
                 >= (long)
                     (thresholdFactor * (double) Math.max(settings.minLogBytes(), snapshotBytes));
-    if (compacting || !snapshotDue) {
+    if (snapshotDue) {
+      startCompaction(member, division);
+    }
+  }
+
+  /** Called on the event loop, right after the member's data was replaced. */
+  void setLastEntry(@Nullable TermIndex entry) {
+    lastEntry = entry;
+  }
+
+  /** Compacts now, and keeps no segment for a follower. Called on the event loop. */
+  void rewriteFiles(GroupMember member, RaftServer.Division division) {
+    rewriting = true;
+    startCompaction(member, division);
+  }
+
+  private void startCompaction(GroupMember member, RaftServer.Division division) {
+    TermIndex entry = lastEntry;
+    if (compacting || entry == null) {
       return;
     }
+    long nowNanos = context.getClock().readNanos();
+    long snapshotBytes = member.getByteCount();
     compacting = true;
     snapshotDue = false;
     nextSnapshotAtNanos =
         nowNanos + (long) (thresholdFactor * (double) settings.minSnapshotInterval().toNanos());
-    logBytesSinceSnapshot.set(0);
+    long logBytes = logBytesSinceSnapshot.getAndSet(0);
     Snapshot snapshot = member.openSnapshot(true);
     SnapshotFile file = directory.resolveSnapshot(entry.getTerm(), entry.getIndex());
     tasks.startTask(
@@ -173,11 +197,16 @@ final class LogCompactor {
       deleteGradually(directory.getRetiredSnapshotPath());
       for (LogSegment segment : directory.listSegments()) {
         if (segment.endIndex() <= file.index()) {
-          while (!snapshotDue && isNeededByFollower(segment, division.getInfo())) {
+          while (!snapshotDue && !rewriting && isNeededByFollower(segment, division.getInfo())) {
             Thread.sleep(MIN_DELETE_DELAY);
           }
           purgeSegment(segment, division.getRaftLog());
         }
+      }
+      if (rewriting) {
+        // A segment whose file is missing was not listed.
+        var _ = division.getRaftLog().purge(file.index());
+        rewriting = false;
       }
       context.getMetrics().getCounter("raft_snapshots_total").increment();
     }
@@ -228,7 +257,7 @@ final class LogCompactor {
   /** Backs off after a slow step, unless the next snapshot is waiting for the deletion to end. */
   private void waitAfterDeletion(long startedAtNanos) throws InterruptedException {
     long delayNanos =
-        snapshotDue
+        snapshotDue || rewriting
             ? 0
             : DELETE_DELAY_PER_STEP_DURATION * (context.getClock().readNanos() - startedAtNanos);
     TimeUnit.NANOSECONDS.sleep(

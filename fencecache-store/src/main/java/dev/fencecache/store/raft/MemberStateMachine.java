@@ -22,6 +22,7 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.statemachine.TransactionContext;
 import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -144,17 +145,27 @@ final class MemberStateMachine extends BaseStateMachine {
   public void reinitialize() throws IOException {
     storage.completeInstall();
     // The old rows go first, so that the heap never holds two tables.
-    restoreState(new StoreState());
+    restoreState(new StoreState(), null);
     SnapshotFile file = directory.findLatestSnapshot().orElseThrow();
-    restoreState(file.readState(member::setLoadingBytes));
+    TermIndex lastEntry = TermIndex.valueOf(file.term(), file.index());
+    restoreState(file.readState(member::setLoadingBytes), lastEntry);
     context.getMetrics().getCounter("raft_installed_snapshots_total").increment();
-    getLifeCycle()
-        .startAndTransition(
-            () -> setLastAppliedTermIndex(TermIndex.valueOf(file.term(), file.index())));
+    getLifeCycle().startAndTransition(() -> setLastAppliedTermIndex(lastEntry));
   }
 
-  void restoreState(StoreState state) {
-    runOnEventLoop(() -> member.restoreState(state));
+  /** Replaces the member's data with {@code state}, which is as of {@code lastEntry}. */
+  void restoreState(StoreState state, @Nullable TermIndex lastEntry) {
+    runOnEventLoop(
+        () -> {
+          member.restoreState(state);
+          compactor.setLastEntry(lastEntry);
+        });
+  }
+
+  /** Starts to replace the snapshot and the closed log segments with a new snapshot. */
+  void rewriteFiles() {
+    RaftServer.Division division = getDivision();
+    runOnEventLoop(() -> compactor.rewriteFiles(member, division));
   }
 
   @Override

@@ -12,14 +12,16 @@ public sealed interface RaftMessage extends Message {
     APPEND_ENTRIES,
     INSTALL_SNAPSHOT,
     START_ELECTION,
-    FORWARD_APPEND
+    FORWARD_APPEND,
+    EXCHANGE_STARTS
   }
 
   /** Shows that the sender's event loop runs. */
   record Heartbeat() implements RaftMessage {}
 
   /**
-   * A call whose payload is a Ratis protobuf message, or empty for {@code GET_STATUS}.
+   * A call whose payload is a Ratis protobuf message, a {@link StartReport}, or empty for {@code
+   * GET_STATUS}.
    *
    * @param entries the log entries of an append, which travel apart so that no array is large
    */
@@ -34,6 +36,6 @@ public sealed interface RaftMessage extends Message {
     }
   }
 
-  /** The result of a {@link Request}: a Ratis protobuf message or a {@link MemberStatus}. */
+  /** The result of a {@link Request}: a Ratis protobuf message, a status or a start record. */
   record Reply(long callId, byte[] payload) implements RaftMessage {}
 }

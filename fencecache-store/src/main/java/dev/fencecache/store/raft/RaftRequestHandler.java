@@ -15,6 +15,8 @@ import dev.fencecache.store.raft.RaftMessage.Request;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.function.Function;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -25,18 +27,27 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes the calls of other members from the event loop to the one thread that serves them. */
 final class RaftRequestHandler implements ConnectionHandler {
+  private static final int MAX_EXCHANGE_CALL_COUNT = 16;
 
   private final NodeContext context;
   private final GroupPeers peers;
+  private final DirectoryGuard directoryGuard;
   private final AppendForwarder forwarder;
   private final StallLog stallLog;
   private final CallQueue calls;
+  private final BlockingQueue<Call> exchangeCalls =
+      new ArrayBlockingQueue<>(MAX_EXCHANGE_CALL_COUNT);
   private volatile boolean serving;
 
   RaftRequestHandler(
-      NodeContext context, GroupPeers peers, AppendForwarder forwarder, StallLog stallLog) {
+      NodeContext context,
+      GroupPeers peers,
+      DirectoryGuard directoryGuard,
+      AppendForwarder forwarder,
+      StallLog stallLog) {
     this.context = context;
     this.peers = peers;
+    this.directoryGuard = directoryGuard;
     this.forwarder = forwarder;
     this.stallLog = stallLog;
     this.calls = new CallQueue(context.getClock());
@@ -74,10 +85,28 @@ final class RaftRequestHandler implements ConnectionHandler {
     }
   }
 
+  /** Serves the calls that precede the start of Ratis, until the current thread is interrupted. */
+  void serveExchangeCalls() throws IOException, InterruptedException {
+    while (true) {
+      Call call = exchangeCalls.take();
+      try {
+        byte[] payload =
+            directoryGuard.handleExchange(call.connection().getPeerId(), call.request().payload());
+        sendReplies(List.of(call), request -> new Reply(request.callId(), payload));
+      } catch (CallRefusedException e) {
+        sendReplies(List.of(call), request -> createRefusal(request, e.toString()));
+      }
+    }
+  }
+
   private void acceptRequest(Connection connection, Request request) throws IOException {
     AppendEntriesRequestProto append = parseAppend(request);
     var call = new Call(connection, request, append);
-    if (!serving) {
+    if (request.procedure() == Procedure.EXCHANGE_STARTS) {
+      if (!exchangeCalls.offer(call)) {
+        throw new CallRefusedException("the exchange queue is full");
+      }
+    } else if (!serving) {
       throw new CallRefusedException("the member is starting");
     } else if (request.procedure() == Procedure.FORWARD_APPEND) {
       var _ =

@@ -65,6 +65,14 @@ final class RatisMember implements Closeable {
     this.division = server.getDivision(GROUP_ID);
   }
 
+  static RaftRpcRequestProto createRequestHeader(RaftPeerId senderId, RaftPeerId receiverId) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(senderId.toByteString())
+        .setReplyId(receiverId.toByteString())
+        .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP_ID.toByteString()))
+        .build();
+  }
+
   RaftServerProtocol getProtocol() {
     return server;
   }
@@ -113,14 +121,8 @@ final class RatisMember implements Closeable {
 
   /** Returns the request with which {@code leaderId} would transfer leadership to this member. */
   StartLeaderElectionRequestProto createElectionRequest(String leaderId) {
-    RaftRpcRequestProto header =
-        RaftRpcRequestProto.newBuilder()
-            .setRequestorId(RaftPeerId.valueOf(leaderId).toByteString())
-            .setReplyId(server.getId().toByteString())
-            .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(GROUP_ID.toByteString()))
-            .build();
     return StartLeaderElectionRequestProto.newBuilder()
-        .setServerRequest(header)
+        .setServerRequest(createRequestHeader(RaftPeerId.valueOf(leaderId), server.getId()))
         .setLeaderLastEntry(getLastEntry().toProto())
         .build();
   }

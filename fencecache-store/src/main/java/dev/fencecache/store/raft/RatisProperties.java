@@ -18,8 +18,6 @@ import org.apache.ratis.util.TimeDuration;
 
 /** The Ratis settings that differ from its defaults. By default it syncs before acknowledging. */
 final class RatisProperties {
-  private static final int MIB = 1024 * 1024;
-
   private RatisProperties() {}
 
   static RaftProperties create(RaftSettings settings, DataDirectory directory) {
@@ -49,7 +47,6 @@ final class RatisProperties {
     int maxEntryBytes = LogEntry.MAX_BYTES + 1024;
     Log.Appender.setBufferByteLimit(properties, SizeInBytes.valueOf(maxEntryBytes));
     Log.setWriteBufferSize(properties, SizeInBytes.valueOf(maxEntryBytes + 1024));
-    Log.Appender.setSnapshotChunkSizeMax(properties, SizeInBytes.valueOf(MIB));
     Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(settings.getSegmentBytes()));
     Log.setSegmentCacheNumMax(properties, 1);
     Log.setPurgeGap(properties, 1);

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.OptionalLong;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
@@ -33,7 +34,7 @@ final class SnapshotStorage implements StateMachineStorage {
   /** Publishes the partial snapshot as {@code file}, unless an installed one supersedes it. */
   synchronized boolean publishSnapshot(SnapshotFile file) throws IOException {
     SnapshotInfo current = latest;
-    if (installing || (current != null && current.getIndex() >= file.index())) {
+    if (installing || (current != null && current.getIndex() > file.index())) {
       Files.delete(directory.getPartialSnapshotPath());
       return false;
     }
@@ -71,6 +72,12 @@ final class SnapshotStorage implements StateMachineStorage {
   public @Nullable SnapshotInfo getLatestSnapshot() {
     SnapshotInfo replayed = replayedState;
     return replayed != null ? replayed : latest;
+  }
+
+  /** Returns the last log entry that the latest snapshot covers, if there is a snapshot. */
+  @Nullable TermIndex findLastEntry() {
+    SnapshotInfo snapshot = getLatestSnapshot();
+    return snapshot == null ? null : snapshot.getTermIndex();
   }
 
   // DataDirectory manages the files.

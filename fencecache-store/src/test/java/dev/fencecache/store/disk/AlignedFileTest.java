@@ -3,7 +3,6 @@ package dev.fencecache.store.disk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.SplittableRandom;
@@ -31,7 +30,7 @@ class AlignedFileTest {
       assertThat(file).hasBinaryContent(expectedBytes);
       try (var reader = new AlignedFileReader(file, mode)) {
         assertThat(reader.readBytes(byteCount)).isEqualTo(expectedBytes);
-        assertThatThrownBy(() -> reader.readBytes(1)).isInstanceOf(EOFException.class);
+        assertThatThrownBy(() -> reader.readBytes(1)).isInstanceOf(DamagedDataException.class);
       }
     }
   }

@@ -3,7 +3,6 @@ package dev.fencecache.store.raft;
 import static dev.fencecache.store.Transactions.createPut;
 import static dev.fencecache.store.Transactions.createTransaction;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.Receipt;
@@ -63,7 +62,7 @@ class RecoveryIT {
         .isFalse();
     group.startMember("primary-1");
 
-    assertEveryMemberHas(receipt, "acknowledged");
+    group.assertEveryMemberHas(receipt, "acknowledged");
   }
 
   @Test
@@ -71,7 +70,7 @@ class RecoveryIT {
     String followerId = TestGroup.listOthers(group.waitForLeader()).getFirst();
     Path backup = backUpMember(followerId);
     Receipt receipt = group.commitValue("key", "acknowledged");
-    assertEveryMemberHas(receipt, "acknowledged");
+    group.assertEveryMemberHas(receipt, "acknowledged");
     long term = getTerm();
     long acknowledgedIndex = getLeader().getLog().getLastCommittedIndex();
     group.waitUntil(
@@ -83,7 +82,7 @@ class RecoveryIT {
     Files.move(backup, group.getDirectory(followerId));
     group.startMember(followerId);
 
-    assertEveryMemberHas(receipt, "acknowledged");
+    group.assertEveryMemberHas(receipt, "acknowledged");
     // A leader of a later term does not know what the follower had acknowledged.
     assertThat(countRefills()).isBetween(getTerm() == term ? 1L : 0L, 1L);
   }
@@ -108,7 +107,7 @@ class RecoveryIT {
           // The leader must abandon its calls before their replies arrive.
           LockSupport.parkNanos(OBSERVATION_PERIOD.toNanos() / 2);
           group.healNetwork();
-          assertEveryMemberHas(group.commitValue("key", "resumed"), "resumed");
+          group.assertEveryMemberHas(group.commitValue("key", "resumed"), "resumed");
           return purged;
         });
 
@@ -117,7 +116,7 @@ class RecoveryIT {
 
   @Test
   void truncationThatPowerLossUndidNeitherDamagesLogNorRestoresEntry() throws IOException {
-    assertEveryMemberHas(group.commitValue("key", "acknowledged"), "acknowledged");
+    group.assertEveryMemberHas(group.commitValue("key", "acknowledged"), "acknowledged");
     String oldLeaderId = group.waitForLeader();
     Path memberDirectory = group.getDirectory(oldLeaderId);
     RaftLog log = group.getRatis(oldLeaderId).getLog();
@@ -136,7 +135,7 @@ class RecoveryIT {
     group.waitUntil(() -> !group.findPrimaries().contains(oldLeaderId));
     Receipt receipt = group.commitValue("other", "value");
     group.healNetwork();
-    assertEveryMemberHas(receipt, "acknowledged");
+    group.assertEveryMemberHas(receipt, "acknowledged");
     group.stopAll();
     String closedPrefix = openSegment.getFileName().toString().replace("inprogress_", "") + "-";
     Path segment = TestFiles.findFile(memberDirectory, closedPrefix);
@@ -146,30 +145,30 @@ class RecoveryIT {
 
     group.startAll();
 
-    assertEveryMemberHas(group.commitValue("other", "value"), "acknowledged");
+    group.assertEveryMemberHas(group.commitValue("other", "value"), "acknowledged");
     assertThat(memberDirectory.resolve("damaged")).doesNotExist();
     assertThat(segment).hasBinaryContent(truncatedBytes);
   }
 
   @Test
   void memberWithCorruptSnapshotIsRefilledAndKeepsInstalledSnapshot() throws IOException {
-    Receipt receipt = commitAndCompact("acknowledged");
+    Receipt receipt = group.commitAndCompact("acknowledged");
     group.stopMember("primary-1");
     TestFiles.flipMiddleByte(TestFiles.findFile(group.getDirectory("primary-1"), "snapshot-"));
 
     group.startMember("primary-1");
 
-    assertEveryMemberHas(receipt, "acknowledged");
+    group.assertEveryMemberHas(receipt, "acknowledged");
     assertThat(group.getCount("primary-1", "raft_installed_snapshots_total")).isPositive();
     assertThat(group.getDirectory("primary-1").resolve("damaged")).isNotEmptyDirectory();
     group.stopAll();
     group.startAll();
-    assertEveryMemberHas(group.commitValue("other", "value"), "acknowledged");
+    group.assertEveryMemberHas(group.commitValue("other", "value"), "acknowledged");
   }
 
   @Test
   void twoCorruptMembersKeepTheirFilesAndWait() throws IOException {
-    commitAndCompact("acknowledged");
+    group.commitAndCompact("acknowledged");
     group.stopAll();
     for (String id : TestGroup.listOthers("primary-1")) {
       TestFiles.flipMiddleByte(TestFiles.findFile(group.getDirectory(id), "snapshot-"));
@@ -190,24 +189,12 @@ class RecoveryIT {
     Path partialSnapshot = group.getDirectory("primary-1").resolve("snapshot.partial");
     Files.createSymbolicLink(partialSnapshot, Path.of("/dev/full"));
 
-    Receipt receipt = commitAndCompact("acknowledged");
+    Receipt receipt = group.commitAndCompact("acknowledged");
 
     assertThat(group.getCount("primary-1", "raft_failed_snapshots_total")).isEqualTo(1);
     group.stopMember("primary-1");
     group.startMember("primary-1");
-    assertEveryMemberHas(receipt, "acknowledged");
-  }
-
-  /** Commits the value of "key", and then enough for every member to purge that entry. */
-  private Receipt commitAndCompact(String value) {
-    Receipt receipt = group.commitValue("key", value);
-    group.waitUntil(
-        () -> {
-          group.commitValue("padding", "x".repeat(TestGroup.MIN_LOG_BYTES / 8));
-          return TestGroup.IDS.stream()
-              .allMatch(id -> group.getCount(id, "raft_snapshots_total") > 0);
-        });
-    return receipt;
+    group.assertEveryMemberHas(receipt, "acknowledged");
   }
 
   private RatisMember getLeader() {
@@ -232,13 +219,5 @@ class RecoveryIT {
     group.startMember(id);
     group.waitForLeader();
     return backup;
-  }
-
-  private void assertEveryMemberHas(Receipt receipt, String expectedValue) {
-    for (String id : TestGroup.IDS) {
-      var answer = group.readAt(id, receipt.position(), "key");
-      assertThat(answer.historyId()).isEqualTo(receipt.historyId());
-      assertThat(answer.value()).as(id).asString(UTF_8).isEqualTo(expectedValue);
-    }
   }
 }

@@ -3,6 +3,7 @@ package dev.fencecache.store.raft;
 import static dev.fencecache.store.RecordingCallback.recordCall;
 import static dev.fencecache.store.Transactions.createPut;
 import static dev.fencecache.store.Transactions.createTransaction;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.cluster.ClusterView;
@@ -218,6 +219,33 @@ final class TestGroup implements AutoCloseable {
           return answer.get() != null && answer.get().validThrough() >= position;
         });
     return answer.get();
+  }
+
+  /** Commits the value of "key", and then enough for every running member to purge that entry. */
+  Receipt commitAndCompact(String value) {
+    Receipt receipt = commitValue("key", value);
+    long index = getRatis(waitForLeader()).getLog().getLastCommittedIndex();
+    waitUntil(
+        () -> {
+          commitValue("padding", "x".repeat(MIN_LOG_BYTES / 8));
+          // Purges are paced, so faster commits would only lengthen the log.
+          return pollCondition(
+              () ->
+                  nodes.keySet().stream()
+                      .allMatch(id -> getRatis(id).getLog().getStartIndex() > index),
+              Duration.ofMillis(30));
+        });
+    return receipt;
+  }
+
+  /** Checks the value of "key" once each member has applied {@code receipt}. */
+  void assertEveryMemberHas(Receipt receipt, String expectedValue) {
+    for (String id : IDS) {
+      assertThat(readAt(id, receipt.position(), "key").value())
+          .as("acknowledged write on %s", id)
+          .asString(UTF_8)
+          .isEqualTo(expectedValue);
+    }
   }
 
   void waitUntil(BooleanSupplier condition) {

@@ -1,0 +1,282 @@
+package dev.fencecache.store.raft;
+
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.store.disk.DamagedDataException;
+import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.RecoveryPlan;
+import dev.fencecache.store.group.GroupMember;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.util.IOUtils;
+import org.apache.ratis.util.LifeCycle;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run of a member's Ratis server, from the verification of its files until it fails or is
+ * closed. To the other members, a new run is the same as a new process. Thread-safe.
+ */
+final class MemberRun implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(MemberRun.class);
+
+  /** A follower that is further behind is catching up, and replicas use another member. */
+  private static final int MAX_FOLLOWER_LAG_ENTRY_COUNT = 100;
+
+  private static final Duration CLOSE_POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** What the runs of one process share. */
+  record Services(
+      NodeContext context,
+      RaftSettings settings,
+      List<String> memberIds,
+      DataDirectory directory,
+      GroupPeers peers,
+      GroupMember member,
+      RaftCommitLog commitLog,
+      CatchUpPacer pacer,
+      StallLog stallLog) {}
+
+  private record Running(RatisMember ratis, GuardedProtocol protocol) {}
+
+  private final Services services;
+  private final NodeContext context;
+  private final DataDirectory directory;
+  private final GroupPeers peers;
+  private final GroupMember member;
+  private final BlockingQueue<Throwable> failures = new ArrayBlockingQueue<>(1);
+  private final BackgroundTasks tasks = new BackgroundTasks(failures::add);
+  private final StartupGate gate = new StartupGate();
+  private final DirectoryGuard directoryGuard;
+  private final AppendForwarder forwarder;
+  private final RaftRequestHandler requestHandler;
+  private final FailoverAgent failoverAgent;
+  private final TransportRpc rpc;
+  private volatile @Nullable Running running;
+
+  MemberRun(Services services) {
+    this.services = services;
+    context = services.context;
+    directory = services.directory;
+    peers = services.peers;
+    member = services.member;
+    directoryGuard = new DirectoryGuard(context.getNodeId(), services.memberIds, peers, directory);
+    forwarder = new AppendForwarder(context, peers);
+    requestHandler =
+        new RaftRequestHandler(context, peers, directoryGuard, forwarder, services.stallLog);
+    failoverAgent = new FailoverAgent(context, peers, services.settings);
+    rpc =
+        new TransportRpc(
+            gate,
+            directory,
+            new FollowerAppender.Services(
+                context.getClock(),
+                services.commitLog::isAppending,
+                peers,
+                directory,
+                services.settings.getCallTimeout(),
+                services.pacer,
+                services.stallLog,
+                context.getMetrics(),
+                this::rewriteFiles));
+  }
+
+  /**
+   * Starts the member, and blocks until it fails. Returns the cause.
+   *
+   * @param tailBytes at least this much of the log's end is applied as new entries are
+   */
+  Throwable runUntilFailure(long tailBytes) throws InterruptedException {
+    context.getMetrics().registerGauge("raft_startup_gate_open", () -> gate.isOpen() ? 1 : 0);
+    tasks.startTask(requestHandler::serveExchangeCalls);
+    tasks.startTask(() -> startServing(recoverMember(tailBytes)));
+    return failures.take();
+  }
+
+  RaftRequestHandler getRequestHandler() {
+    return requestHandler;
+  }
+
+  /** Returns the Ratis server, or null until it has started. */
+  @Nullable RatisMember getRatis() {
+    Running current = running;
+    return current == null ? null : current.ratis;
+  }
+
+  boolean isGateOpen() {
+    return gate.isOpen();
+  }
+
+  /** Publishes the server's role. Must be called on the event loop. */
+  void updateRole() {
+    member.setForwarding(forwarder.isHead());
+    Running current = running;
+    if (current == null || tasks.isStopping()) {
+      member.setRole(Mode.UNAVAILABLE, null);
+      return;
+    }
+    DivisionInfo info = current.ratis.getInfo();
+    String leaderId = current.ratis.getLeaderId();
+    if (!info.isAlive() || !current.ratis.getLog().isOpened()) {
+      tasks.reportFatalError(new IOException("the Raft server has stopped after an error"));
+    } else if (info.isLeaderReady() && peers.isAnyReachable()) {
+      member.setRole(Mode.PRIMARY, context.getNodeId());
+    } else if (peers.isReachable(leaderId)) {
+      boolean caughtUp =
+          info.getLastAppliedIndex()
+              >= current.protocol.getLeaderCommitIndex() - MAX_FOLLOWER_LAG_ENTRY_COUNT;
+      member.setRole(caughtUp ? Mode.FOLLOWER : Mode.UNAVAILABLE, leaderId);
+    } else {
+      member.setRole(Mode.UNAVAILABLE, null);
+      if (gate.isOpen()) {
+        failoverAgent.signalLeaderLost();
+      }
+    }
+  }
+
+  /** If this member leads, hands leadership to another. Blocks. */
+  void transferLeadership() {
+    RatisMember ratis = getRatis();
+    if (ratis != null && !tasks.isStopping()) {
+      failoverAgent.transferLeadership(ratis);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    tasks.close();
+    context.execute(this::updateRole);
+    RatisMember ratis = getRatis();
+    if (ratis != null) {
+      ratis.close();
+    }
+  }
+
+  /** Waits until Ratis has released its files. After some errors it closes itself concurrently. */
+  void waitUntilClosed() throws InterruptedException {
+    RatisMember ratis = getRatis();
+    while (ratis != null && ratis.getInfo().getLifeCycleState() != LifeCycle.State.CLOSED) {
+      Thread.sleep(CLOSE_POLL_INTERVAL);
+    }
+  }
+
+  private RatisMember recoverMember(long tailBytes) throws IOException, InterruptedException {
+    try {
+      directoryGuard.loadStartRecord();
+      return startRatis(tailBytes);
+    } catch (DamagedDataException e) {
+      // A damaged member reports no status, so two of them wait here and neither discards its data.
+      LOG.error("{}. Waiting until both other members report data of their own", e.getMessage());
+      context.getMetrics().getCounter("raft_damaged_files_total").increment();
+      directoryGuard.clearStartRecord();
+      peers.waitForStatuses(status -> !status.lastEntry().equals(MemberStatus.NO_ENTRY));
+      discardData();
+      return startRatis(tailBytes);
+    }
+  }
+
+  private void discardData() throws IOException {
+    directoryGuard.clearStartRecord();
+    LOG.warn("Moved the data to {}; refilling from the leader", directory.moveDamagedData());
+  }
+
+  /** Loads the state on another thread while the other members answer and Ratis indexes the log. */
+  private RatisMember startRatis(long tailBytes) throws IOException, InterruptedException {
+    RecoveryPlan plan = directory.planRecovery(tailBytes);
+    var state = new FutureTask<>(() -> plan.loadState(member::setLoadingBytes));
+    tasks.startTask(state::run);
+    if (!directoryGuard.tryAdmitDirectory()) {
+      state.cancel(true);
+      discardData();
+      return startRatis(tailBytes);
+    }
+    var stateMachine =
+        new MemberStateMachine(
+            context,
+            services.settings,
+            member,
+            directory,
+            plan.getReplayedBytes(),
+            tasks,
+            services.stallLog,
+            new RatisListener());
+    OptionalLong replayedIndex = plan.findLastReplayedIndex();
+    SnapshotStorage storage = stateMachine.getStateMachineStorage();
+    storage.setReplayedIndex(replayedIndex);
+    var ratis =
+        new RatisMember(
+            context.getNodeId(),
+            services.memberIds,
+            RatisProperties.create(services.settings, directory),
+            rpc,
+            stateMachine);
+    storage.setReplayedIndex(OptionalLong.empty());
+    try {
+      stateMachine.restoreState(
+          state.get(),
+          replayedIndex.isPresent()
+              ? ratis.getLog().getTermIndex(replayedIndex.getAsLong())
+              : storage.findLastEntry());
+      return ratis;
+    } catch (ExecutionException e) {
+      ratis.close();
+      throw IOUtils.toIOException(e);
+    } catch (InterruptedException e) {
+      ratis.close();
+      throw e;
+    }
+  }
+
+  private void startServing(RatisMember ratis) throws IOException {
+    var protocol = new GuardedProtocol(ratis, gate, peers, directory, context.getMetrics());
+    running = new Running(ratis, protocol);
+    directory.deleteTemporaryFiles();
+    directory.syncParentDirectories();
+    // The previous process may have created the open segment and not synced its name.
+    directory.syncLogDirectory();
+    context
+        .getMetrics()
+        .registerGauge("raft_term", () -> (double) ratis.getInfo().getCurrentTerm());
+    tasks.startTask(() -> requestHandler.serveCalls(protocol, ratis.getLog()));
+    tasks.startTask(() -> forwarder.serveRequests(ratis.getLog(), directory));
+    tasks.startTask(() -> services.commitLog.submitEntries(ratis, rpc::notifyAppenders));
+    tasks.startTask(() -> failoverAgent.resignOnDiskStalls(ratis));
+    tasks.startTask(
+        () -> {
+          directoryGuard.exchangeStarts();
+          gate.open(peers.waitForStatuses(status -> true));
+          failoverAgent.replaceLostLeaders(ratis, protocol);
+        });
+  }
+
+  /** Replaces the files of a running member, one of which is damaged, from its state in memory. */
+  private void rewriteFiles(IOException damage) {
+    RatisMember ratis = getRatis();
+    if (ratis != null) {
+      LOG.error("{}. Replacing the snapshot and the log from memory", damage.getMessage());
+      context.getMetrics().getCounter("raft_damaged_files_total").increment();
+      ratis.getStateMachine().rewriteFiles();
+    }
+  }
+
+  private final class RatisListener implements MemberStateMachine.Listener {
+    @Override
+    public void onCommit() {
+      rpc.notifyAppenders();
+    }
+
+    @Override
+    public void onLeaderChange() {
+      context.execute(MemberRun.this::updateRole);
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.fencecache.store.raft;
+
+import dev.fencecache.store.disk.StartRecord;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+
+/**
+ * What a member reports about the starts that its directory has recorded.
+ *
+ * @param admitted whether its directory has passed the comparison, and includes its current start
+ */
+record StartReport(String memberId, StartRecord startRecord, boolean admitted) {
+  /** What a starting member does with its directory. */
+  enum Decision {
+    KEEP,
+    REPLACE,
+    WAIT
+  }
+
+  static StartReport decode(String memberId, byte[] payload) throws IOException {
+    return new StartReport(
+        memberId,
+        StartRecord.decode(Arrays.copyOfRange(payload, 1, payload.length)),
+        payload[0] != 0);
+  }
+
+  byte[] encode() throws IOException {
+    byte[] bytes = startRecord.encode();
+    return ByteBuffer.allocate(1 + bytes.length).put((byte) (admitted ? 1 : 0)).put(bytes).array();
+  }
+
+  /** Returns whether {@code other} has seen this member start on another directory than its own. */
+  boolean isOutdatedBy(StartReport other) {
+    return !startRecord.hasLatestStart(memberId, other.startRecord);
+  }
+
+  /** Compares this member's directory with those of the other two. */
+  Decision compareWithPeers(StartReport first, StartReport second) {
+    if (!isOutdatedBy(first) && !isOutdatedBy(second)) {
+      return Decision.KEEP;
+    } else if (first.divergesFrom(second)) {
+      return Decision.WAIT;
+    }
+    boolean outvoted = isOutdatedBy(first) && isOutdatedBy(second);
+    return outvoted || isOlderThan(first) || isOlderThan(second) ? Decision.REPLACE : Decision.WAIT;
+  }
+
+  private boolean isOlderThan(StartReport other) {
+    return isOutdatedBy(other) && !other.isOutdatedBy(this);
+  }
+
+  private boolean divergesFrom(StartReport other) {
+    return isOutdatedBy(other) && other.isOutdatedBy(this);
+  }
+}
