@@ -6,10 +6,14 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** A future that, like its dependent stages, refuses to be awaited on the event loop. */
 class ClientFuture<T> extends CompletableFuture<T> {
   private final EventLoopGuard guard;
+
+  // A completion that misses this write only retains the result until the next check.
+  CallWatchdog.@Nullable Entry watchdogEntry;
 
   ClientFuture(EventLoopGuard guard) {
     this.guard = guard;
@@ -26,6 +30,15 @@ class ClientFuture<T> extends CompletableFuture<T> {
       }
       throw e;
     }
+  }
+
+  @Override
+  public final boolean complete(T value) {
+    CallWatchdog.Entry entry = watchdogEntry;
+    if (entry != null) {
+      entry.future = null;
+    }
+    return super.complete(value);
   }
 
   @Override

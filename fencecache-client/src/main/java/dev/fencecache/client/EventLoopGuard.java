@@ -2,18 +2,48 @@ package dev.fencecache.client;
 
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.transport.NettyRuntime;
+import java.time.Duration;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a blocking call on the event loop, which would deadlock, into an error. Thread-safe. */
+/**
+ * Protects callers from a blocked event loop: a blocking call on the loop is an error, and a call
+ * that the loop does not end is failed from outside it. Thread-safe.
+ */
 final class EventLoopGuard {
   private volatile @Nullable Thread eventLoopThread;
 
-  EventLoopGuard(NodeContext context) {
+  // Null in simulated time.
+  private @Nullable CallWatchdog watchdog;
+  private final long defaultTimeoutNanos;
+
+  EventLoopGuard(NodeContext context, Duration defaultTimeout) {
+    defaultTimeoutNanos = defaultTimeout.toNanos();
     if (context instanceof NettyRuntime runtime) {
-      eventLoopThread = runtime.call(Thread::currentThread);
+      Thread thread = runtime.call(Thread::currentThread);
+      eventLoopThread = thread;
+      watchdog = new CallWatchdog(thread);
     } else {
       context.execute(() -> eventLoopThread = Thread.currentThread());
     }
+  }
+
+  /**
+   * Returns {@code future}, which from now on ends by its timeout whatever the event loop does.
+   *
+   * @param timeoutNanos 0 for the client's timeout
+   * @param requestId that of a commit, and null for any other call
+   */
+  <T> ClientFuture<T> enforceTimeout(
+      ClientFuture<T> future, long timeoutNanos, @Nullable UUID requestId) {
+    if (watchdog != null && !future.isDone()) {
+      var entry =
+          new CallWatchdog.Entry(
+              future, timeoutNanos == 0 ? defaultTimeoutNanos : timeoutNanos, requestId);
+      future.watchdogEntry = entry;
+      watchdog.addEntry(entry);
+    }
+    return future;
   }
 
   void checkBlockingAllowed() {

@@ -49,8 +49,11 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
   private final @Nullable NettyRuntime ownedRuntime;
 
   private FenceCacheClient(
-      ClientEngine engine, NodeContext context, @Nullable NettyRuntime ownedRuntime) {
-    super(engine, new EventLoopGuard(context), engine.openSession());
+      ClientEngine engine,
+      NodeContext context,
+      Duration timeout,
+      @Nullable NettyRuntime ownedRuntime) {
+    super(engine, new EventLoopGuard(context, timeout), engine.openSession());
     this.context = context;
     this.ownedRuntime = ownedRuntime;
   }
@@ -268,7 +271,11 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
         context = ownedRuntime;
       }
       var client =
-          new FenceCacheClient(new ClientEngine(context, seeds, settings), context, ownedRuntime);
+          new FenceCacheClient(
+              new ClientEngine(context, seeds, settings),
+              context,
+              settings.timeout(),
+              ownedRuntime);
       client.engine.start();
       try {
         if (!connectTimeout.isZero()) {

@@ -222,7 +222,7 @@ public sealed class Session permits FenceCacheClient {
   private ClientFuture<ReadResult> startRead(Key key, ReadOptions options) {
     var future = new ReadFuture(guard);
     engine.read(state, key, options.requirement, future);
-    return future;
+    return guard.enforceTimeout(future, options.requirement.timeoutNanos(), null);
   }
 
   private <K> ClientFuture<List<KeyResult>> startReadAll(
@@ -243,19 +243,19 @@ public sealed class Session permits FenceCacheClient {
           }
           future.complete(results);
         });
-    return future;
+    return guard.enforceTimeout(future, options.requirement.timeoutNanos(), null);
   }
 
   private ClientFuture<LogPosition> startObservation() {
     var future = new ResultFuture<LogPosition, LogPosition>(guard, Function.identity());
     engine.observeCommits(state, future);
-    return future;
+    return guard.enforceTimeout(future, 0, null);
   }
 
   private ClientFuture<CommitResult> startCommit(Transaction transaction) {
     var future = new ResultFuture<Receipt, CommitResult>(guard, CommitResult::new);
     engine.commit(state, transaction.request, future);
-    return future;
+    return guard.enforceTimeout(future, 0, transaction.getRequestId());
   }
 
   private static final class ReadFuture extends ClientFuture<ReadResult> implements ReadCallback {

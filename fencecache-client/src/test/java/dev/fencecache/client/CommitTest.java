@@ -11,7 +11,9 @@ import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.simulatedruntime.LinkBehavior;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
@@ -27,6 +29,29 @@ class CommitTest {
 
   private final FakeCluster cluster = new FakeCluster();
   private final FenceCacheClient client = cluster.startClient();
+
+  @Test
+  void failsCommitsThatCannotBeSentWithTheCauseAndAcceptsLaterOnes() {
+    var cause = new OutOfMemoryError("no direct memory");
+    cluster.network.setLinkBehavior(
+        new LinkBehavior() {
+          @Override
+          public int drawDeliveryCount(String senderId, String receiverId, Message message) {
+            if (message instanceof OriginMessage.CommitRequest) {
+              throw cause;
+            }
+            return 1;
+          }
+        });
+    var futures = Stream.generate(() -> client.commitDeleteAsync("a")).limit(20).toList();
+
+    assertThat(futures)
+        .allSatisfy(future -> assertThat(cluster.awaitFailure(future)).rootCause().isSameAs(cause));
+
+    cluster.network.setLinkBehavior(new LinkBehavior() {});
+    cluster.commitText(client, "a", "new");
+    assertThat(cluster.readText(client, "a")).isEqualTo("new");
+  }
 
   @Test
   void drawsEachRequestIdAnewInsteadOfDerivingItFromThePreviousOne() {

@@ -3,6 +3,7 @@ package dev.fencecache.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.transport.NettyRuntime;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,31 @@ class FenceCacheClientTest {
   }
 
   @Test
+  void endsEveryCallWhileTheApplicationBlocksTheEventLoopAndDependentActions() {
+    var release = new Semaphore(0);
+    try (var runtime = new NettyRuntime("client-1", TransportSettings.createDefault());
+        FenceCacheClient client = builder.runtime(runtime).build()) {
+      runtime.execute(() -> blockThread(release));
+      try {
+        var blocked = client.getAsync("a").whenComplete((result, error) -> blockThread(release));
+
+        assertThatThrownBy(() -> client.get("a"))
+            .isInstanceOf(UnavailableException.class)
+            .hasMessageContaining("timeout_ms=50")
+            .hasStackTraceContaining("blockThread");
+        assertThatThrownBy(() -> client.commitDelete("a"))
+            .isInstanceOf(CommitOutcomeUnknownException.class);
+        assertThatThrownBy(client::observeDatabaseCommits).isInstanceOf(UnavailableException.class);
+        assertThatThrownBy(client.getAllAsync(List.of("a"))::join)
+            .hasCauseInstanceOf(UnavailableException.class);
+        assertThat(blocked).isNotDone();
+      } finally {
+        release.release(2);
+      }
+    }
+  }
+
+  @Test
   void completesEveryCallThatRacesWithClose() {
     FenceCacheClient client = builder.timeout(Duration.ofHours(1)).build();
     var closing = CompletableFuture.runAsync(client::close);
@@ -98,5 +125,9 @@ class FenceCacheClientTest {
     assertThatThrownBy(() -> builder.seeds("cache-1:70000"))
         .hasMessageContaining("seed_port=70000");
     assertThatThrownBy(FenceCacheClient.builder()::build).hasMessageContaining("seeds");
+  }
+
+  private static void blockThread(Semaphore release) {
+    release.acquireUninterruptibly();
   }
 }
