@@ -18,6 +18,10 @@ public record Receipt(
 
   /** Returns the row that {@code write}, at {@code index}, produced. Requires {@code exact}. */
   public Answer toAnswer(int index, Write write) {
+    if (!exact) {
+      throw new IllegalStateException(
+          "the inexact receipt with position=" + position + " proves no answer");
+    }
     long version = write.value() == null ? Answer.NO_VERSION : versions[index];
     return new Answer(historyId, write.value(), version, position, position);
   }
