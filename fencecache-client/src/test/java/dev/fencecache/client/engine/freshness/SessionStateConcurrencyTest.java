@@ -7,12 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import org.junit.jupiter.api.Test;
 
 class SessionStateConcurrencyTest {
   private static final Key KEY = Key.of("a");
-  private static final ProbeWindow WINDOW = ProbeWindow.open(new LogPosition(1, 1));
+  private static final ProbeWindow WINDOW = ProbeWindow.EMPTY.adoptHistory(Lineage.of(1), 1);
 
   @Test
   void rejectsAnswerBelowTheFloorWhileTheTableIsResized() {
