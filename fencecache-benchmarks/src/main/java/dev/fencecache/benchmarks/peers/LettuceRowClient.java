@@ -2,6 +2,7 @@ package dev.fencecache.benchmarks.peers;
 
 import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.fencecache.workload.peer.FlushConsolidation;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisURI;
 import io.lettuce.core.SocketOptions;
@@ -11,9 +12,6 @@ import io.lettuce.core.codec.ByteArrayCodec;
 import io.lettuce.core.codec.RedisCodec;
 import io.lettuce.core.codec.StringCodec;
 import io.lettuce.core.resource.ClientResources;
-import io.lettuce.core.resource.NettyCustomizer;
-import io.netty.channel.Channel;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,17 +34,7 @@ final class LettuceRowClient implements RowClient<byte[]> {
 
     ClientResources.Builder resources = ClientResources.builder();
     if (batching) {
-      resources.nettyCustomizer(
-          new NettyCustomizer() {
-            @Override
-            public void afterChannelInitialized(Channel channel) {
-              channel
-                  .pipeline()
-                  .addFirst(
-                      new FlushConsolidationHandler(
-                          FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES, true));
-            }
-          });
+      resources.nettyCustomizer(new FlushConsolidation());
     }
     RedisClient client = RedisClient.create(resources.build(), address);
     if (address.getSocket() != null) {

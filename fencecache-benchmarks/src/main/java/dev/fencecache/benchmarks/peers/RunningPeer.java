@@ -56,7 +56,11 @@ final class RunningPeer implements AutoCloseable {
       address = UnixDomainSocketAddress.of(socketFile);
     }
     server =
-        new PeerServer(name, command, address, settings.outputDirectory().resolve(name + ".log"));
+        new PeerServer(
+            name,
+            new ProcessBuilder(command),
+            address,
+            settings.outputDirectory().resolve(name + ".log"));
     CpuAffinity.pinProcess(server.getHandle(), settings.layout().getServerCpus(1));
     protocol = valkey ? TextProtocol.RESP : TextProtocol.MEMCACHED;
     endpoint = new Endpoint(name, server.getHandle(), port, socketFile, protocol);

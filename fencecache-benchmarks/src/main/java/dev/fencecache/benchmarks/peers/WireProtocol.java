@@ -8,7 +8,6 @@ import java.util.function.Consumer;
 interface WireProtocol {
   enum Reply {
     INCOMPLETE,
-    /** The next frame, which was not consumed, is a cache node's handshake message. */
     HIT,
     NO_VALUE
   }

@@ -1,10 +1,8 @@
 package dev.fencecache.cli.workload;
 
 import dev.fencecache.cli.Console;
-import dev.fencecache.workload.database.DatabaseKind;
 import dev.fencecache.workload.report.RunReport;
 import dev.fencecache.workload.run.LocalRun;
-import dev.fencecache.workload.system.SystemKind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -27,23 +25,10 @@ public final class RunCommand implements Callable<Integer> {
       description = "The directory for report.json, report.html and the nodes' logs.")
   private Path outputDirectory = Path.of("out/run");
 
-  @Option(
-      names = "--system",
-      paramLabel = "NAME",
-      description = "The cache: ${COMPLETION-CANDIDATES}.")
-  private SystemKind system = SystemKind.FENCECACHE;
-
-  @Option(
-      names = "--database",
-      paramLabel = "NAME",
-      description = "The database: ${COMPLETION-CANDIDATES}.")
-  private DatabaseKind database = DatabaseKind.BUILTIN;
-
   @Override
   public Integer call() throws IOException {
     RunReport report =
-        LocalRun.runWorkload(
-            workload.toRunOptions(system, database), outputDirectory, console.getOut());
+        LocalRun.runWorkload(workload.toRunOptions(), outputDirectory, console.getOut());
     return ReportOutput.printReport(console, report, outputDirectory);
   }
 }

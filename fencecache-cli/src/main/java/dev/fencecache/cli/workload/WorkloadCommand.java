@@ -3,20 +3,17 @@ package dev.fencecache.cli.workload;
 import dev.fencecache.cli.Console;
 import dev.fencecache.cli.FenceCacheCommand;
 import dev.fencecache.core.data.Limits;
-import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.ClusterConfig;
-import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.workload.check.Verdict;
-import dev.fencecache.workload.database.DatabaseKind;
 import dev.fencecache.workload.database.TableLoader;
 import dev.fencecache.workload.plan.RunPlan;
 import dev.fencecache.workload.process.ManagedProcess;
 import dev.fencecache.workload.report.MachineSummary;
 import dev.fencecache.workload.report.RunReport;
 import dev.fencecache.workload.run.MachineRun;
-import dev.fencecache.workload.system.SystemKind;
+import dev.fencecache.workload.run.ServerRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,17 +59,33 @@ public final class WorkloadCommand {
               required = true,
               description = DATA_DIRECTORY_HELP)
           Path dataDirectory) {
-    RunPlan plan =
-        RunPlan.createPlan(workload.toRunOptions(SystemKind.FENCECACHE, DatabaseKind.BUILTIN));
-    Path configFile = new ClusterDirectory(dataDirectory).getConfigFile();
-    ClusterConfig config =
-        plan.configureCluster(Deployment.load(configFile).config().toBuilder()).build();
-    plan.checkMembers(config);
-    Deployment.save(configFile, config);
-    plan.writeTo(dataDirectory);
+    RunPlan plan = RunPlan.createPlan(workload.toRunOptions());
+    ClusterConfig config = plan.prepareDirectory(dataDirectory);
     console.printLine(
         "Planned: table %d MiB, cache_memory %d MiB per node, store_heap %s",
         plan.tableBytes() >> 20, config.cacheMemory().byteCount() >> 20, config.storeHeap());
+  }
+
+  @Command(
+      name = "serve",
+      description =
+          "Runs this machine's servers through the whole run: starts them, loads the table, applies the faults and stops them.")
+  void runServers(
+      @Option(
+              names = "--data-dir",
+              paramLabel = "D",
+              required = true,
+              description = DATA_DIRECTORY_HELP)
+          Path dataDirectory,
+      @Option(names = "--output", paramLabel = "D", required = true, description = SUMMARY_HELP)
+          Path outputDirectory,
+      @Parameters(
+              paramLabel = "NODE_ID",
+              arity = "1..*",
+              description = "The nodes of this machine.")
+          List<String> nodeIds)
+      throws IOException {
+    ServerRun.runServers(dataDirectory, nodeIds, outputDirectory, console.getOut());
   }
 
   @Command(

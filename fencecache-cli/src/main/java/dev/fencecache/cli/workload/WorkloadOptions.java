@@ -63,7 +63,19 @@ final class WorkloadOptions {
       description = "Sets a field of the cluster's configuration, such as copy_count=1.")
   private @Nullable Map<String, String> clusterSettings;
 
-  RunOptions toRunOptions(SystemKind system, DatabaseKind database) {
+  @Option(
+      names = "--system",
+      paramLabel = "NAME",
+      description = "The cache: ${COMPLETION-CANDIDATES}.")
+  private SystemKind system = SystemKind.FENCECACHE;
+
+  @Option(
+      names = "--database",
+      paramLabel = "NAME",
+      description = "The database: ${COMPLETION-CANDIDATES}.")
+  private DatabaseKind database = DatabaseKind.BUILTIN;
+
+  RunOptions toRunOptions() {
     return new RunOptions(
         WorkloadParser.readDocument(workloadFile),
         new Overrides(scale, readScale, seed, cacheCount, clientCount, phases),

@@ -93,6 +93,61 @@ class ManyMachinesIT {
     assertThat(report.requiredAt("/peak_resident_mib/cache").size()).isEqualTo(2);
   }
 
+  @Test
+  void servesValkeyWithTrackingOnPostgres() throws IOException {
+    Map<String, List<String>> idsByMachine =
+        Map.of(
+            "server-a",
+            List.of("primary-1", "relay-1", "cache-1"),
+            "server-b",
+            List.of("primary-2", "replica-1", "cache-2"));
+    List<String> machines = List.of("server-a", "server-b", "load-a");
+    Path original = root.resolve("original");
+    try (var _ =
+        LocalCluster.create(
+            original,
+            new Topology(3, 1, 1, 2, 0),
+            ClusterConfig.builder().tls(true),
+            Lifetime.OWNED)) {
+      runCommand(
+              "workload",
+              "plan",
+              "src/test/resources/workloads/reads_only.json",
+              "--system=valkey-tracking",
+              "--database=postgres",
+              "--data-dir",
+              original)
+          .assertSuccess();
+      for (String machine : machines) {
+        copyDirectory(original, root.resolve(machine));
+      }
+      runConcurrently(
+              machines,
+              machine ->
+                  idsByMachine.containsKey(machine)
+                      ? runCommand(
+                          Stream.concat(
+                                  Stream.of(
+                                      "workload",
+                                      "serve",
+                                      "--data-dir=" + root.resolve(machine),
+                                      "--output=" + locateSummary(machine)),
+                                  idsByMachine.get(machine).stream())
+                              .toArray())
+                      : runPart(machine))
+          .forEach(CommandResult::assertSuccess);
+    }
+    checkMachine("load-a");
+    mergeSummaries().assertSuccess();
+
+    JsonNode report = Json.parse(Files.readAllBytes(root.resolve("report.json")), JsonNode.class);
+    assertThat(report.requiredAt("/phases/0/local_key_share").asDouble()).isPositive();
+    assertThat(report.requiredAt("/phases/0/counters/client/reads_total{result=hit}").asLong())
+        .isPositive();
+    assertThat(report.requiredAt("/phases/0/load_machines/0/read_request_count"))
+        .isEqualTo(report.requiredAt("/phases/0/read_request_count"));
+  }
+
   private CommandResult startNodes(String machine) {
     return runCommand(
         Stream.concat(

@@ -32,6 +32,8 @@ class RunCommandIT {
     assertThat(report.requiredAt("/phases/1/max_invalidation_lag_ms").asLong()).isGreaterThan(2000);
     assertThat(report.requiredAt("/phases/1/max_replica_lag_ms").asLong()).isGreaterThan(2000);
     assertThat(report.requiredAt("/phases/2/excluded_request_count").asLong()).isPositive();
+    assertThat(report.requiredAt("/phases/1/client_cpu_us_per_key/library").asDouble())
+        .isPositive();
     assertThat(report.requiredAt("/phases/2").properties())
         .extracting(Map.Entry::getKey)
         .contains(

@@ -4,6 +4,7 @@ import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -56,7 +57,13 @@ public final class LocalServer implements AutoCloseable {
    */
   public static LocalServer createPrimary(ProcessStarter starter, int port, List<String> settings)
       throws IOException {
-    var server = new LocalServer(starter, port, UUID.randomUUID().toString());
+    return createPrimary(starter, port, settings, UUID.randomUUID().toString());
+  }
+
+  /** Like the other form, with a given {@code password} for the superuser. */
+  public static LocalServer createPrimary(
+      ProcessStarter starter, int port, List<String> settings, String password) throws IOException {
+    var server = new LocalServer(starter, port, password);
     Files.writeString(server.directory.resolve("password"), server.password);
     server.runProgram(
         "initdb",
@@ -77,13 +84,31 @@ public final class LocalServer implements AutoCloseable {
 
   /** Creates an asynchronous standby of this running server. The standby is not started. */
   public LocalServer createStandby(int standbyPort) throws IOException {
+    return createStandby(
+        starter,
+        InetSocketAddress.createUnresolved("127.0.0.1", port),
+        standbyPort,
+        password,
+        "standby_" + standbyPort);
+  }
+
+  /** Like the other form, for a {@code source} that can be on another machine. */
+  public static LocalServer createStandby(
+      ProcessStarter starter,
+      InetSocketAddress source,
+      int standbyPort,
+      String password,
+      String slotName)
+      throws IOException {
     var standby = new LocalServer(starter, standbyPort, password);
-    runProgram(
+    standby.runProgram(
         "pg_basebackup",
+        "--host=" + source.getHostString(),
+        "--port=" + source.getPort(),
         "--pgdata=" + standby.directory.resolve("data"),
         "--write-recovery-conf",
         "--create-slot",
-        "--slot=standby_" + standbyPort,
+        "--slot=" + slotName,
         "--checkpoint=fast",
         "--no-manifest",
         "--no-sync");

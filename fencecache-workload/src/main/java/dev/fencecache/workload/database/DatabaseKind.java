@@ -2,6 +2,7 @@ package dev.fencecache.workload.database;
 
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
+import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.workload.format.EnumNames;
 import dev.fencecache.workload.format.Fault;
@@ -9,8 +10,10 @@ import dev.fencecache.workload.format.InvalidWorkloadException;
 import dev.fencecache.workload.format.TrafficStream;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.TransactionWriter;
+import dev.fencecache.workload.postgres.MachineServers;
 import dev.fencecache.workload.postgres.PostgresWorkloadDatabase;
 import dev.fencecache.workload.postgres.SqlWriter;
+import java.util.List;
 import java.util.Optional;
 
 /** The values of {@code --database}. */
@@ -26,6 +29,19 @@ public enum DatabaseKind {
               LocalCluster.create(directory, topology, settings, Lifetime.OWNED);
       case POSTGRES -> new PostgresWorkloadDatabase(workload);
     };
+  }
+
+  /** Returns the configuration for a run on many machines, and stores the secrets that it needs. */
+  public ClusterConfig planRemoteServers(Deployment deployment) {
+    return this == BUILTIN ? deployment.config() : MachineServers.planServers(deployment);
+  }
+
+  /** Starts the planned servers behind the origins among {@code nodeIds}. */
+  public DatabaseServers startServers(
+      Workload workload, Deployment deployment, List<String> nodeIds) {
+    return this == BUILTIN
+        ? new DatabaseServers() {}
+        : new MachineServers(workload, deployment, nodeIds);
   }
 
   /** Returns a load generator's writer for {@code sql_share}, if the database has SQL. */

@@ -51,6 +51,7 @@ public final class OutboxAudit {
   private boolean stopped;
   private volatile LogPosition position;
   private volatile boolean gapFree = true;
+  private volatile long lastWritePosition;
 
   /**
    * Starts to log the records after {@code startPosition}.
@@ -102,6 +103,11 @@ public final class OutboxAudit {
           }
           return reached && gapFree;
         });
+  }
+
+  /** Returns the position of the last logged write to a row of the workload. */
+  public long getLastWritePosition() {
+    return lastWritePosition;
   }
 
   private void checkSubscription() {
@@ -173,6 +179,7 @@ public final class OutboxAudit {
       if (record.position() > after && id != KeyFormat.NO_ID && id < table.getIdCount()) {
         ids[count] = id;
         positions[count++] = record.position();
+        lastWritePosition = record.position();
       }
     }
     log.appendRecord(

@@ -89,10 +89,15 @@ final class FaultParser {
         role != TargetRole.REPLICA || topology.replicaCount() > 0,
         "role",
         "needs a replica_count above 0");
-    if (!fields.hasField("range")) {
+    return parseRange(fields, "range", role);
+  }
+
+  /** Parses the optional field {@code name}, which selects a fraction of a role's processes. */
+  static Selector parseRange(JsonFields fields, String name, TargetRole role) {
+    if (!fields.hasField(name)) {
       return new Selector(role, 0, 1);
     }
-    JsonNode range = fields.getField("range");
+    JsonNode range = fields.getField(name);
     double from = range.path(0).asDouble();
     double to = range.path(1).asDouble();
     fields.requireField(
@@ -102,7 +107,7 @@ final class FaultParser {
             && 0 <= from
             && from <= to
             && to <= 1,
-        "range",
+        name,
         "must be [from, to] with 0 <= from <= to <= 1, not " + range);
     return new Selector(role, from, to);
   }

@@ -14,8 +14,12 @@ public record Selector(TargetRole role, double from, double to) {
     }
     var shuffled = new ArrayList<>(processIds);
     Collections.shuffle(shuffled, new SplittableRandom(seed + role.name().hashCode()));
-    int first = (int) Math.min(Math.round(from * shuffled.size()), shuffled.size() - 1L);
+    int first = findFirstIndex(shuffled.size());
     return List.copyOf(shuffled.subList(first, first + countSelected(shuffled.size())));
+  }
+
+  int findFirstIndex(int processCount) {
+    return (int) Math.min(Math.round(from * processCount), processCount - 1L);
   }
 
   public int countSelected(int processCount) {

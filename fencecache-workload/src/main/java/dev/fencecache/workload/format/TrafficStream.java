@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One Poisson stream of requests, active from {@code startMicros} until {@code endMicros}.
  *
+ * @param clients the clients that share the stream
  * @param writes null for a read stream
  */
 public record TrafficStream(
@@ -14,7 +15,15 @@ public record TrafficStream(
     double keysPerSecond,
     SizeHistogram batchSize,
     KeySelection keys,
+    ClientRange clients,
     @Nullable WriteOptions writes) {
+
+  /** The client indexes from {@code start} to before {@code end}. */
+  public record ClientRange(int start, int end) {
+    public boolean containsClient(int clientIndex) {
+      return start <= clientIndex && clientIndex < end;
+    }
+  }
 
   /** How ranks are drawn. */
   public enum Distribution {

@@ -180,7 +180,19 @@ public final class WorkloadParser {
             ? parseHistogram(fields, "batch_size", 1, maxBatchSize)
             : SizeHistogram.ofConstant(1),
         parseKeySelection(fields),
+        parseClientRange(fields),
         write ? parseWriteOptions(fields) : null);
+  }
+
+  private TrafficStream.ClientRange parseClientRange(JsonFields fields) {
+    Selector selector = FaultParser.parseRange(fields, "client_range", TargetRole.CLIENT);
+    int start = selector.findFirstIndex(topology.clientCount());
+    fields.requireField(
+        topology.countSessions(start) > 0,
+        "client_range",
+        "must include a client that has a session");
+    return new TrafficStream.ClientRange(
+        start, start + selector.countSelected(topology.clientCount()));
   }
 
   private KeySelection parseKeySelection(JsonFields fields) {

@@ -1,5 +1,6 @@
 package dev.fencecache.workload.generator;
 
+import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.workload.format.TrafficStream;
 import dev.fencecache.workload.format.Workload;
@@ -9,6 +10,8 @@ import dev.fencecache.workload.log.SharedRing;
 import dev.fencecache.workload.traffic.Request;
 import dev.fencecache.workload.traffic.StreamSchedule;
 import dev.fencecache.workload.traffic.Table;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -26,6 +29,13 @@ public final class LoadGenerator {
   public static final String WRITES_METRIC = "generator_writes_total";
   public static final String ERRORS_METRIC = "generator_errors_total";
 
+  /** An estimate of the sending thread's CPU time inside the client, from a sample of calls. */
+  public static final String CALL_CPU_METRIC = "generator_call_cpu_nanos_total";
+
+  // Reading a thread's CPU time is a system call.
+  private static final int CALLS_PER_CPU_SAMPLE = 16;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   // A wake-up costs several times as much CPU as a request, so the requests that fall due within
   // this interval are sent together. The wait counts toward their latency.
   private static final long MIN_WAKE_INTERVAL_MICROS = 500;
@@ -40,8 +50,10 @@ public final class LoadGenerator {
   private final RunTime clock;
   private final SharedRing ring;
   private final RequestRecorder recorder;
+  private final Counter callCpuCounter;
   private final PriorityQueue<StreamSchedule> schedules =
       new PriorityQueue<>(Comparator.comparingLong(StreamSchedule::getNextMicros));
+  private long callCount;
 
   public LoadGenerator(
       Workload workload,
@@ -59,6 +71,7 @@ public final class LoadGenerator {
     this.sqlWriter = sqlWriter;
     this.clock = clock;
     this.ring = ring;
+    this.callCpuCounter = metrics.getCounter(CALL_CPU_METRIC);
     this.recorder = new RequestRecorder(workload, clock, ring, metrics);
   }
 
@@ -108,7 +121,14 @@ public final class LoadGenerator {
   private void sendNextRequest(StreamSchedule schedule) {
     // A paused client does not send the requests of its pause afterwards.
     if (schedule.skipUntil(ring.getResumeMicros()) == 0) {
-      sendRequest(schedule.takeRequest(), clock.readMicros());
+      Request request = schedule.takeRequest();
+      boolean sampled = ++callCount % CALLS_PER_CPU_SAMPLE == 0;
+      long startCpuNanos = sampled ? THREADS.getCurrentThreadCpuTime() : 0;
+      sendRequest(request, clock.readMicros());
+      if (sampled) {
+        callCpuCounter.add(
+            CALLS_PER_CPU_SAMPLE * (THREADS.getCurrentThreadCpuTime() - startCpuNanos));
+      }
     }
     enqueueSchedule(schedule);
   }

@@ -8,6 +8,7 @@ import dev.fencecache.workload.monitor.ResourceStatistics.PositionSample;
 import dev.fencecache.workload.process.ProcessSupervisor;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /** Samples the processes of this machine once a second. */
 public final class Monitor {
@@ -18,9 +19,15 @@ public final class Monitor {
 
   private final Workload workload;
   private final RunClock clock;
+  private final MachineCounters machine;
   private final List<ProcessTracker> trackers;
 
-  public Monitor(Workload workload, List<ProcessSupervisor> supervisors, RunClock clock) {
+  public Monitor(
+      Workload workload,
+      List<ProcessSupervisor> supervisors,
+      MachineCounters machine,
+      RunClock clock) {
+    this.machine = machine;
     this.workload = workload;
     this.clock = clock;
     this.trackers =
@@ -32,6 +39,7 @@ public final class Monitor {
     var statistics = ResourceStatistics.createEmpty(workload);
     requestSamples(0);
     trackers.forEach(ProcessTracker::recordInitialSample);
+    Map<String, Long> machineCounters = machine.readCounters();
     for (int index = 0; index < statistics.seconds().size(); index++) {
       requestSamples(Math.min(workload.getEndMicros(), (index + 1) * 1_000_000L));
       PhaseResources phase =
@@ -40,6 +48,17 @@ public final class Monitor {
       for (ProcessTracker tracker : trackers) {
         tracker.recordSample(index, phase, statistics, increases);
       }
+      machine
+          .readCounters()
+          .forEach(
+              (name, value) -> {
+                increases.mergeValue(
+                    machine.getGroup(),
+                    name,
+                    (double) (value - machineCounters.getOrDefault(name, value)),
+                    Double::sum);
+                machineCounters.put(name, value);
+              });
       phase.counters().mergeAll(increases, Double::sum);
       ResourceStatistics.Second second = statistics.seconds().get(index);
       for (LagKind kind : LagKind.values()) {

@@ -6,9 +6,11 @@ import dev.fencecache.workload.log.RunClock;
 import dev.fencecache.workload.monitor.ResourceStatistics.LagKind;
 import dev.fencecache.workload.monitor.ResourceStatistics.PhaseResources;
 import dev.fencecache.workload.monitor.ResourceStatistics.PositionSample;
+import dev.fencecache.workload.process.ManagedProcess;
 import dev.fencecache.workload.process.ManagedProcess.Sample;
 import dev.fencecache.workload.process.ProcessSupervisor;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -50,7 +52,10 @@ final class ProcessTracker {
                 .getProcess()
                 .requestSample()
                 .thenApply(
-                    result -> result.map(sample -> new TimedSample(clock.readMicros(), sample)))
+                    result ->
+                        result.map(
+                            sample ->
+                                new TimedSample(clock.readMicros(), addThreadCounters(sample))))
                 .completeOnTimeout(
                     Optional.empty(), SAMPLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
   }
@@ -104,6 +109,15 @@ final class ProcessTracker {
             new PositionSample(
                 replica ? LagKind.REPLICA : LagKind.INVALIDATION, timeMicros, position))
         : Optional.empty();
+  }
+
+  private Sample addThreadCounters(Sample sample) {
+    if (!role.equals(ManagedProcess.CLIENT_ROLE)) {
+      return sample;
+    }
+    var metrics = new HashMap<>(sample.metrics());
+    metrics.putAll(ThreadCounters.readCounters(sample.pid()));
+    return new Sample(sample.pid(), sample.cpuNanos(), sample.residentBytes(), metrics);
   }
 
   private void recordIncreases(

@@ -22,15 +22,15 @@ import dev.fencecache.workload.peer.CacheProtocol.Lookup;
 import dev.fencecache.workload.traffic.KeyFormat;
 import dev.fencecache.workload.traffic.Request;
 import dev.fencecache.workload.traffic.Values;
-import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * A conventional cache-aside application. Keys are sharded by rendezvous hashing and "not found" is
  * cached. Concurrent misses of one process share a read of a random replica, which falls back to
  * the primary. A cache server that is down counts as a miss. A write commits, deletes its keys and
- * only then returns. Its state is confined to the event loop.
+ * only then returns. Thread-safe.
  */
 final class CacheAsideClient implements SystemClient {
   private static final LogPosition NO_FLOOR = new LogPosition(LogPosition.NO_HISTORY, 0);
@@ -49,12 +49,12 @@ final class CacheAsideClient implements SystemClient {
   private final NettyRuntime runtime;
   private final DatabaseClient database;
   private final List<Member> replicas;
-  private final CacheProtocol protocol;
   private final KeyFormat keyFormat;
   private final Duration timeout;
   private final SlotAssignment assignment;
-  private final List<PipelinedConnection> servers;
-  private final Map<Key, CompletableFuture<byte[]>> loads = new HashMap<>();
+  private final CacheServers servers;
+  private final Map<Key, CompletableFuture<byte[]>> loads = new ConcurrentHashMap<>();
+  private final Counter localHitCounter;
   private final Counter hitCounter;
   private final Counter missCounter;
   private final Counter originAnswerCounter;
@@ -62,27 +62,17 @@ final class CacheAsideClient implements SystemClient {
   CacheAsideClient(
       NettyRuntime runtime,
       DatabaseClient database,
-      CacheProtocol protocol,
+      CacheServers servers,
       List<Member> cacheServers,
       Workload workload) {
     this.runtime = runtime;
     this.database = database;
     this.replicas = database.getReplicas();
-    this.protocol = protocol;
+    this.servers = servers;
     this.keyFormat = new KeyFormat(workload.keyspace().keyFormat());
     this.timeout = workload.getTimeout();
     this.assignment = new SlotAssignment(new ClusterView(0, cacheServers, 1, List.of()));
-    this.servers =
-        runtime.call(
-            () ->
-                cacheServers.stream()
-                    .map(
-                        server ->
-                            new PipelinedConnection(
-                                runtime,
-                                new InetSocketAddress(server.host(), server.port()),
-                                protocol::parsePayloadLength))
-                    .toList());
+    localHitCounter = runtime.getMetrics().getCounter("reads_total", "result", "near_hit");
     hitCounter = runtime.getMetrics().getCounter("reads_total", "result", "hit");
     missCounter = runtime.getMetrics().getCounter("reads_total", "result", "miss");
     originAnswerCounter = runtime.getMetrics().getCounter("returned_origin_answers_total");
@@ -91,16 +81,18 @@ final class CacheAsideClient implements SystemClient {
   @Override
   public void readKeys(Request.Read read, ResultHandler handler) {
     long deadlineNanos = runtime.readNanos() + timeout.toNanos();
-    runtime.execute(
-        () -> {
-          var collector = new AnswerCollector(read.ids().length, handler);
-          for (int id : read.ids()) {
-            var _ =
-                readEntry(Key.of(keyFormat.formatKey(id)), MIN_LEASE_WAIT_NANOS, deadlineNanos)
-                    .thenApply(entry -> decodeEntry(id, entry))
-                    .whenComplete(collector::addAnswer);
-          }
-        });
+    servers
+        .getExecutor()
+        .execute(
+            () -> {
+              var collector = new AnswerCollector(read.ids().length, handler);
+              for (int id : read.ids()) {
+                var _ =
+                    readEntry(Key.of(keyFormat.formatKey(id)), MIN_LEASE_WAIT_NANOS, deadlineNanos)
+                        .thenApply(entry -> decodeEntry(id, entry))
+                        .whenComplete(collector::addAnswer);
+              }
+            });
   }
 
   @Override
@@ -140,18 +132,18 @@ final class CacheAsideClient implements SystemClient {
     writes.forEach(write -> loads.keySet().remove(write.key()));
     return CompletableFuture.allOf(
         writes.stream()
-            .map(write -> protocol.deleteKey(findServer(write.key()), write.key()))
+            .map(write -> servers.deleteKey(findServerIndex(write.key()), write.key()))
             .toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<byte[]> readEntry(Key key, long leaseWaitNanos, long deadlineNanos) {
-    return protocol
-        .lookUpKey(findServer(key), key)
+    return servers
+        .lookUpKey(findServerIndex(key), key)
         .thenCompose(
             lookup ->
                 switch (lookup) {
-                  case Lookup.Hit(byte[] entry) -> {
-                    hitCounter.increment();
+                  case Lookup.Hit(byte[] entry, boolean local) -> {
+                    (local ? localHitCounter : hitCounter).increment();
                     yield CompletableFuture.completedFuture(entry);
                   }
                   case Lookup.Miss miss -> loadEntry(key, miss);
@@ -179,7 +171,7 @@ final class CacheAsideClient implements SystemClient {
     CompletableFuture<byte[]> load =
         replicas.isEmpty()
             ? readOrigin(database.getPrimary(), key)
-            : readOrigin(replicas.get(runtime.getRandom().nextInt(replicas.size())), key)
+            : readOrigin(replicas.get(ThreadLocalRandom.current().nextInt(replicas.size())), key)
                 .exceptionallyCompose(error -> readOrigin(database.getPrimary(), key));
     loads.put(key, load);
     return load.whenComplete(
@@ -197,15 +189,21 @@ final class CacheAsideClient implements SystemClient {
             reply -> encodeEntry(Objects.requireNonNull(reply.answers().getFirst()).answer()));
   }
 
-  private PipelinedConnection findServer(Key key) {
-    return servers.get(assignment.getPreferenceList(key.getSlot())[0]);
+  private int findServerIndex(Key key) {
+    return assignment.getPreferenceList(key.getSlot())[0];
   }
 
   private static byte[] encodeEntry(Answer answer) {
-    byte[] value = Objects.requireNonNullElse(answer.value(), new byte[0]);
+    return encodeEntry(
+        answer.historyId(),
+        answer.version(),
+        Objects.requireNonNullElse(answer.value(), new byte[0]));
+  }
+
+  static byte[] encodeEntry(long historyId, long version, byte[] value) {
     return ByteBuffer.allocate(ENTRY_HEADER_BYTES + value.length)
-        .putLong(answer.historyId())
-        .putLong(answer.version())
+        .putLong(historyId)
+        .putLong(version)
         .put(value)
         .array();
   }
@@ -233,7 +231,7 @@ final class CacheAsideClient implements SystemClient {
       this.handler = handler;
     }
 
-    void addAnswer(Row row, @Nullable Throwable error) {
+    synchronized void addAnswer(Row row, @Nullable Throwable error) {
       if (error == null) {
         rows.add(row);
       } else {

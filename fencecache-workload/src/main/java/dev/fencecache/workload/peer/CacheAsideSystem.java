@@ -3,13 +3,13 @@ package dev.fencecache.workload.peer;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.ClusterDirectory;
+import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
-import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.process.PortReservation;
-import dev.fencecache.server.admin.Json;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.workload.database.DatabaseClient;
 import dev.fencecache.workload.format.Fault;
@@ -20,41 +20,31 @@ import dev.fencecache.workload.generator.SystemClient;
 import dev.fencecache.workload.process.ManagedProcess;
 import dev.fencecache.workload.system.ClientEnvironment;
 import dev.fencecache.workload.system.MemoryBudget;
+import dev.fencecache.workload.system.SystemKind;
 import dev.fencecache.workload.system.SystemUnderTest;
 import dev.fencecache.workload.traffic.Table;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Valkey or memcached in front of the built-in store, with the workload's cache count and memory.
+ * Valkey, memcached or an echo in front of the database, with the workload's cache count and
+ * memory.
  */
 public final class CacheAsideSystem implements SystemUnderTest {
-  private static final String SERVER_LIST_FILE_NAME = "cache-servers.json";
-  // Valkey counts its own base memory and connection buffers against its limit; the budget does
-  // not.
+  // Valkey counts its base memory and connection buffers against its limit; the budget does not.
   private static final long SERVER_OVERHEAD_BYTES = 2 << 20;
+  private static final long CONNECTION_OVERHEAD_BYTES = 64 << 10;
 
-  private final PeerProgram program;
-  private final CacheProtocol protocol;
+  private final SystemKind kind;
   private final List<ManagedProcess> servers = new ArrayList<>();
   private @Nullable PortReservation ports;
 
-  private CacheAsideSystem(PeerProgram program, CacheProtocol protocol) {
-    this.program = program;
-    this.protocol = protocol;
-  }
-
-  public static CacheAsideSystem createValkey(Duration timeToLive) {
-    return new CacheAsideSystem(PeerProgram.VALKEY, new ValkeyProtocol(timeToLive));
-  }
-
-  public static CacheAsideSystem createMemcachedWithLeases() {
-    return new CacheAsideSystem(PeerProgram.MEMCACHED, new MemcachedLeaseProtocol());
+  public CacheAsideSystem(SystemKind kind) {
+    this.kind = kind;
   }
 
   @Override
@@ -70,7 +60,7 @@ public final class CacheAsideSystem implements SystemUnderTest {
       }
     }
     var table = new Table(workload);
-    if (program == PeerProgram.MEMCACHED
+    if (kind == SystemKind.MEMCACHED_LEASES
         && Key.of(table.getKeyFormat().formatKey(table.getIdCount() - 1)).getBytes().length
             > MemcachedLeaseProtocol.MAX_KEY_BYTES) {
       throw new InvalidWorkloadException(
@@ -87,48 +77,102 @@ public final class CacheAsideSystem implements SystemUnderTest {
 
   @Override
   public MemoryBudget divideMemory(Workload workload, long totalBytes) {
-    return new MemoryBudget(totalBytes / workload.topology().cacheCount(), 0);
+    return MemoryBudget.divideMemory(
+        workload.topology(), totalBytes, kind == SystemKind.VALKEY_TRACKING);
   }
 
   @Override
-  public List<ManagedProcess> startServers(
-      Workload workload, MemoryBudget memory, ClusterDirectory directory) {
-    ports = PortReservation.reserve(workload.topology().cacheCount());
-    var members = new ArrayList<Member>();
-    for (int port : ports.getPorts()) {
-      String id = MemberConfig.formatId(Role.CACHE, members.size() + 1);
-      members.add(new Member(id, Role.CACHE, MemberConfig.LOOPBACK_HOST, port));
-      servers.add(
-          new PeerServer(
-              id,
-              program.createCommand(port, memory.serverBytes() + SERVER_OVERHEAD_BYTES, 1),
-              port,
-              directory.getLogFile(id)));
+  public ClusterConfig planRemoteServers(Deployment deployment) {
+    if (!Set.of(SystemKind.ECHO, SystemKind.VALKEY_LETTUCE, SystemKind.VALKEY_TRACKING)
+        .contains(kind)) {
+      throw new IllegalArgumentException(
+          "--system=" + kind + " has neither TLS nor authentication, and runs only on one machine");
     }
-    FileOperations.replaceFile(
-        directory.getConfigFile().resolveSibling(SERVER_LIST_FILE_NAME),
-        Json.formatIndented(members));
-    return List.copyOf(servers);
+    ClusterConfig config = deployment.config();
+    ServerAddress.writeList(
+        deployment,
+        config.getMembers(Role.CACHE).stream()
+            .map(
+                member -> new ServerAddress(member.id(), member.host(), member.port(), member.id()))
+            .toList());
+    return config.toBuilder()
+        .members(config.members().stream().filter(member -> member.role() != Role.CACHE).toList())
+        .build();
+  }
+
+  @Override
+  public void planLocalServers(Workload workload, Deployment deployment) {
+    ports = PortReservation.reserve(workload.topology().cacheCount());
+    MemberConfig member = deployment.config().members().getFirst();
+    var addresses = new ArrayList<ServerAddress>();
+    for (int port : ports.getPorts()) {
+      addresses.add(
+          new ServerAddress(
+              MemberConfig.formatId(Role.CACHE, addresses.size() + 1),
+              member.host(),
+              port,
+              member.id()));
+    }
+    ServerAddress.writeList(deployment, addresses);
+  }
+
+  @Override
+  public ManagedProcess startServer(
+      Workload workload, MemoryBudget memory, Deployment deployment, ServerAddress address) {
+    long memoryBytes =
+        memory.serverBytes()
+            + SERVER_OVERHEAD_BYTES
+            + CONNECTION_OVERHEAD_BYTES * workload.topology().clientCount();
+    ProcessBuilder command =
+        switch (kind) {
+          case ECHO -> EchoServer.createCommand(deployment, address);
+          case VALKEY_LETTUCE, VALKEY_TRACKING ->
+              LettuceServers.createServerCommand(deployment, address, memoryBytes);
+          case MEMCACHED_LEASES ->
+              new ProcessBuilder(
+                  PeerProgram.MEMCACHED.createCommand(address.port(), memoryBytes, 1));
+          default ->
+              new ProcessBuilder(PeerProgram.VALKEY.createCommand(address.port(), memoryBytes, 1));
+        };
+    servers.add(
+        new PeerServer(
+            address.id(),
+            command,
+            new InetSocketAddress(address.host(), address.port()),
+            new ClusterDirectory(deployment.configFile().resolveSibling(""))
+                .getLogFile(address.id())));
+    return servers.getLast();
   }
 
   @Override
   public SystemClient connectClient(ClientEnvironment environment) {
     Deployment deployment = environment.deployment();
     NettyRuntime runtime = environment.runtime();
-    try {
-      Member[] members =
-          Json.parse(
-              Files.readAllBytes(deployment.configFile().resolveSibling(SERVER_LIST_FILE_NAME)),
-              Member[].class);
-      return new CacheAsideClient(
-          runtime,
-          new DatabaseClient(runtime, deployment.config().toView()),
-          protocol,
-          List.of(members),
-          environment.workload());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    List<Member> members =
+        ServerAddress.readList(deployment).stream().map(ServerAddress::toMember).toList();
+    CacheServers connections =
+        switch (kind) {
+          case ECHO ->
+              new PipelinedServers(
+                  runtime,
+                  members,
+                  new EchoProtocol(),
+                  deployment.createTransportSettings(Permission.READ).tls());
+          case VALKEY_LETTUCE, VALKEY_TRACKING -> new LettuceServers(environment, members);
+          case MEMCACHED_LEASES ->
+              new PipelinedServers(runtime, members, new MemcachedLeaseProtocol(), null);
+          case VALKEY_TTL ->
+              new PipelinedServers(
+                  runtime, members, new ValkeyProtocol(Duration.ofSeconds(4)), null);
+          default ->
+              new PipelinedServers(runtime, members, new ValkeyProtocol(Duration.ofHours(1)), null);
+        };
+    return new CacheAsideClient(
+        runtime,
+        new DatabaseClient(runtime, deployment.config().toView()),
+        connections,
+        members,
+        environment.workload());
   }
 
   @Override

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 interface CacheProtocol {
   /** What a lookup tells the reader to do. */
   sealed interface Lookup {
-    /** Return the cached entry. */
-    record Hit(byte[] entry) implements Lookup {}
+    /** Return the cached entry, which is {@code local} if no server was asked for it. */
+    record Hit(byte[] entry, boolean local) implements Lookup {}
 
     /** Read the database, and pass the entry, or null if that failed, to {@code filler}. */
     record Miss(boolean holdsLease, Consumer<byte @Nullable []> filler) implements Lookup {}

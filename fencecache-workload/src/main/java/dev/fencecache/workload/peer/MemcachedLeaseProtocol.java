@@ -41,7 +41,7 @@ final class MemcachedLeaseProtocol implements CacheProtocol {
               }
               return reply.line().contains(" Z")
                   ? new Lookup.Leased()
-                  : new Lookup.Hit(reply.payload());
+                  : new Lookup.Hit(reply.payload(), false);
             });
   }
 

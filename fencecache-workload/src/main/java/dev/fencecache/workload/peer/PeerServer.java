@@ -10,13 +10,10 @@ import dev.fencecache.launcher.process.Signals;
 import dev.fencecache.server.admin.NodeStatus;
 import dev.fencecache.workload.process.ManagedProcess;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.SocketAddress;
 import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,17 +23,13 @@ public final class PeerServer implements ManagedProcess {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
 
   private final String id;
-  private final List<String> command;
+  private final ProcessBuilder command;
   private final SocketAddress address;
   private final Path logFile;
   private volatile Process process;
 
-  /** Starts {@code command}, from {@link PeerProgram#createCommand}, and waits until it listens. */
-  public PeerServer(String id, List<String> command, int port, Path logFile) {
-    this(id, command, new InetSocketAddress(InetAddress.getLoopbackAddress(), port), logFile);
-  }
-
-  public PeerServer(String id, List<String> command, SocketAddress address, Path logFile) {
+  /** Starts {@code command} and waits until it listens on {@code address}. */
+  public PeerServer(String id, ProcessBuilder command, SocketAddress address, Path logFile) {
     this.id = id;
     this.command = command;
     this.address = address;
@@ -112,7 +105,7 @@ public final class PeerServer implements ManagedProcess {
   private Process launchProcess() {
     Process started =
         OwnedProcesses.start(
-            new ProcessBuilder(command)
+            command
                 .directory(logFile.resolveSibling("").toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile())));

@@ -1,11 +1,13 @@
 package dev.fencecache.workload.peer;
 
 import dev.fencecache.transport.NettyRuntime;
+import dev.fencecache.transport.TlsContexts;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -31,7 +33,6 @@ final class PipelinedConnection {
   static final byte[] LINE_END = {'\r', '\n'};
 
   private static final Duration REPLY_TIMEOUT = Duration.ofMillis(250);
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
 
   /** A reply's first line, without its line ending, and its payload if it has one. */
   record Reply(String line, byte @Nullable [] payload) {
@@ -44,17 +45,21 @@ final class PipelinedConnection {
   private final NettyRuntime runtime;
   private final InetSocketAddress address;
   private final ToIntFunction<String> payloadLengthParser;
+  private final @Nullable TlsContexts tls;
   private final Queue<PendingCommand> pendingCommands = new ArrayDeque<>();
   private Channel channel;
   private boolean flushScheduled;
 
   PipelinedConnection(
-      NettyRuntime runtime, InetSocketAddress address, ToIntFunction<String> payloadLengthParser) {
+      NettyRuntime runtime,
+      InetSocketAddress address,
+      ToIntFunction<String> payloadLengthParser,
+      @Nullable TlsContexts tls) {
+    this.tls = tls;
     this.runtime = runtime;
     this.address = address;
     this.payloadLengthParser = payloadLengthParser;
     this.channel = openChannel();
-    runtime.scheduleRepeating(CHECK_INTERVAL.toNanos(), this::checkConnection);
   }
 
   /** Sends the concatenation of {@code parts}. The future never fails. */
@@ -80,12 +85,26 @@ final class PipelinedConnection {
     return new Bootstrap()
         .group(runtime.getEventLoop())
         .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
-        .handler(new ReplyDecoder())
+        .handler(
+            new ChannelInitializer<>() {
+              @Override
+              protected void initChannel(Channel newChannel) {
+                if (tls != null) {
+                  newChannel
+                      .pipeline()
+                      .addLast(
+                          tls.createClientHandler(
+                              newChannel.alloc(), address.getHostString(), address.getPort()));
+                }
+                newChannel.pipeline().addLast(new ReplyDecoder());
+              }
+            })
         .connect(address)
         .channel();
   }
 
-  private void checkConnection() {
+  /** Reconnects, or closes the connection if a reply is overdue. */
+  void checkConnection() {
     PendingCommand oldest = pendingCommands.peek();
     if (oldest == null && !channel.isOpen()) {
       channel = openChannel();

@@ -23,7 +23,7 @@ record ValkeyProtocol(Duration timeToLive) implements CacheProtocol {
         .thenApply(
             reply ->
                 reply.payload() != null
-                    ? new Lookup.Hit(reply.payload())
+                    ? new Lookup.Hit(reply.payload(), false)
                     : new Lookup.Miss(false, entry -> storeEntry(server, key, entry)));
   }
 

@@ -4,11 +4,15 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.ConfigFile;
+import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.server.admin.Json;
+import dev.fencecache.workload.format.Fault;
+import dev.fencecache.workload.format.InvalidWorkloadException;
 import dev.fencecache.workload.format.TrafficStream;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.system.MemoryBudget;
@@ -62,8 +66,40 @@ public record RunPlan(RunOptions options, long tableBytes, MemoryBudget memory) 
     return result;
   }
 
+  /**
+   * Adapts the cluster that {@code init} wrote to {@code dataDirectory}, and returns its
+   * configuration.
+   */
+  public ClusterConfig prepareDirectory(Path dataDirectory) {
+    if (options.parseWorkload().listFaults().stream()
+        .anyMatch(fault -> fault.kind() == Fault.Kind.PROMOTE)) {
+      throw new InvalidWorkloadException("a fault of type promote runs only on one machine");
+    }
+    Deployment original = Deployment.load(new ClusterDirectory(dataDirectory).getConfigFile());
+    if (original.config().postgres() != null) {
+      throw new IllegalArgumentException(
+          "--data-dir="
+              + dataDirectory
+              + " already names PostgreSQL servers, but a run creates its own; use a new directory from `init`");
+    }
+    ClusterConfig config = configureCluster(original.config().toBuilder()).build();
+    checkMembers(config);
+    config =
+        options
+            .database()
+            .planRemoteServers(new Deployment(original.configFile(), config, original.secrets()));
+    config =
+        options
+            .system()
+            .createSystem()
+            .planRemoteServers(new Deployment(original.configFile(), config, original.secrets()));
+    Deployment.save(original.configFile(), config);
+    writeTo(dataDirectory);
+    return config;
+  }
+
   /** Throws unless {@code config} has the workload's numbers of replicas and cache nodes. */
-  public void checkMembers(ClusterConfig config) {
+  private void checkMembers(ClusterConfig config) {
     Workload.Topology topology = options.parseWorkload().topology();
     int replicaCount = config.getMembers(Role.REPLICA).size();
     int cacheCount = config.getMembers(Role.CACHE).size();

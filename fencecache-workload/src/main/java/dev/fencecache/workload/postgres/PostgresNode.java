@@ -112,7 +112,7 @@ final class PostgresNode implements ManagedProcess {
       long historyId = Sql.queryRow(connection, HISTORY_QUERY).getLong("history_id");
       Sql.runStatements(connection, "SELECT pg_promote()");
       JdbcUrl oldPrimaryUrl = new JdbcUrl(SqlWriter.readPrimaryUrl(deployment.secrets()));
-      SqlWriter.redirectWriters(deployment, server);
+      SqlWriter.redirectWriters(deployment, server.getUrl());
       long lossStartMicros =
           clock.readMicros() - Sql.queryRow(connection, REPLAY_AGE_QUERY).getLong("age_micros");
       return Stream.concat(

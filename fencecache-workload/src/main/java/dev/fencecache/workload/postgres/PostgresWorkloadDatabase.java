@@ -43,7 +43,7 @@ public final class PostgresWorkloadDatabase implements WorkloadDatabase {
       group.startStandbys();
       LocalCluster cluster = group.createCluster(dataDirectory, topology, settings);
       deployment = cluster.getDeployment();
-      SqlWriter.redirectWriters(deployment, primary);
+      SqlWriter.redirectWriters(deployment, primary.getUrl());
       return cluster;
     } catch (IOException | SQLException e) {
       throw new IllegalStateException("PostgreSQL could not be prepared: " + e.getMessage(), e);

@@ -40,14 +40,21 @@ final class ServerGroup implements AutoCloseable {
     return servers;
   }
 
-  synchronized LocalServer startPrimary(int extraConnectionCount) throws IOException {
-    int senderCount = 2 * ports.getPorts().size();
+  /** Returns the lines of {@code postgresql.conf} for a group of {@code serverCount} servers. */
+  static List<String> createSettings(int serverCount, int extraConnectionCount) {
     var settings = new ArrayList<>(SETTINGS);
     settings.add("max_connections = " + (100 + extraConnectionCount));
-    settings.add("max_wal_senders = " + senderCount);
-    settings.add("max_replication_slots = " + senderCount);
+    settings.add("max_wal_senders = " + 2 * serverCount);
+    settings.add("max_replication_slots = " + 2 * serverCount);
+    return settings;
+  }
+
+  synchronized LocalServer startPrimary(int extraConnectionCount) throws IOException {
     servers.add(
-        LocalServer.createPrimary(OwnedProcesses::start, ports.getPorts().getFirst(), settings));
+        LocalServer.createPrimary(
+            OwnedProcesses::start,
+            ports.getPorts().getFirst(),
+            createSettings(ports.getPorts().size(), extraConnectionCount)));
     servers.getFirst().start();
     return servers.getFirst();
   }
@@ -65,6 +72,10 @@ final class ServerGroup implements AutoCloseable {
     servers.forEach(server -> server.runProgram("initdb", "--sync-only"));
   }
 
+  static ClusterConfig.Builder selectPostgres(ClusterConfig.Builder settings) {
+    return settings.postgres(new PostgresConfig(List.of()));
+  }
+
   /** Creates, without starting it, a cluster with an origin for each server. */
   LocalCluster createCluster(
       Path dataDirectory, Topology topology, ClusterConfig.Builder settings) {
@@ -77,7 +88,7 @@ final class ServerGroup implements AutoCloseable {
                 topology.relayCount(),
                 topology.cacheCount(),
                 topology.gatewayCount()),
-            settings.postgres(new PostgresConfig(List.of())),
+            selectPostgres(settings),
             Lifetime.OWNED);
     PostgresConfig.writeUrls(
         cluster.getDeployment().secrets(), servers.stream().map(LocalServer::getUrl).toList());

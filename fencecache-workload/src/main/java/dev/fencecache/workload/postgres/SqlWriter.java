@@ -5,7 +5,6 @@ import dev.fencecache.launcher.config.Secrets;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
-import dev.fencecache.postgres.local.LocalServer;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.ResultHandler;
 import dev.fencecache.workload.generator.TransactionWriter;
@@ -55,9 +54,9 @@ public final class SqlWriter implements TransactionWriter {
     this.timeout = workload.getTimeout();
   }
 
-  /** Makes the writers of every process use {@code server} from their next transaction on. */
-  static void redirectWriters(Deployment deployment, LocalServer server) {
-    deployment.secrets().writeSecret(URL_SECRET, server.getUrl());
+  /** Makes the writers of every process use {@code url} from their next transaction on. */
+  static void redirectWriters(Deployment deployment, String url) {
+    deployment.secrets().writeSecret(URL_SECRET, url);
   }
 
   static String readPrimaryUrl(Secrets secrets) {

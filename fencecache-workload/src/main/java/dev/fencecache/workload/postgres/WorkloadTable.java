@@ -61,8 +61,12 @@ final class WorkloadTable {
           ids.stream().map(this::formatPrimaryKey).toArray(String[]::new),
           ids.stream().map(rows::createInitialValue).toArray(byte[][]::new));
     }
-    new Installer(connection)
-        .installTables(new TableOptions("item", List.of(), "value", keyPrefix));
+    installTable(connection, "item", keyPrefix);
     Sql.runStatements(connection, "VACUUM ANALYZE item");
+  }
+
+  static void installTable(Connection connection, String name, String keyPrefix)
+      throws SQLException {
+    new Installer(connection).installTables(new TableOptions(name, List.of(), "value", keyPrefix));
   }
 }

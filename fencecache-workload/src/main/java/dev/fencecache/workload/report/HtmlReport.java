@@ -29,7 +29,8 @@ final class HtmlReport {
       ran, which is included in the latencies. writes: acknowledged within 100 ms. stale: the stalest
       answer. vis: from a commit to the last read that missed it. inval lag, repl lag: the highest
       invalidation and replica lag. bypass: reads that went around the cache. primary/s: peak reads
-      on the primary. db/1000: database reads per 1,000 keys. cpu us: CPU of all processes per key.
+      on the primary. db/1000: database reads per 1,000 keys. local: keys answered inside the client
+      process. cpu us: CPU of all processes per key.
       wrong: answers that broke a promise. Times are in milliseconds.
       """;
 

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 
 /** The sum of the summaries of a run's machines. */
 record MergedResults(
+    List<MachineSummary> summaries,
     Workload workload,
     Verdict verdict,
     RunStatistics statistics,
@@ -61,6 +62,7 @@ record MergedResults(
     AuditTimeline timeline =
         new AuditTimeline(
             checkResults.stream().flatMap(result -> result.timeline().points().stream()).toList());
-    return new MergedResults(workload, verdict, statistics, resources, timeline, problems);
+    return new MergedResults(
+        summaries, workload, verdict, statistics, resources, timeline, problems);
   }
 }

@@ -1,6 +1,7 @@
 package dev.fencecache.workload.report;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.workload.format.Fault;
@@ -32,6 +33,9 @@ public record PhaseReport(
     double onTimeShare,
     double highestTargetMet,
     Map<Integer, Double> shareWithinMs,
+    double answeredOnTimeShare,
+    @JsonProperty("answered_share_within_50_ms") double answeredShareWithin50Ms,
+    @Nullable Double lowStealOnTimeShare,
     double worstSecondOnTimeShare,
     @Nullable Double recoveryS,
     double errorShare,
@@ -59,6 +63,8 @@ public record PhaseReport(
     double cpuUsPerKey,
     Map<String, Double> cpuUsPerKeyByRole,
     Map<String, Double> cpuCores,
+    @JsonUnwrapped ClientCosts clientCosts,
+    List<LoadMachineReport> loadMachines,
     List<StreamReport> streams,
     ValueTable counters,
     ValueTable maxGauges,
@@ -86,6 +92,10 @@ public record PhaseReport(
         readStreams.stream().mapToDouble(StreamReport::onTimeShare).min().orElse(1);
     double perKey = reads.getCount(Count.KEYS) == 0 ? 0 : 1.0 / reads.getCount(Count.KEYS);
     ValueTable counters = resources.counters();
+    List<LoadMachineReport> loadMachines =
+        results.summaries().stream()
+            .flatMap(summary -> LoadMachineReport.fromSummary(summary, phaseIndex).stream())
+            .toList();
     return new PhaseReport(
         phase.name(),
         phase.warmup(),
@@ -105,6 +115,9 @@ public record PhaseReport(
                 reads.computeShare(Count.WITHIN_50_MS),
                 250,
                 reads.computeShare(Count.WITHIN_250_MS))),
+        reads.computeShare(Count.ANSWERED_ON_TIME),
+        reads.computeShare(Count.ANSWERED_WITHIN_50_MS),
+        LoadMachineReport.computeLowStealShare(loadMachines),
         seconds.stream().mapToDouble(SecondReport::onTimeShare).min().orElse(1),
         computeRecoverySeconds(phase, seconds),
         reads.computeErrorShare(),
@@ -141,6 +154,8 @@ public record PhaseReport(
             * perKey,
         SecondReport.scaleValues(resources.cpuSeconds(), 1e6 * perKey),
         SecondReport.scaleValues(resources.cpuSeconds(), 1 / durationSeconds),
+        ClientCosts.fromResources(resources, perKey),
+        loadMachines,
         Stream.concat(readStreams.stream(), listStreams("write", statistics.writes()).stream())
             .toList(),
         counters,

@@ -20,8 +20,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The contents of report.json. docs/workloads.md defines the fields. */
 public record RunReport(
@@ -42,6 +44,7 @@ public record RunReport(
     long violationCount,
     @JsonUnwrapped Verdict verdict,
     double score,
+    @Nullable Double lowStealScore,
     boolean scoreCounts,
     List<String> problems,
     List<String> warnings,
@@ -96,6 +99,12 @@ public record RunReport(
             .mapToDouble(PhaseReport::onTimeShare)
             .min()
             .orElse(1),
+        phases.stream()
+            .filter(phase -> !phase.warmup())
+            .map(PhaseReport::lowStealOnTimeShare)
+            .filter(Objects::nonNull)
+            .min(Double::compare)
+            .orElse(null),
         verdict.isClean()
             && results.problems().isEmpty()
             && phases.stream().allMatch(PhaseReport::meetsWriteCondition),

@@ -12,6 +12,7 @@ public record StreamReport(
     long requestCount,
     long keyCount,
     double onTimeShare,
+    double answeredOnTimeShare,
     Percentiles latencyMs,
     Map<Outcome, Long> errors) {
   static StreamReport fromStatistics(String name, String op, RequestStatistics statistics) {
@@ -21,6 +22,7 @@ public record StreamReport(
         statistics.getCount(Count.REQUESTS),
         statistics.getCount(Count.KEYS),
         statistics.computeShare(Count.ON_TIME),
+        statistics.computeShare(Count.ANSWERED_ON_TIME),
         Percentiles.fromDistribution(statistics.latency()),
         statistics.errorCounts());
   }

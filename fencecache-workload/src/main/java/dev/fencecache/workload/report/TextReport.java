@@ -33,6 +33,7 @@ public final class TextReport {
           new Column("bypass", "%.0f", phase -> (double) phase.bypassReadCount()),
           new Column("primary/s", "%.0f", PhaseReport::primaryReadsPerSecondPeak),
           new Column("db/1000", "%.1f", PhaseReport::databaseReadsPer1000Keys),
+          new Column("local %", "%.0f", phase -> 100 * phase.clientCosts().localKeyShare()),
           new Column("cpu us", "%.1f", PhaseReport::cpuUsPerKey),
           new Column("wrong", "%.0f", phase -> (double) phase.violationCount()));
 
@@ -126,6 +127,14 @@ public final class TextReport {
               Locale.ROOT,
               "%,d requests of killed, restarting or paused clients are excluded from the score",
               excludedCount));
+    }
+    Double lowStealScore = report.lowStealScore();
+    if (lowStealScore != null && report.machineCount() > 1) {
+      details.add(
+          String.format(
+              Locale.ROOT,
+              "Score of the load machines with under 5%% steal time in each phase: %.3f%%",
+              toPercent(lowStealScore)));
     }
     report.problems().forEach(problem -> details.add("problem: " + problem));
     report.warnings().forEach(warning -> details.add("warning: " + warning));

@@ -117,10 +117,11 @@ final class LoadGroup implements AutoCloseable {
       }
       // Writes that timed out can commit during the read-back, so the audit must cover it too.
       LogPosition auditEndPosition = database.probePrimary(FINISH_TIMEOUT).join();
-      if (!auditEndPosition.equals(endPosition) && plan.options().database().hasExactPositions()) {
+      auditComplete = Objects.requireNonNull(audit).finishAt(auditEndPosition, FINISH_TIMEOUT);
+      if (audit.getLastWritePosition() > endPosition.position()
+          && plan.options().database().hasExactPositions()) {
         warnings.add("writes that had timed out were still committing after the run");
       }
-      auditComplete = Objects.requireNonNull(audit).finishAt(auditEndPosition, FINISH_TIMEOUT);
       if (!auditComplete) {
         warnings.add(
             "the audit of the outbox has a gap, so some commit times come from clients alone");

@@ -8,6 +8,7 @@ import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.workload.database.WorkloadDatabase;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.log.RunLogs;
+import dev.fencecache.workload.peer.ServerAddress;
 import dev.fencecache.workload.plan.RunOptions;
 import dev.fencecache.workload.plan.RunPlan;
 import dev.fencecache.workload.process.ManagedProcess;
@@ -104,7 +105,10 @@ public final class LocalRun {
         LocalCluster cluster =
             database.createCluster(dataDirectory, system.createTopology(workload), settings);
         var machine = new MachineRun(dataDirectory, output)) {
-      servers.addAll(system.startServers(workload, plan.memory(), cluster.getDirectory()));
+      system.planLocalServers(workload, cluster.getDeployment());
+      for (ServerAddress address : ServerAddress.readList(cluster.getDeployment())) {
+        servers.add(system.startServer(workload, plan.memory(), cluster.getDeployment(), address));
+      }
       output.printf("Starting %d nodes%n", cluster.getNodeIds().size() + servers.size()).flush();
       cluster.startAll(Duration.ofMinutes(5));
       machine.loadTable(database::loadTable);

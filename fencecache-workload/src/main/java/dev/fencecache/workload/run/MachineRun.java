@@ -17,6 +17,7 @@ import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.log.FaultLog;
 import dev.fencecache.workload.log.RunClock;
 import dev.fencecache.workload.log.RunLogs;
+import dev.fencecache.workload.monitor.MachineCounters;
 import dev.fencecache.workload.monitor.Monitor;
 import dev.fencecache.workload.monitor.ProgressPrinter;
 import dev.fencecache.workload.monitor.ResourceStatistics;
@@ -136,7 +137,11 @@ public final class MachineRun implements AutoCloseable {
         generators = List.copyOf(load.startGenerators(directory));
         start = waitForStart(barrier, generators);
       }
-      return runProcesses(generators, load, start);
+      MachineSummary summary = runProcesses(generators, load, start);
+      try (var barrier = new StartBarrier(deployment, workload, null)) {
+        barrier.reportFinishedClients(clientIndexes);
+      }
+      return summary;
     }
   }
 
@@ -190,8 +195,13 @@ public final class MachineRun implements AutoCloseable {
             Locale.ROOT, "Running %s for %.0f s%n", workload.name(), workload.getEndMicros() / 1e6)
         .flush();
     CompletableFuture<?> faultsUndone = faultSchedule.startSchedule();
+    var machine =
+        new MachineCounters(
+            load == null ? MachineCounters.SERVER_GROUP : MachineCounters.LOAD_GROUP,
+            deployment.config().members());
     ResourceStatistics resources =
-        new Monitor(workload, supervisors, clock).monitorRun(new ProgressPrinter(workload, output));
+        new Monitor(workload, supervisors, machine, clock)
+            .monitorRun(new ProgressPrinter(workload, output));
     faultsUndone.join();
     if (load != null) {
       load.waitForGenerators(problems);

@@ -14,7 +14,9 @@ import dev.fencecache.server.admin.Json;
 import dev.fencecache.server.admin.NodeStatus;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.workload.database.DatabaseClient;
+import dev.fencecache.workload.database.DatabaseServers;
 import dev.fencecache.workload.format.Workload;
+import dev.fencecache.workload.peer.ServerAddress;
 import dev.fencecache.workload.process.TargetResolver;
 import java.io.IOException;
 import java.time.Duration;
@@ -26,9 +28,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,8 +41,8 @@ import org.jspecify.annotations.Nullable;
  * is an uptime of the first group member, so the machines' wall clocks need not agree.
  */
 final class StartBarrier implements AutoCloseable {
-  private static final String KEY_PREFIX = "workload-barrier:";
   private static final String START_ROW = "start";
+  private static final Duration STOP_DELAY = Duration.ofSeconds(5);
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
@@ -73,9 +77,11 @@ final class StartBarrier implements AutoCloseable {
   void waitForNodes() {
     if (startTime == null) {
       waitForProcesses(
-          deployment.config().members().stream()
-              .filter(member -> member.role() != Role.GATEWAY)
-              .map(MemberConfig::id)
+          Stream.concat(
+                  deployment.config().members().stream()
+                      .filter(member -> member.role() != Role.GATEWAY)
+                      .map(MemberConfig::id),
+                  ServerAddress.readList(deployment).stream().map(ServerAddress::id))
               .toList());
     }
   }
@@ -83,7 +89,7 @@ final class StartBarrier implements AutoCloseable {
   /** Reports that {@code processIds} are ready, and returns some seconds before the start. */
   RunStart waitForStart(List<String> processIds) throws IOException {
     if (startTime == null) {
-      writeRows(processIds, new byte[0]);
+      writeRows(processIds, new byte[0], TIMEOUT).join();
     }
     if (processIds.contains(TargetResolver.formatClientId(0))) {
       publishStart();
@@ -102,6 +108,29 @@ final class StartBarrier implements AutoCloseable {
         sample.createClock(start.uptimeMillis()),
         start.epochMillis(),
         sample.computeErrorMicros(elapsed));
+  }
+
+  /** Reports that the clients need the origins no longer, unless the database is down. */
+  void reportFinishedClients(List<Integer> clientIndexes) {
+    writeRows(
+            clientIndexes.stream().map(StartBarrier::formatFinishedRow).toList(),
+            new byte[0],
+            STOP_DELAY)
+        .handle((receipt, _) -> receipt)
+        .join();
+  }
+
+  /** Waits until every client has read its rows back, and the other machines have seen that too. */
+  void waitForFinishedClients() {
+    waitForProcesses(
+        IntStream.range(0, workload.topology().clientCount())
+            .mapToObj(StartBarrier::formatFinishedRow)
+            .toList());
+    Polling.sleep(STOP_DELAY);
+  }
+
+  private static String formatFinishedRow(int clientIndex) {
+    return TargetResolver.formatClientId(clientIndex) + ":finished";
   }
 
   @Override
@@ -128,7 +157,7 @@ final class StartBarrier implements AutoCloseable {
         new StartTime(
             sample.computeUptimeMillis(System.nanoTime()) + delayMillis,
             System.currentTimeMillis() + delayMillis);
-    writeRows(List.of(START_ROW), Json.formatCompact(start));
+    writeRows(List.of(START_ROW), Json.formatCompact(start), TIMEOUT).join();
   }
 
   private void waitForProcesses(List<String> processIds) {
@@ -136,7 +165,7 @@ final class StartBarrier implements AutoCloseable {
     while (!missingIds.isEmpty()) {
       List<String> polledIds = missingIds.stream().limit(MAX_POLLED_ROW_COUNT).toList();
       if (!missingIds.removeAll(readRows(polledIds).keySet())) {
-        waitToRetry(() -> "no `workload faults` or `workload generate` reported " + polledIds);
+        waitToRetry(() -> "no machine reported " + polledIds);
       }
     }
   }
@@ -160,14 +189,10 @@ final class StartBarrier implements AutoCloseable {
     return Collections.min(samples, Comparator.comparingLong(ClockSample::getRoundTripNanos));
   }
 
-  private void writeRows(List<String> names, byte[] value) {
-    database
-        .commitWrites(
-            createKeys(names).stream()
-                .map(key -> new Write(key, value, Write.ANY_VERSION))
-                .toList(),
-            TIMEOUT)
-        .join();
+  private CompletableFuture<?> writeRows(List<String> names, byte[] value, Duration timeout) {
+    return database.commitWrites(
+        createKeys(names).stream().map(key -> new Write(key, value, Write.ANY_VERSION)).toList(),
+        timeout);
   }
 
   /** Returns the values by name, without the rows that are absent or cannot be read now. */
@@ -195,7 +220,7 @@ final class StartBarrier implements AutoCloseable {
   }
 
   private static List<Key> createKeys(List<String> names) {
-    return names.stream().map(name -> Key.of(KEY_PREFIX + name)).toList();
+    return names.stream().map(name -> Key.of(DatabaseServers.BARRIER_KEY_PREFIX + name)).toList();
   }
 
   private void waitToRetry(Supplier<String> timeoutCause) {

@@ -30,7 +30,10 @@ public record RequestStatistics(
     WITHIN_2_MS(3),
     WITHIN_50_MS(4),
     WITHIN_250_MS(5),
-    VIOLATIONS(6);
+    VIOLATIONS(6),
+    /** Like {@link #ON_TIME}, but with wrong answers counted as correct. */
+    ANSWERED_ON_TIME(7),
+    ANSWERED_WITHIN_50_MS(8);
 
     private final int index;
 
@@ -53,11 +56,14 @@ public record RequestStatistics(
     LogRecord.Operation operation = request.operation();
     counts[Count.REQUESTS.index]++;
     counts[Count.KEYS.index] += operation.keyCount();
-    counts[Count.ON_TIME.index] += request.isOnTime() ? 1 : 0;
+    counts[Count.ON_TIME.index] += request.isCorrectWithin(request.getDeadlineMicros()) ? 1 : 0;
     counts[Count.WITHIN_2_MS.index] += request.isCorrectWithin(2_000) ? 1 : 0;
     counts[Count.WITHIN_50_MS.index] += request.isCorrectWithin(50_000) ? 1 : 0;
     counts[Count.WITHIN_250_MS.index] += request.isCorrectWithin(250_000) ? 1 : 0;
     counts[Count.VIOLATIONS.index] += request.violationCount();
+    counts[Count.ANSWERED_ON_TIME.index] +=
+        request.isAnsweredWithin(request.getDeadlineMicros()) ? 1 : 0;
+    counts[Count.ANSWERED_WITHIN_50_MS.index] += request.isAnsweredWithin(50_000) ? 1 : 0;
     latency.recordMicros(request.getLatencyMicros());
     lateness.recordMicros(operation.startMicros() - operation.scheduledMicros());
     if (request.getOutcome() != Outcome.OK) {

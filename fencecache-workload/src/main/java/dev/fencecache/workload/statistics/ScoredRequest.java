@@ -20,11 +20,15 @@ public record ScoredRequest(
     return getLatencyMicros() >= workload.timeoutMicros() ? Outcome.TIMEOUT : operation.outcome();
   }
 
-  boolean isCorrectWithin(long limitMicros) {
-    return getOutcome() == Outcome.OK && violationCount == 0 && getLatencyMicros() <= limitMicros;
+  boolean isAnsweredWithin(long limitMicros) {
+    return getOutcome() == Outcome.OK && getLatencyMicros() <= limitMicros;
   }
 
-  boolean isOnTime() {
-    return isCorrectWithin(operation.write() ? WRITE_DEADLINE_MICROS : workload.deadlineMicros());
+  boolean isCorrectWithin(long limitMicros) {
+    return violationCount == 0 && isAnsweredWithin(limitMicros);
+  }
+
+  long getDeadlineMicros() {
+    return operation.write() ? WRITE_DEADLINE_MICROS : workload.deadlineMicros();
   }
 }

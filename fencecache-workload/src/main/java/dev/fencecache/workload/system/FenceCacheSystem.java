@@ -13,9 +13,6 @@ final class FenceCacheSystem implements SystemUnderTest {
   private static final int MAX_CACHE_NODES_PER_RELAY = 32;
   private static final Duration CONNECT_TIMEOUT = Duration.ofHours(1);
 
-  /** The clients' near caches together get a fifth of the cache memory. */
-  private static final int NEAR_CACHE_DIVISOR = 5;
-
   @Override
   public Topology createTopology(Workload workload) {
     int cacheCount = workload.topology().cacheCount();
@@ -26,10 +23,7 @@ final class FenceCacheSystem implements SystemUnderTest {
 
   @Override
   public MemoryBudget divideMemory(Workload workload, long totalBytes) {
-    long nearCacheBytes = totalBytes / NEAR_CACHE_DIVISOR;
-    return new MemoryBudget(
-        (totalBytes - nearCacheBytes) / workload.topology().cacheCount(),
-        nearCacheBytes / workload.topology().clientCount());
+    return MemoryBudget.divideMemory(workload.topology(), totalBytes, true);
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.fencecache.workload.system;
 
 import dev.fencecache.workload.format.EnumNames;
 import dev.fencecache.workload.peer.CacheAsideSystem;
-import java.time.Duration;
 
 /** The values of {@code --system}. */
 public enum SystemKind {
@@ -12,15 +11,16 @@ public enum SystemKind {
   /** The same with a time to live of four seconds. */
   VALKEY_TTL,
   /** Cache-aside on memcached, with leases against stale fills and stampedes. */
-  MEMCACHED_LEASES;
+  MEMCACHED_LEASES,
+  /** Cache-aside on Valkey through Lettuce, with the cluster's TLS setting. */
+  VALKEY_LETTUCE,
+  /** The same with tracking and a local Caffeine cache. */
+  VALKEY_TRACKING,
+  /** No cache logic: each key costs one request and one reply. */
+  ECHO;
 
   public SystemUnderTest createSystem() {
-    return switch (this) {
-      case FENCECACHE -> new FenceCacheSystem();
-      case VALKEY -> CacheAsideSystem.createValkey(Duration.ofHours(1));
-      case VALKEY_TTL -> CacheAsideSystem.createValkey(Duration.ofSeconds(4));
-      case MEMCACHED_LEASES -> CacheAsideSystem.createMemcachedWithLeases();
-    };
+    return this == FENCECACHE ? new FenceCacheSystem() : new CacheAsideSystem(this);
   }
 
   @Override

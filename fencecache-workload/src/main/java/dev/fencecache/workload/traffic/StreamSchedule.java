@@ -58,8 +58,7 @@ public final class StreamSchedule {
           case UNIFORM -> () -> 1 + random.nextInt(keys.keyCount());
           case SEQUENTIAL -> () -> 1 + (int) (precedingKeyCount++ % keys.keyCount());
         };
-    double share =
-        sharesArrivals ? 1 : (double) topology.countSessions(clientIndex) / topology.sessionCount();
+    double share = sharesArrivals ? 1 : computeSessionShare();
     meanGapMicros = 1e6 * stream.batchSize().computeMean() / (stream.keysPerSecond() * share);
     arrivalMicros = stream.startMicros();
     drawArrival();
@@ -127,6 +126,14 @@ public final class StreamSchedule {
     return request;
   }
 
+  private double computeSessionShare() {
+    TrafficStream.ClientRange clients = stream.clients();
+    return clients.containsClient(clientIndex)
+        ? (double) topology.countSessions(clientIndex)
+            / IntStream.range(clients.start(), clients.end()).map(topology::countSessions).sum()
+        : 0;
+  }
+
   private void drawArrival() {
     while (true) {
       arrivalMicros += arrivalRandom.nextExponential() * meanGapMicros;
@@ -138,7 +145,10 @@ public final class StreamSchedule {
         sessionIndex = arrivalRandom.nextInt(topology.countSessions(clientIndex));
         return;
       }
-      int globalSessionIndex = arrivalRandom.nextInt(topology.sessionCount());
+      int globalSessionIndex;
+      do {
+        globalSessionIndex = arrivalRandom.nextInt(topology.sessionCount());
+      } while (!stream.clients().containsClient(globalSessionIndex % topology.clientCount()));
       if (globalSessionIndex % topology.clientCount() == clientIndex) {
         sessionIndex = globalSessionIndex / topology.clientCount();
         return;

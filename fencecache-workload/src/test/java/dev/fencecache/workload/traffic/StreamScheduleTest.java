@@ -12,6 +12,8 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamScheduleTest {
   @Test
@@ -41,6 +43,19 @@ class StreamScheduleTest {
         .hasSizeGreaterThan(300)
         .isEqualTo(
             IntStream.range(0, ids.size()).mapToObj(count -> (900 + count % 150) % 1000).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"uniform", "sequential"})
+  void sendsTheWholeRateFromTheClientsOfTheRange(String distribution) {
+    Workload workload =
+        TestWorkloads.createWorkload(
+            "{'op': 'read', 'keys_per_s': 500, 'distribution': '%s', 'client_range': [0.5, 1]}"
+                .formatted(distribution));
+
+    assertThat(createSchedule(workload, 0).hasRequest()).isFalse();
+    assertThat(createSchedule(workload, 1).skipUntil(Long.MAX_VALUE))
+        .isCloseTo(10_000L, within(400L));
   }
 
   @Test

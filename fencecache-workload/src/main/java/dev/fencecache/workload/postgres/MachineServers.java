@@ -1,0 +1,202 @@
+package dev.fencecache.workload.postgres;
+
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.config.PostgresConfig;
+import dev.fencecache.launcher.process.OwnedProcesses;
+import dev.fencecache.launcher.process.Polling;
+import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.local.LocalServer;
+import dev.fencecache.workload.database.DatabaseClient;
+import dev.fencecache.workload.database.DatabaseServers;
+import dev.fencecache.workload.format.Workload;
+import dev.fencecache.workload.process.ManagedProcess;
+import dev.fencecache.workload.traffic.Table;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * One machine's PostgreSQL servers in a run on many machines: one beside each origin, with the
+ * origin's certificate.
+ */
+public final class MachineServers implements DatabaseServers {
+  private static final String PASSWORD_SECRET = "workload-database.password";
+  private static final Duration LOAD_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(2);
+
+  private final Deployment deployment;
+  private final Map<String, LocalServer> serversByNodeId = new ConcurrentHashMap<>();
+
+  /** Starts the servers of those {@code nodeIds} that have one, and waits for the primary. */
+  public MachineServers(Workload workload, Deployment deployment, List<String> nodeIds) {
+    this.deployment = deployment;
+    // Deletes the data directories after Ctrl-C too.
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    List<String> originIds = PostgresConfig.listOriginIds(deployment.config());
+    try {
+      if (nodeIds.contains(originIds.getFirst())) {
+        startPrimary(workload, originIds);
+      }
+      waitForPrimary();
+      for (String nodeId : originIds.subList(1, originIds.size())) {
+        if (nodeIds.contains(nodeId)) {
+          startServer(
+              nodeId,
+              LocalServer.createStandby(
+                  OwnedProcesses::start,
+                  findAddress(originIds.getFirst()),
+                  findAddress(nodeId).getPort(),
+                  deployment.secrets().readSecret(PASSWORD_SECRET),
+                  "standby_" + originIds.indexOf(nodeId)));
+        }
+      }
+    } catch (IOException | SQLException e) {
+      close();
+      throw new IllegalStateException("PostgreSQL could not be prepared: " + e.getMessage(), e);
+    }
+  }
+
+  /** Stores the URLs of the servers, and returns the configuration with PostgreSQL's origins. */
+  public static ClusterConfig planServers(Deployment deployment) {
+    var members = new ArrayList<>(deployment.config().members());
+    members.removeAll(
+        deployment.config().getMembers(Role.PRIMARY_GROUP).stream()
+            .skip(PostgresConfig.PRIMARY_GROUP_SIZE)
+            .toList());
+    ClusterConfig config =
+        ServerGroup.selectPostgres(deployment.config().toBuilder()).members(members).build();
+    String password = UUID.randomUUID().toString();
+    deployment.secrets().writeSecret(PASSWORD_SECRET, password);
+    List<String> urls =
+        PostgresConfig.listOriginIds(config).stream()
+            .map(
+                id ->
+                    "jdbc:postgresql://%s/postgres?user=postgres&password=%s&sslmode=%s"
+                        .formatted(
+                            config.getMember(id).formatAddress(selectPort(config, id)),
+                            password,
+                            config.tls() ? "require" : "disable"))
+            .toList();
+    PostgresConfig.writeUrls(deployment.secrets(), urls);
+    SqlWriter.redirectWriters(deployment, urls.getFirst());
+    return config;
+  }
+
+  /** The rows were loaded before the standbys were copied. */
+  @Override
+  public void loadTable(Table table, DatabaseClient client) {}
+
+  @Override
+  public ManagedProcess wrapNode(ManagedProcess node) {
+    LocalServer server = serversByNodeId.get(node.getId());
+    return server == null ? node : new PostgresNode(node, server, deployment);
+  }
+
+  @Override
+  public synchronized void close() {
+    serversByNodeId.values().forEach(LocalServer::close);
+    serversByNodeId.clear();
+  }
+
+  /** The servers' ports follow the highest port of any member. */
+  private static int selectPort(ClusterConfig config, String originId) {
+    int lastPort =
+        config.members().stream()
+            .flatMap(member -> member.listPorts().stream())
+            .max(Integer::compare)
+            .orElseThrow();
+    return lastPort + 1 + PostgresConfig.listOriginIds(config).indexOf(originId);
+  }
+
+  private InetSocketAddress findAddress(String originId) {
+    URI uri =
+        URI.create(
+            URI.create(PostgresConfig.readUrl(deployment.secrets(), originId))
+                .getRawSchemeSpecificPart());
+    return InetSocketAddress.createUnresolved(
+        deployment.config().getMember(originId).host(), uri.getPort());
+  }
+
+  private void startPrimary(Workload workload, List<String> originIds)
+      throws IOException, SQLException {
+    LocalServer server =
+        LocalServer.createPrimary(
+            OwnedProcesses::start,
+            findAddress(originIds.getFirst()).getPort(),
+            ServerGroup.createSettings(
+                originIds.size(), SqlWriter.CONNECTION_COUNT * workload.topology().clientCount()),
+            deployment.secrets().readSecret(PASSWORD_SECRET));
+    startServer(originIds.getFirst(), server);
+    try (Connection connection = server.openConnection()) {
+      new WorkloadTable(workload).createTable(connection, new Table(workload));
+      Sql.runStatements(
+          connection, "CREATE TABLE barrier (id text PRIMARY KEY, value bytea NOT NULL)");
+      WorkloadTable.installTable(connection, "barrier", BARRIER_KEY_PREFIX);
+      Sql.runStatements(connection, "INSERT INTO barrier VALUES ('loaded', '')");
+    }
+  }
+
+  private void startServer(String nodeId, LocalServer server) throws IOException {
+    serversByNodeId.put(nodeId, server);
+    Path directory = server.getDirectory().resolve("data");
+    var hosts =
+        new TreeSet<>(
+            List.of(MemberConfig.LOOPBACK_HOST, deployment.config().getMember(nodeId).host()));
+    Files.write(
+        directory.resolve("postgresql.conf"),
+        List.of(
+            "listen_addresses = '" + String.join(",", hosts) + "'",
+            "ssl = " + deployment.config().tls()),
+        StandardOpenOption.APPEND);
+    Files.write(
+        directory.resolve("pg_hba.conf"), List.of("host all,replication all all scram-sha-256"));
+    if (deployment.config().tls()) {
+      copyPrivateFile(
+          deployment.secrets().getCertificateFile(nodeId), directory.resolve("server.crt"));
+      copyPrivateFile(deployment.secrets().getKeyFile(nodeId), directory.resolve("server.key"));
+    }
+    server.start();
+  }
+
+  private static void copyPrivateFile(Path source, Path destination) throws IOException {
+    Files.copy(source, destination, StandardCopyOption.REPLACE_EXISTING);
+    Files.setPosixFilePermissions(destination, PosixFilePermissions.fromString("rw-------"));
+    Files.setOwner(destination, Files.getOwner(destination.resolveSibling("")));
+  }
+
+  private void waitForPrimary() throws SQLException {
+    var url = new JdbcUrl(SqlWriter.readPrimaryUrl(deployment.secrets()));
+    long deadlineNanos = System.nanoTime() + LOAD_TIMEOUT.toNanos();
+    while (true) {
+      try (Connection connection = url.openConnection(Duration.ofSeconds(10))) {
+        if (!Sql.queryRows(connection, "SELECT id FROM barrier WHERE id = 'loaded'").isEmpty()) {
+          return;
+        }
+        throw new SQLException("the primary has not loaded its tables");
+      } catch (SQLException e) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw e;
+        }
+        Polling.sleep(POLL_INTERVAL);
+      }
+    }
+  }
+}
