@@ -95,9 +95,17 @@ final class MemberStateMachine extends BaseStateMachine {
     byte[] bytes = proto.getStateMachineLogEntry().getLogData().toByteArray();
     RaftServer.Division division = getDivision();
     stallLog.recordStage(StallLog.Stage.COMMITTED, proto.getIndex());
+    // No leader is known while the log is replayed at start. Ratis raises the term before it sets
+    // the leader.
+    boolean isFromCurrentLeader =
+        division.getInfo().getLeaderId() != null
+            && division.getInfo().getCurrentTerm() == proto.getTerm();
     runOnEventLoop(
         () -> {
           member.applyEntry(new LogEntry(bytes));
+          if (isFromCurrentLeader) {
+            member.confirmHistory();
+          }
           compactor.recordEntry(proto, member, division);
           stallLog.finishTrace(proto.getIndex());
         });
