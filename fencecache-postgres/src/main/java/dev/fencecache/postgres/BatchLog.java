@@ -1,10 +1,14 @@
 package dev.fencecache.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.PrefixKeys;
 import dev.fencecache.core.data.SlotCounts;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.outbox.Outbox;
+import dev.fencecache.postgres.jdbc.Row;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,85 +18,123 @@ import org.jspecify.annotations.Nullable;
 /**
  * The durable batches of one history, in the memory of the primary's origin. It numbers each slot's
  * writes, which SQL cannot do because it does not know the key hash. The numbering is a function of
- * the checkpoint and the batches, so a restarted origin repeats it. Confined to the event loop.
+ * the checkpoint and the batches, so a restarted origin repeats it.
+ *
+ * <p>A large batch is loaded over several rounds, so that probes need not wait for it. Until then
+ * the outbox ends before the head. Confined to the event loop.
  */
 final class BatchLog {
   private static final int MAX_INDEXED_WRITE_COUNT = 100_000;
 
   /**
-   * The writes at one position, in write number order.
+   * How far the log is loaded.
    *
-   * @param keys null if any key may have been written
+   * @param lastWrite where {@code fencecache.read_pages} resumes; empty at the end of a batch
    */
-  record Batch(@Nullable List<Key> keys, long[] writeNumbers) {}
+  record Cursor(long position, String lastWrite) {
+    boolean isBetweenBatches() {
+      return lastWrite.isEmpty();
+    }
+  }
+
+  /**
+   * The writes at one position.
+   *
+   * @param writeNumbers parallel to {@code keys}
+   * @param prefixes every key with one of them counts as written
+   * @param causes parallel to {@code prefixes}
+   */
+  record Page(
+      Cursor end, List<Key> keys, long[] writeNumbers, List<String> prefixes, List<String> causes) {
+    /** Decodes a row of {@code fencecache.read_pages}. */
+    static Page decodeRow(Row row) {
+      return new Page(
+          new Cursor(
+              row.getLong("page_position"),
+              row.isNull("next_cursor") ? "" : row.getString("next_cursor")),
+          row.getStrings("keys").stream().map(Key::of).toList(),
+          row.getLongs("write_numbers"),
+          row.getStrings("prefixes"),
+          row.getStrings("causes"));
+    }
+  }
 
   /**
    * Where one write is in the log.
    *
-   * @param isLast whether no later write to its key has this position
+   * @param isLast whether no later write to its key can have this position
    */
   record SequencedWrite(long position, long slotSequence, boolean isLast) {}
 
   private final LinkedHashMap<Long, SequencedWrite> writesByNumber = new LinkedHashMap<>();
-  private Outbox outbox;
+  private final Outbox outbox;
   private LogPosition head;
-  private long everyKeyPosition;
+  private Cursor cursor;
 
   BatchLog(LogPosition checkpoint, long[] slotCounts) {
     this.head = checkpoint;
+    this.cursor = new Cursor(checkpoint.position(), "");
     this.outbox = new Outbox(checkpoint.position(), Arrays.copyOf(slotCounts, Key.SLOT_COUNT));
   }
 
+  /** Returns the position of the last durable batch. */
   LogPosition getHead() {
     return head;
   }
 
-  /** Returns the records that follow the checkpoint and the last "every key" batch. */
+  Cursor getCursor() {
+    return cursor;
+  }
+
+  /** Returns the records from the checkpoint through {@link #getCursor}. */
   Outbox getOutbox() {
     return outbox;
   }
 
-  /** Returns the position of the last "every key" batch, or 0. */
-  long getEveryKeyPosition() {
-    return everyKeyPosition;
+  /** Returns null while a batch is partly loaded. */
+  @Nullable SlotCounts createCheckpoint() {
+    return cursor.isBetweenBatches()
+        ? new SlotCounts(head.historyId(), cursor.position, SlotSet.ALL, outbox.copySlotCounts())
+        : null;
   }
 
-  SlotCounts createCheckpoint() {
-    return new SlotCounts(head.historyId(), head.position(), SlotSet.ALL, outbox.copySlotCounts());
-  }
-
-  /** Returns null for a write that is unsequenced, old, or part of an "every key" batch. */
+  /** Returns null for a write that is unsequenced, old, in a large batch, or has an odd number. */
   @Nullable SequencedWrite findWrite(long writeNumber) {
     return writesByNumber.get(writeNumber);
   }
 
-  void appendBatch(Batch batch) {
-    long position = head.position() + 1;
-    head = new LogPosition(head.historyId(), position);
-    List<Key> keys = batch.keys();
-    if (keys == null) {
-      // The gap in every slot keeps cache nodes that follow writers' deletes from passing this
-      // batch.
-      outbox =
-          new Outbox(
-              position, Arrays.stream(outbox.copySlotCounts()).map(count -> count + 1).toArray());
-      everyKeyPosition = position;
-      return;
-    }
-    var lastIndexes = new HashMap<Key, Integer>();
-    for (int index = 0; index < keys.size(); index++) {
-      lastIndexes.put(keys.get(index), index);
-    }
+  void advanceHead(long position) {
+    head = new LogPosition(head.historyId(), Math.max(head.position(), position));
+  }
 
-    for (int index = 0; index < keys.size(); index++) {
-      Key key = keys.get(index);
+  void appendPage(Page page) {
+    long position = page.end.position;
+    boolean isWholeBatch = cursor.isBetweenBatches() && page.end.isBetweenBatches();
+    var lastNumbers = new HashMap<Key, Long>();
+    if (isWholeBatch && page.prefixes.isEmpty()) {
+      for (int index = 0; index < page.keys.size(); index++) {
+        lastNumbers.merge(page.keys.get(index), page.writeNumbers[index], Math::max);
+      }
+    }
+    for (int index = 0; index < page.keys.size(); index++) {
+      Key key = page.keys.get(index);
+      long writeNumber = page.writeNumbers[index];
       long slotSequence = outbox.addRecord(position, key, false);
-      writesByNumber.put(
-          batch.writeNumbers()[index],
-          new SequencedWrite(position, slotSequence, lastIndexes.remove(key, index)));
+      // Several writes can have the same odd number.
+      if (isWholeBatch && writeNumber % 2 == 0) {
+        writesByNumber.put(
+            writeNumber,
+            new SequencedWrite(position, slotSequence, lastNumbers.remove(key, writeNumber)));
+      }
+    }
+    for (String prefix : page.prefixes) {
+      PrefixKeys.createKeys(prefix.getBytes(UTF_8))
+          .forEach(key -> outbox.addRecord(position, key, false));
     }
     while (writesByNumber.size() > MAX_INDEXED_WRITE_COUNT) {
       writesByNumber.pollFirstEntry();
     }
+    cursor = page.end;
+    advanceHead(position);
   }
 }

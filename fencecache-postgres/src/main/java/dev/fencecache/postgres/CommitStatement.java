@@ -166,7 +166,7 @@ final class CommitStatement {
   private static RowAddress resolveKey(TableCatalog catalog, Write write) throws SQLException {
     RowAddress address = catalog.resolveKey(write.key());
     if (address == null) {
-      throw new SQLDataException(catalog.describeInvalidKey(), "22023");
+      throw new SQLDataException(catalog.describeInvalidKey(write.key()), "22023");
     }
     return address;
   }

@@ -8,9 +8,8 @@ import dev.fencecache.postgres.failover.UnlistedStandby;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
-import dev.fencecache.postgres.schema.CachedTable;
+import dev.fencecache.postgres.schema.DefinitionCheck;
 import dev.fencecache.postgres.schema.TableCatalog;
-import dev.fencecache.postgres.schema.TableCheck;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -67,7 +66,7 @@ public final class DeploymentCheck {
   /**
    * Checks the primary, its standbys and the tables.
    *
-   * @param tableNames empty for every installed table
+   * @param tableNames empty for every installed table and view
    */
   public static List<Finding> checkDeployment(
       JdbcUrl primaryUrl, List<Instance> standbys, List<String> tableNames) {
@@ -100,11 +99,11 @@ public final class DeploymentCheck {
       throws SQLException {
     TableCatalog catalog = TableCatalog.load(connection);
     catalog.requireCurrentFormat();
-    List<String> installedNames =
-        catalog.getUserTables().stream().map(CachedTable::getSqlName).toList();
-    for (String name : tableNames.isEmpty() ? installedNames : tableNames) {
-      checkTable(connection, catalog, name);
-    }
+    DefinitionCheck.Report report =
+        DefinitionCheck.checkDefinitions(connection, catalog, tableNames);
+    report.confirmations().forEach(message -> addFinding(Severity.OK, message));
+    report.warnings().forEach(message -> addFinding(Severity.WARNING, message));
+    report.errors().forEach(message -> addFinding(Severity.ERROR, message));
     if (catalog.isInstalled()) {
       checkGrowth(Sql.queryRow(connection, GROWTH_QUERY));
       for (Exclusion exclusion : Exclusion.loadAll(connection)) {
@@ -147,23 +146,6 @@ public final class DeploymentCheck {
                   + " reads would stop while another is silent. Give each with --postgres-replica-url or"
                   + " --unpromotable-replica-url")
               .formatted(connectedStandbyCount, listedStandbyStartTimes.size()));
-    }
-  }
-
-  private void checkTable(Connection connection, TableCatalog catalog, String name)
-      throws SQLException {
-    try {
-      CachedTable table = TableCheck.verifyTable(connection, catalog, name);
-      addFinding(
-          Severity.OK,
-          "table=%s is recorded: keys=%s<%s>, columns=%s"
-              .formatted(
-                  name,
-                  table.keyPrefix(),
-                  table.keyColumn(),
-                  table.columnNames().isEmpty() ? "all" : table.columnNames()));
-    } catch (IllegalArgumentException e) {
-      addFinding(Severity.ERROR, String.valueOf(e.getMessage()));
     }
   }
 

@@ -3,7 +3,7 @@ package dev.fencecache.postgres;
 import dev.fencecache.core.data.SlotCounts;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
-import dev.fencecache.postgres.schema.CachedTable;
+import dev.fencecache.postgres.schema.Definition;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -76,12 +76,12 @@ final class LogCleaner {
         checkpoint.counts(),
         checkpoint.historyId(),
         checkpoint.position());
-    List<CachedTable> tables = catalogCache.reloadCatalog(connection).tables();
+    List<Definition> definitions = catalogCache.reloadCatalog(connection).definitions();
     boolean hasMore;
     do {
       hasMore = Sql.queryRow(connection, TRUNCATE_SQL).isTrue("has_more");
-      for (CachedTable table : tables) {
-        hasMore |= Sql.queryRow(connection, COLLECT_SQL, table.keyPrefix()).isTrue("has_more");
+      for (Definition definition : definitions) {
+        hasMore |= Sql.queryRow(connection, COLLECT_SQL, definition.keyPrefix()).isTrue("has_more");
       }
       hasMore |= Sql.queryRow(connection, EXPIRE_SQL).isTrue("has_more");
     } while (hasMore && System.nanoTime() - startNanos < settings.cleanupInterval().toNanos());

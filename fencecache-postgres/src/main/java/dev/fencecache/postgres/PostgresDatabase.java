@@ -4,7 +4,6 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Transaction;
@@ -66,6 +65,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private final RowReader reader;
   private final CommitQueue commitQueue;
   private final LogCleaner cleaner;
+  private final TableMonitor tableMonitor;
   private LogPosition head = new LogPosition(LogPosition.NO_HISTORY, 0);
 
   /** The timeline on which the instance accepts writes; 0 if it is not known to accept any. */
@@ -95,6 +95,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     sequencer = new Sequencer(context, executor, instanceId, new RoundListener());
     reader = new RowReader(context, executor, sequencer, catalogCache);
     commitQueue = CommitQueue.create(context, executor, catalogCache, settings.requestRetention());
+    tableMonitor = new TableMonitor(context, executor);
     cleaner = new LogCleaner(executor, catalogCache, settings);
   }
 
@@ -161,16 +162,8 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   }
 
   @Override
-  public void readOutbox(LogPosition after, int maxRecordCount, Callback<OutboxBatch> callback) {
-    long everyKeyPosition = sequencer.getLog().getEveryKeyPosition();
-    if (isPrimary()
-        && after.historyId() == head.historyId()
-        && after.position() < everyKeyPosition) {
-      callback.onSuccess(
-          new OutboxBatch(after.historyId(), after.position(), everyKeyPosition, true, List.of()));
-    } else {
-      super.readOutbox(after, maxRecordCount, callback);
-    }
+  protected long getOutboxPosition() {
+    return sequencer.getLog().getCursor().position();
   }
 
   @Override
@@ -335,6 +328,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
       guard.loadExclusions(instanceId);
     } else if (isPrimary()) {
       guard.deleteEndedExclusions(executor);
+      tableMonitor.pollTables();
       Outbox outbox = getOutbox();
       long expiredPosition = findRetainedPosition(OUTBOX_RETENTION);
       outbox.truncateThrough(

@@ -1,16 +1,21 @@
 package dev.fencecache.postgres;
 
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.ViewTemplate;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.CachedTable;
+import dev.fencecache.postgres.schema.CachedView;
+import dev.fencecache.postgres.schema.Definition;
 import dev.fencecache.postgres.schema.TableCatalog;
-import dev.fencecache.postgres.schema.TableCatalog.RowAddress;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,126 +23,243 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Reads rows with their versions and the last batch, in one snapshot per table. Thread-safe. */
+/**
+ * Reads values with their versions and the last batch, in one snapshot per table or view. A failure
+ * that concerns one of them is a result of its keys. Thread-safe.
+ */
 final class RowQuery {
   /** What one snapshot shows for a key. */
   sealed interface Result {}
 
-  /** The row's last write is in a batch. */
+  /** Each visible write to the key is in a batch. */
   record Sequenced(Answer answer) implements Result {}
 
-  /** The row's last write is in no batch yet, so {@code answer.validFrom} is not known. */
+  /**
+   * A visible write is in no batch yet, so {@code answer.validFrom} is not known.
+   *
+   * @param writeNumber that of a row's last write; 0 for a view, whose writes commit in any order
+   */
   record Unsequenced(Answer answer, long writeNumber) implements Result {}
 
-  /** The table has changed since the last batch in a way that its trigger does not record. */
-  record Untracked(CachedTable table) implements Result {}
+  /** The key has no version yet, as after a change to its definition or tables. Read it again. */
+  record Untracked(Definition definition) implements Result {}
 
-  /** No table has the key's prefix. The row may well exist, in a table that is not installed. */
-  record UnknownPrefix(TableCatalog catalog) implements Result {}
+  /** The statement timed out, usually while it waited for a lock. */
+  record Blocked(Definition definition, String detail) implements Result {}
+
+  /** The key cannot be served until someone changes the database. */
+  record Refused(@Nullable Definition definition, ErrorCode code, String detail)
+      implements Result {}
+
+  private static final String ROW_WRITES =
+      """
+      SELECT write_number, 0 AS write_count, false AS is_collectable,
+             NOT fencecache.is_sequenced(transaction_id, head.snapshot) AS is_unsequenced
+        FROM fencecache.key_version WHERE key = head.key_prefix || w.primary_key LIMIT 1
+      """;
+  private static final String VIEW_WRITES =
+      """
+      SELECT max(write_number) AS write_number, sum(write_count)::bigint AS write_count,
+             bool_or(is_collectable) AS is_collectable, bool_or(is_unsequenced) AS is_unsequenced
+        FROM (SELECT write_number, write_count, absent_since IS NOT NULL AS is_collectable,
+                     false AS is_unsequenced
+                FROM fencecache.view_version WHERE key = head.key_prefix || w.primary_key
+              UNION ALL
+              SELECT write_number, 1, false, NOT fencecache.is_sequenced(transaction_id, head.snapshot)
+                FROM fencecache.outbox WHERE is_view AND key = head.key_prefix || w.primary_key) writes
+      """;
+  private static final String KEEP_SQL =
+      Sql.wrapInTransaction(
+          "SELECT fencecache.keep_view_versions(?)", "lock_timeout=1s", "synchronous_commit=off");
+  private static final String PROBLEM_QUERY =
+      Sql.wrapInTransaction(
+          """
+          SELECT fencecache.find_problem(fencecache.list_facts(?)) AS problem
+            FROM fencecache.installation WHERE definition_id = ?::uuid
+          """,
+          "lock_timeout=1s");
 
   private final CatalogCache catalogCache;
-  private final Map<CachedTable, String> queriesByTable = new ConcurrentHashMap<>();
+  private final Duration lockTimeout;
+  private final Duration statementTimeout;
+  private final Map<Definition, String> queries = new ConcurrentHashMap<>();
 
-  RowQuery(CatalogCache catalogCache) {
+  RowQuery(CatalogCache catalogCache, Duration lockTimeout, Duration statementTimeout) {
     this.catalogCache = catalogCache;
+    this.lockTimeout = lockTimeout;
+    this.statementTimeout = statementTimeout;
   }
 
   Map<Key, Result> readRows(Connection connection, Collection<Key> keys) throws SQLException {
     TableCatalog catalog = catalogCache.getCatalog();
-    var primaryKeysByTable = new HashMap<CachedTable, Map<Key, @Nullable String>>();
+    var primaryKeysByDefinition = new HashMap<Definition, Map<Key, @Nullable String>>();
     for (Key key : keys) {
       // For a key that names no row, a lookup of NULL yields a position and verifies the catalog.
-      RowAddress address = catalog.resolveKey(key);
-      primaryKeysByTable
+      Definition definition = catalog.findDefinition(key);
+      String primaryKey = definition == null ? null : TableCatalog.findPrimaryKey(definition, key);
+      primaryKeysByDefinition
           .computeIfAbsent(
-              address == null ? CachedTable.RESERVED : address.table(), _ -> new LinkedHashMap<>())
-          .put(key, address == null ? null : address.primaryKey());
+              definition == null || primaryKey == null ? CachedTable.RESERVED : definition,
+              _ -> new LinkedHashMap<>())
+          .put(key, primaryKey);
     }
     var results = new HashMap<Key, Result>();
-    for (var entry : primaryKeysByTable.entrySet()) {
-      CachedTable table = entry.getKey();
-      List<Key> tableKeys = List.copyOf(entry.getValue().keySet());
-      List<Row> rows = queryTable(connection, catalog, table, entry.getValue().values());
-      if (rows.isEmpty()) {
-        tableKeys.forEach(key -> results.put(key, new Untracked(table)));
-      }
-      for (Row row : rows) {
-        Key key = tableKeys.get((int) row.getLong("index") - 1);
+    for (var entry : primaryKeysByDefinition.entrySet()) {
+      var remaining =
+          queryKeys(connection, catalog, entry.getKey(), entry.getValue().values()).iterator();
+      for (Key key : entry.getValue().keySet()) {
+        Result result = remaining.next();
         results.put(
             key,
-            catalog.findTableOfKey(key) == null ? new UnknownPrefix(catalog) : decodeResult(row));
+            // The row may well exist, in a table that is not installed.
+            result instanceof Sequenced && catalog.findDefinition(key) == null
+                ? new Refused(null, ErrorCode.INVALID_REQUEST, catalog.describeInvalidKey(key))
+                : result);
       }
     }
     return results;
   }
 
-  /** Returns a row per primary key, or none if the table is untracked. */
-  private List<Row> queryTable(
+  /** Returns a result per primary key. */
+  private List<Result> queryKeys(
       Connection connection,
       TableCatalog catalog,
-      CachedTable table,
+      Definition definition,
       Collection<@Nullable String> primaryKeys)
       throws SQLException {
+    SQLException failure = null;
     try {
-      return Sql.queryRows(
-          connection,
-          queriesByTable.computeIfAbsent(table, RowQuery::createQuery),
-          table.keyPrefix(),
-          catalog.definitionId(),
-          primaryKeys.toArray(new String[0]));
+      List<Row> rows =
+          Sql.queryRows(
+              connection,
+              queries.computeIfAbsent(definition, this::createQuery),
+              definition.keyPrefix(),
+              catalog.definitionId(),
+              primaryKeys.toArray(new String[0]));
+      if (!rows.isEmpty()) {
+        boolean isTemplate =
+            definition instanceof CachedView view && !view.listAllReferences().isEmpty();
+        keepReturnedKeys(connection, rows);
+        var results = new Result[rows.size()];
+        rows.forEach(
+            row ->
+                results[(int) row.getLong("index") - 1] =
+                    decodeResult(definition, isTemplate, row));
+        return List.of(results);
+      }
     } catch (SQLException e) {
-      // An undefined table, column or operator must not fail the merged reads of other tables.
-      if (!Sql.hasState(e, "42P01", "42703", "42883")) {
+      // Data exceptions, undefined objects, missing privileges, size limits and the two timeouts.
+      if (!Sql.hasState(e, "22", "3F", "42", "54", "55P03", "57014")) {
         throw e;
       }
       Sql.runStatements(connection, "ROLLBACK");
-      return List.of();
+      failure = e;
+    }
+    return Collections.nCopies(
+        primaryKeys.size(), explainFailure(connection, catalog, definition, failure));
+  }
+
+  private static void keepReturnedKeys(Connection connection, List<Row> rows) throws SQLException {
+    String[] keys =
+        rows.stream()
+            .filter(RowQuery::hasReturnedKey)
+            .map(row -> row.getString("collectable_key"))
+            .toArray(String[]::new);
+    if (keys.length > 0) {
+      Sql.runStatements(connection, KEEP_SQL, (Object) keys);
     }
   }
 
-  private static Result decodeResult(Row row) {
+  /** Returns whether a view's key is present although its version is marked for collection. */
+  private static boolean hasReturnedKey(Row row) {
+    return !row.isNull("collectable_key") && !row.isNull("value");
+  }
+
+  private static Result explainFailure(
+      Connection connection,
+      TableCatalog catalog,
+      Definition definition,
+      @Nullable SQLException failure)
+      throws SQLException {
+    if (failure != null && Sql.hasState(failure, "55", "57")) {
+      return new Blocked(
+          definition, definition.describeName() + ": " + Sql.describeFailure(failure));
+    }
+    List<Row> rows =
+        Sql.queryRows(connection, PROBLEM_QUERY, definition.keyPrefix(), catalog.definitionId());
+    String problem = rows.isEmpty() ? null : rows.getFirst().findString("problem");
+    if (problem == null && failure != null && !rows.isEmpty()) {
+      problem = Sql.describeFailure(failure);
+    }
+    return problem == null
+        ? new Untracked(definition)
+        : new Refused(
+            definition,
+            ErrorCode.UNSUPPORTED,
+            "keys=%s* are not served: %s; run \"fencecache postgres install\""
+                .formatted(definition.keyPrefix(), problem));
+  }
+
+  private static Result decodeResult(Definition definition, boolean isTemplate, Row row) {
+    if (hasReturnedKey(row)) {
+      return new Untracked(definition);
+    }
     byte[] value = row.findBytes("value");
     long version = value == null ? Answer.NO_VERSION : row.getLong("version");
+    if (value != null && isTemplate && value.length <= Limits.MAX_VALUE_BYTES) {
+      try {
+        value = TemplateEncoder.encodeTemplate(value);
+      } catch (IllegalArgumentException e) {
+        return new Refused(
+            definition,
+            ErrorCode.INVALID_REQUEST,
+            "a reference of " + definition.describeName() + ": " + e.getMessage());
+      }
+      version = ViewTemplate.markVersion(version);
+    }
+    if (value != null && value.length > Limits.MAX_VALUE_BYTES) {
+      return new Refused(
+          definition,
+          ErrorCode.INVALID_REQUEST,
+          "a value of %s exceeds value_bytes=%d; cache fewer columns%s"
+              .formatted(
+                  definition.describeName(),
+                  Limits.MAX_VALUE_BYTES,
+                  definition instanceof CachedView ? " or rows" : ""));
+    }
     long position = row.getLong("position");
     var answer = new Answer(row.getLong("history_id"), value, version, position, position);
     return row.isTrue("is_unsequenced")
-        ? new Unsequenced(answer, row.getLong("write_number"))
+        ? new Unsequenced(
+            answer, definition instanceof CachedView ? 0 : row.getLong("write_number"))
         : new Sequenced(answer);
   }
 
-  private static String createQuery(CachedTable table) {
-    String valueColumn = table.valueColumn();
+  private String createQuery(Definition definition) {
     // This must be a top-level statement: its snapshot is then taken after its locks, and so after
     // a table rewrite that it waited for. A snapshot from before the rewrite sees an empty table.
     return Sql.wrapInTransaction(
         """
       WITH head AS MATERIALIZED (
-        SELECT b.*, t.key_prefix, t.version_offset
+        SELECT b.history_id, b.position, b.snapshot, t.key_prefix, t AS cached
           FROM (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) b,
                fencecache.cached_table t
-         WHERE t.key_prefix = ? AND t.fingerprint = fencecache.compute_fingerprint(t)
+         WHERE t.key_prefix = ? AND fencecache.is_tracked(t)
            AND (SELECT definition_id FROM fencecache.installation) = ?::uuid)
-      SELECT k.index, head.history_id, head.position, v.write_number,
-             head.version_offset + coalesce(v.write_number, 0) AS version,
-             NOT fencecache.is_sequenced(v.transaction_id, head.snapshot) AS is_unsequenced,
-             (SELECT substr(%s, 1, %d)
-                FROM (SELECT %s FROM %s t WHERE t.%s = k.primary_key::%s) r) AS value
-        FROM head CROSS JOIN unnest(?::text[]) WITH ORDINALITY k (primary_key, index)
-        LEFT JOIN LATERAL (SELECT * FROM fencecache.key_version
-                            WHERE key = head.key_prefix || k.primary_key LIMIT 1) v ON true
+      SELECT w.index, head.history_id, head.position, v.write_number, v.is_unsequenced,
+             CASE WHEN v.is_collectable THEN head.key_prefix || w.primary_key END AS collectable_key,
+             fencecache.compute_version(head.cached, coalesce(v.write_number, 0))
+               + coalesce(v.write_count, 0) AS version,
+             substr(%s, 1, %d) AS value
+        FROM head CROSS JOIN unnest(?::text[]) WITH ORDINALITY w (primary_key, index)
+        LEFT JOIN LATERAL (%s) v ON true
       """
             .formatted(
-                valueColumn == null
-                    ? "convert_to(row_to_json(r.*)::text, 'UTF8')"
-                    : "coalesce(r." + Sql.quoteIdentifier(valueColumn) + ", '')::bytea",
+                definition.createValueExpression(),
                 Limits.MAX_VALUE_BYTES + 1,
-                table.columnNames().isEmpty()
-                    ? "t.*"
-                    : Sql.joinIdentifiers("t.", table.columnNames()),
-                table.getSqlName(),
-                Sql.quoteIdentifier(table.keyColumn()),
-                table.keyType().getSqlName()),
-        "lock_timeout=1s",
+                definition instanceof CachedView ? VIEW_WRITES : ROW_WRITES),
+        "lock_timeout=" + lockTimeout.toMillis(),
+        "statement_timeout=" + statementTimeout.toMillis(),
         "search_path=pg_catalog",
         // Every instance must print a version of a row as the same bytes.
         "TimeZone=UTC",

@@ -3,33 +3,42 @@ package dev.fencecache.postgres;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
-import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.BatchLog.SequencedWrite;
+import dev.fencecache.postgres.RowQuery.Blocked;
+import dev.fencecache.postgres.RowQuery.Refused;
 import dev.fencecache.postgres.RowQuery.Result;
 import dev.fencecache.postgres.RowQuery.Sequenced;
-import dev.fencecache.postgres.RowQuery.UnknownPrefix;
 import dev.fencecache.postgres.RowQuery.Unsequenced;
 import dev.fencecache.postgres.RowQuery.Untracked;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
+import dev.fencecache.postgres.schema.Definition;
+import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges concurrent reads into queries, and releases each answer once its write has a position,
- * which also means that it is durable. Confined to the event loop.
+ * Merges concurrent reads into queries, and releases each answer once its writes have a position,
+ * which also means that they are durable.
+ *
+ * <p>Reads share one queue, whose statements time out quickly. The reads of a table or view that is
+ * locked or slow then move to a queue of their own, until that is empty. Confined to the event
+ * loop.
  */
 final class RowReader {
-  private static final int MAX_QUERY_COUNT = 4;
   private static final int MAX_KEYS_PER_QUERY = 128;
-  private static final int MAX_QUEUED_READ_COUNT = 4096;
+  private static final int SHARED_QUERY_COUNT = 4;
+  private static final int SHARED_CAPACITY = 4096;
 
   private record Read(
       List<Key> keys,
@@ -39,15 +48,20 @@ final class RowReader {
     void fail(ErrorCode code, String detail) {
       callback.onFailure(RequestError.of(code, detail));
     }
+
+    /** Sends the reader of a standby to the primary. */
+    void decline() {
+      callback.onSuccess(Collections.nCopies(keys.size(), null));
+    }
   }
 
   private final NodeContext context;
   private final SqlExecutor executor;
   private final Sequencer sequencer;
   private final CatalogCache catalogCache;
-  private final RowQuery query;
-  private final ArrayDeque<Read> queue = new ArrayDeque<>();
-  private int queryCount;
+  private final ReadQueue sharedQueue;
+  private final RowQuery isolatedQuery;
+  private final Map<String, ReadQueue> isolatedQueuesByPrefix = new HashMap<>();
 
   RowReader(
       NodeContext context, SqlExecutor executor, Sequencer sequencer, CatalogCache catalogCache) {
@@ -55,7 +69,11 @@ final class RowReader {
     this.executor = executor;
     this.sequencer = sequencer;
     this.catalogCache = catalogCache;
-    this.query = new RowQuery(catalogCache);
+    sharedQueue =
+        new ReadQueue(
+            new RowQuery(catalogCache, Duration.ofMillis(2), Duration.ofSeconds(1)),
+            SHARED_QUERY_COUNT);
+    isolatedQuery = new RowQuery(catalogCache, Duration.ofSeconds(1), Duration.ofSeconds(10));
   }
 
   void readRows(List<Key> keys, boolean isPrimary, Callback<List<@Nullable Answer>> callback) {
@@ -63,78 +81,82 @@ final class RowReader {
   }
 
   private void enqueueRead(Read read) {
-    if (queue.size() >= MAX_QUEUED_READ_COUNT) {
-      read.fail(ErrorCode.OVERLOADED, "read_count=" + queue.size() + " reads await PostgreSQL");
-      return;
-    }
-    if (queue.isEmpty()) {
-      context.execute(this::startQueries);
-    }
-    queue.add(read);
-  }
-
-  private void startQueries() {
-    while (!queue.isEmpty() && queryCount < MAX_QUERY_COUNT) {
-      var reads = new ArrayList<Read>();
-      var keys = new ArrayList<Key>();
-      while (!queue.isEmpty() && keys.size() < MAX_KEYS_PER_QUERY) {
-        reads.add(queue.removeFirst());
-        keys.addAll(reads.getLast().keys);
+    for (Key key : read.keys) {
+      Definition definition = catalogCache.getCatalog().findDefinition(key);
+      countEvent("postgres_reads_total", definition);
+      if (definition != null && isolatedQueuesByPrefix.containsKey(definition.keyPrefix())) {
+        isolateRead(read, definition);
+        return;
       }
-      queryCount++;
-      executor.submitTask(
-          connection -> {
-            if (reads.stream().anyMatch(Read::isRetry)) {
-              catalogCache.reloadCatalog(connection);
-            }
-            return query.readRows(connection, keys);
-          },
-          results -> {
-            finishQuery();
-            for (Read read : reads) {
-              handleResults(
-                  read,
-                  read.keys.stream().map(key -> Objects.requireNonNull(results.get(key))).toList());
-            }
-          },
-          exception -> {
-            finishQuery();
-            for (Read read : reads) {
-              // A recovery conflict, or a lock that the standby holds while it replays DDL.
-              if (!read.isPrimary && Sql.hasState(exception, "40", "55P03")) {
-                read.callback.onSuccess(Collections.nCopies(read.keys.size(), null));
-              } else {
-                read.fail(ErrorCode.UNAVAILABLE, Sql.describeFailure(exception));
-              }
-            }
-          });
+    }
+    if (sharedQueue.reads.size() < SHARED_CAPACITY) {
+      sharedQueue.addRead(read);
+    } else {
+      read.fail(ErrorCode.OVERLOADED, "read_count=" + SHARED_CAPACITY + " reads await PostgreSQL");
     }
   }
 
-  private void finishQuery() {
-    queryCount--;
-    startQueries();
+  private void isolateRead(Read read, Definition definition) {
+    ReadQueue queue =
+        isolatedQueuesByPrefix.computeIfAbsent(
+            definition.keyPrefix(), _ -> new ReadQueue(isolatedQuery, 1));
+    // One waiting read suffices for a standby to notice the end of the lock.
+    if (read.isPrimary ? queue.reads.size() < MAX_KEYS_PER_QUERY : queue.isIdle()) {
+      queue.addRead(read);
+    } else {
+      failBlockedRead(
+          read, new Blocked(definition, definition.describeName() + " is locked or slow"));
+    }
   }
 
-  private void handleResults(Read read, List<Result> results) {
-    if (!read.isPrimary) {
+  private void failBlockedRead(Read read, Blocked blocked) {
+    countEvent("postgres_failed_reads_total", blocked.definition());
+    if (read.isPrimary) {
+      read.fail(ErrorCode.UNAVAILABLE, blocked.detail());
+    } else {
+      read.decline();
+    }
+  }
+
+  private void handleResults(ReadQueue queue, Read read, List<Result> results) {
+    for (Result result : results) {
+      if (result instanceof Blocked blocked) {
+        if (queue == sharedQueue) {
+          isolateRead(read, blocked.definition());
+        } else {
+          failBlockedRead(read, blocked);
+        }
+        return;
+      }
+    }
+    if (read.isPrimary) {
+      sequencer.awaitSequencing(
+          () -> results.stream().allMatch(this::isSettled),
+          () -> completePrimaryRead(read, results),
+          detail -> read.fail(ErrorCode.UNAVAILABLE, detail));
+    } else {
       // A standby can show a write long before the primary does, so its position has no bound.
       // It can also lack a table that the primary has.
       var answers = new ArrayList<@Nullable Answer>();
       results.forEach(
           result -> answers.add(result instanceof Sequenced(Answer answer) ? answer : null));
-      releaseAnswers(read, answers);
-      return;
+      read.callback.onSuccess(answers);
     }
-    sequencer.awaitSequencing(
-        () -> results.stream().allMatch(this::isInLog),
-        () -> completePrimaryRead(read, results),
-        detail -> read.fail(ErrorCode.UNAVAILABLE, detail));
   }
 
-  private boolean isInLog(Result result) {
+  private static void handleFailure(Read read, SQLException exception) {
+    // A recovery conflict, or a lock that the standby holds while it replays DDL.
+    if (!read.isPrimary && Sql.hasState(exception, "40", "55P03")) {
+      read.decline();
+    } else {
+      read.fail(ErrorCode.UNAVAILABLE, Sql.describeFailure(exception));
+    }
+  }
+
+  /** Returns whether {@code result} needs no further round. */
+  private boolean isSettled(Result result) {
     return result instanceof Sequenced
-        || result instanceof UnknownPrefix
+        || result instanceof Refused
         || (result instanceof Unsequenced row
             && sequencer.getLog().findWrite(row.writeNumber()) != null);
   }
@@ -151,20 +173,19 @@ final class RowReader {
           retryRead(read, "PostgreSQL started a new history during the read");
           return;
         }
-        case UnknownPrefix(var catalog) -> {
-          read.fail(ErrorCode.INVALID_REQUEST, catalog.describeInvalidKey());
+        case Untracked(Definition definition) -> {
+          retryRead(read, definition.describeName() + " was altered during the read");
           return;
         }
-        case Untracked(var table) -> {
-          retryRead(
-              read,
-              "table=%s was altered or its trigger is not enabled; run \"fencecache postgres check\""
-                  .formatted(table.getSqlName()));
+        case Refused refused -> {
+          countEvent("postgres_failed_reads_total", refused.definition());
+          read.fail(refused.code(), refused.detail());
           return;
         }
+        case Blocked _ -> throw new IllegalStateException("result=" + result + " was not handled");
       }
     }
-    releaseAnswers(read, answers);
+    read.callback.onSuccess(answers);
   }
 
   private void retryRead(Read read, String failureDetail) {
@@ -185,17 +206,75 @@ final class RowReader {
         answer.historyId(), answer.value(), answer.version(), validFrom, validThrough);
   }
 
-  private static void releaseAnswers(Read read, List<@Nullable Answer> answers) {
-    for (Answer answer : answers) {
-      if (answer != null
-          && answer.value() != null
-          && answer.value().length > Limits.MAX_VALUE_BYTES) {
-        read.fail(
-            ErrorCode.INVALID_REQUEST,
-            "a row exceeds value_bytes=%d; cache fewer columns".formatted(Limits.MAX_VALUE_BYTES));
-        return;
+  private void countEvent(String metricName, @Nullable Definition definition) {
+    if (definition != null) {
+      context
+          .getMetrics()
+          .getCounter(metricName, TableMonitor.createLabel(definition.keyPrefix()))
+          .add(1);
+    }
+  }
+
+  private final class ReadQueue {
+    private final RowQuery query;
+    private final int maxQueryCount;
+    private final ArrayDeque<Read> reads = new ArrayDeque<>();
+    private int queryCount;
+
+    ReadQueue(RowQuery query, int maxQueryCount) {
+      this.query = query;
+      this.maxQueryCount = maxQueryCount;
+    }
+
+    boolean isIdle() {
+      return queryCount == 0 && reads.isEmpty();
+    }
+
+    void addRead(Read read) {
+      if (reads.isEmpty()) {
+        context.execute(this::startQueries);
+      }
+      reads.add(read);
+    }
+
+    private void startQueries() {
+      while (!reads.isEmpty() && queryCount < maxQueryCount) {
+        var merged = new ArrayList<Read>();
+        var keys = new ArrayList<Key>();
+        while (!reads.isEmpty() && keys.size() < MAX_KEYS_PER_QUERY) {
+          merged.add(reads.removeFirst());
+          keys.addAll(merged.getLast().keys);
+        }
+        queryCount++;
+        executor.submitTask(
+            connection -> {
+              if (merged.stream().anyMatch(Read::isRetry)) {
+                catalogCache.reloadCatalog(connection);
+              }
+              return query.readRows(connection, keys);
+            },
+            results -> {
+              finishQuery();
+              for (Read read : merged) {
+                handleResults(
+                    this,
+                    read,
+                    read.keys.stream()
+                        .map(key -> Objects.requireNonNull(results.get(key)))
+                        .toList());
+              }
+            },
+            exception -> {
+              finishQuery();
+              merged.forEach(read -> handleFailure(read, exception));
+            });
       }
     }
-    read.callback.onSuccess(answers);
+
+    private void finishQuery() {
+      queryCount--;
+      startQueries();
+      isolatedQueuesByPrefix.values().removeIf(ReadQueue::isIdle);
+    }
   }
 }

@@ -1,9 +1,9 @@
 package dev.fencecache.postgres;
 
-import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.runtime.NodeContext;
-import dev.fencecache.postgres.BatchLog.Batch;
+import dev.fencecache.postgres.BatchLog.Cursor;
+import dev.fencecache.postgres.BatchLog.Page;
 import dev.fencecache.postgres.failover.Exclusion;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -17,12 +17,16 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs rounds on the primary, one at a time. A round gives every visible write a position, makes it
  * durable, and copies it to the {@link BatchLog}. Confined to the event loop.
  */
 final class Sequencer {
+  private static final Logger LOGGER = LoggerFactory.getLogger(Sequencer.class);
+
   /** Bounds the rounds' share of the primary's CPU under a high commit rate. */
   private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(2);
 
@@ -34,7 +38,7 @@ final class Sequencer {
           """
           SELECT history_id, position FROM fencecache.append_batch(?, ?, ?)
            WHERE extract(epoch FROM pg_postmaster_start_time())::text = ?;
-          SELECT * FROM fencecache.read_batches(?);
+          SELECT * FROM fencecache.read_pages(?, ?);
           %s
           """
               .formatted(Exclusion.QUERY),
@@ -51,7 +55,8 @@ final class Sequencer {
       Sql.wrapInTransaction(
           """
           SELECT id, checkpoint_position, slot_counts FROM fencecache.history FOR SHARE;
-          SELECT * FROM fencecache.read_batches((SELECT checkpoint_position FROM fencecache.history));
+          SELECT * FROM fencecache.read_pages((SELECT checkpoint_position FROM fencecache.history), '');
+          SELECT max(position) AS position FROM fencecache.batch;
           %s
           """
               .formatted(Exclusion.QUERY),
@@ -65,9 +70,9 @@ final class Sequencer {
     void onRoundFailure(SQLException exception);
   }
 
-  /** {@code batches} follow the head of {@code newLog}, or of the current log if that is null. */
+  /** {@code pages} follow the cursor of {@code newLog}, or of the current log if that is null. */
   private record Round(
-      @Nullable BatchLog newLog, List<Batch> batches, List<Exclusion> exclusions) {}
+      @Nullable BatchLog newLog, long headPosition, List<Page> pages, List<Exclusion> exclusions) {}
 
   private record Waiter(
       long roundNumber,
@@ -147,9 +152,10 @@ final class Sequencer {
 
   private void sendRound() {
     LogPosition head = knownHead;
+    Cursor cursor = log.getCursor();
     String startTime = serverStartTime;
     executor.submitTask(
-        connection -> runRound(connection, head, startTime),
+        connection -> runRound(connection, head, cursor, startTime),
         round -> round.ifPresentOrElse(this::finishRound, this::handleRestart),
         this::failRound);
   }
@@ -174,7 +180,8 @@ final class Sequencer {
   }
 
   /** Runs on a JDBC thread. Does nothing unless the server was started at {@code startTime}. */
-  private Optional<Round> runRound(Connection connection, LogPosition knownHead, String startTime)
+  private Optional<Round> runRound(
+      Connection connection, LogPosition knownHead, Cursor cursor, String startTime)
       throws SQLException {
     List<List<Row>> results =
         Sql.runStatements(
@@ -184,44 +191,55 @@ final class Sequencer {
             knownHead.historyId(),
             knownHead.position(),
             startTime,
-            knownHead.position());
+            cursor.position(),
+            cursor.lastWrite());
     if (results.get(1).isEmpty()) {
       return Optional.empty();
     }
     Row head = results.get(1).getFirst();
     BatchLog newLog = null;
     if (head.getLong("history_id") != knownHead.historyId()
-        || head.getLong("position") != knownHead.position() + results.get(2).size()) {
+        || (results.get(2).isEmpty() && head.getLong("position") != cursor.position())) {
       results = Sql.runStatements(connection, CHECKPOINT_SQL);
       Row history = results.get(1).getFirst();
       newLog =
           new BatchLog(
               new LogPosition(history.getLong("id"), history.getLong("checkpoint_position")),
               history.getLongs("slot_counts"));
+      head = results.get(3).getFirst();
     }
     return Optional.of(
         new Round(
             newLog,
-            results.get(2).stream().map(Sequencer::decodeBatch).toList(),
-            Exclusion.decodeRows(results.get(3))));
+            head.getLong("position"),
+            results.get(2).stream().map(Page::decodeRow).toList(),
+            Exclusion.decodeRows(results.getLast())));
   }
 
-  private static Batch decodeBatch(Row row) {
-    return new Batch(
-        row.isNull("keys") ? null : row.getStrings("keys").stream().map(Key::of).toList(),
-        row.getLongs("write_numbers"));
+  private void reportPrefixes(Page page) {
+    for (int index = 0; index < page.prefixes().size(); index++) {
+      String prefix = page.prefixes().get(index);
+      context
+          .getMetrics()
+          .getCounter("postgres_table_invalidations_total", TableMonitor.createLabel(prefix))
+          .add(1);
+      LOGGER.warn(
+          "Invalidated keys={}* at position={}: {}",
+          prefix,
+          page.end().position(),
+          page.causes().get(index).replaceAll("\\p{Cc}", "?"));
+    }
   }
 
   private void finishRound(Round round) {
     if (round.newLog != null) {
       log = round.newLog;
     }
-    for (Batch batch : round.batches) {
-      log.appendBatch(batch);
-      if (batch.keys() == null) {
-        context.getMetrics().getCounter("postgres_every_key_batches_total").add(1);
-      }
+    for (Page page : round.pages) {
+      log.appendPage(page);
+      reportPrefixes(page);
     }
+    log.advanceHead(round.headPosition);
     knownHead = log.getHead();
     listener.onRoundSuccess(round.exclusions);
     for (Waiter waiter : takeWaiters()) {
@@ -249,7 +267,8 @@ final class Sequencer {
   private void endRound(String outcome) {
     context.getMetrics().getCounter("postgres_rounds_total", "outcome", outcome).add(1);
     isRoundPending = false;
-    if (!waiters.isEmpty()) {
+    if (!waiters.isEmpty()
+        || (outcome.equals("succeeded") && log.getCursor().position() < log.getHead().position())) {
       requestRound();
     }
   }

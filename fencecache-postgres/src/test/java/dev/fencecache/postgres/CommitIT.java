@@ -10,6 +10,7 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.PrefixKeys;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.SlotCounts;
 import dev.fencecache.core.data.Transaction;
@@ -242,7 +243,7 @@ class CommitIT extends PostgresFixture {
   }
 
   @Test
-  void leavesUnfillableGapInEverySlotForEveryKeyBatch() throws SQLException {
+  void numbersPrefixRecordInEverySlot() throws SQLException {
     SlotCounts before = origin.readSlotCounts();
 
     runSql("TRUNCATE product");
@@ -254,6 +255,8 @@ class CommitIT extends PostgresFixture {
             (database, callback) ->
                 database.readSlotRecords(
                     before.historyId(), 0, before.counts()[0], before.counts()[0] + 1, callback));
-    assertThatThrownBy(gapRead::join).hasMessageContaining("TRUNCATED");
+    assertThat(PrefixKeys.findPrefix(gapRead.join().getFirst().key()))
+        .asString()
+        .isEqualTo("product:");
   }
 }

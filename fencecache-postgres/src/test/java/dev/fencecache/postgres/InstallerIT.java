@@ -23,6 +23,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Installation, its check and its removal. */
 class InstallerIT extends PostgresFixture {
@@ -35,7 +36,6 @@ class InstallerIT extends PostgresFixture {
           does not exist     | SELECT 1
           is a view          | CREATE VIEW t AS TABLE product
           no primary key     | CREATE TABLE t (id integer UNIQUE)
-          composite          | CREATE TABLE t (a integer, b integer, PRIMARY KEY (a, b))
           deferrable         | CREATE TABLE t (id integer PRIMARY KEY DEFERRABLE)
           type=numeric       | CREATE TABLE t (id numeric PRIMARY KEY)
           unlogged           | CREATE UNLOGGED TABLE t (id integer PRIMARY KEY)
@@ -90,7 +90,7 @@ class InstallerIT extends PostgresFixture {
     installTable("seller");
 
     assertThat(origin.readText("seller:" + id)).contains(id);
-    assertThat(origin.listInvalidations(start)).containsExactly("*");
+    assertThat(origin.listInvalidations(start)).containsExactly("seller:*");
     assertThat(
             List.of(
                 "seller:" + id.toUpperCase(Locale.ROOT),
@@ -197,12 +197,12 @@ class InstallerIT extends PostgresFixture {
     List<String> expectedDump = dumpDatabase();
     installTables(TableOptions.of("product"), TableOptions.of("seller"));
     TestOrigin origin = startPrimaryOrigin();
-    long historyId = origin.probe().historyId();
+    LogPosition start = origin.probe();
     var installer = new Installer(connection);
 
     installer.runScript(installer.planUninstall(List.of("product")));
     assertThatThrownBy(() -> origin.read("product:1")).hasMessageContaining("INVALID_REQUEST");
-    assertThat(origin.probe().historyId()).isNotEqualTo(historyId);
+    assertThat(origin.listInvalidations(start)).containsExactly("product:*");
 
     runSql("CREATE VIEW backlog AS TABLE fencecache.outbox");
     assertThatThrownBy(() -> installer.planUninstall(List.of("seller")))
@@ -212,6 +212,29 @@ class InstallerIT extends PostgresFixture {
 
     assertThat(dumpDatabase()).isEqualTo(expectedDump);
     assertThat(origin.canProbe()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void raisesVersionsAcrossUninstallAndInstall(boolean keepsSchema) throws Exception {
+    installTable("product");
+    if (keepsSchema) {
+      runSql("CREATE TABLE seller (id uuid PRIMARY KEY)");
+      installTable("seller");
+    }
+    TestOrigin first = startPrimaryOrigin();
+    long oldVersion = first.read("product:1").version();
+    closeResource(first);
+    var installer = new Installer(connection);
+
+    installer.runScript(installer.planUninstall(List.of("product")));
+    runSql("UPDATE product SET price = 99");
+    installTable("product");
+
+    TestOrigin origin = startPrimaryOrigin();
+    assertThat(origin.read("product:1").version()).isGreaterThan(oldVersion);
+    assertThatThrownBy(() -> origin.commit(TestOrigin.createWrite("product:1", "{}", oldVersion)))
+        .hasMessageContaining("CONFLICT");
   }
 
   private static List<String> listFindings(JdbcUrl url, Severity severity) {

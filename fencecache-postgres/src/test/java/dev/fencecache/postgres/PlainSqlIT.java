@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.postgres.schema.Installer;
 import dev.fencecache.postgres.schema.TableOptions;
+import dev.fencecache.postgres.schema.ViewFile;
 import java.io.IOException;
 import java.io.StringReader;
 import java.sql.Connection;
@@ -56,17 +58,21 @@ class PlainSqlIT extends PostgresFixture {
           product:2           | SET session_replication_role = replica; DELETE FROM product WHERE id = 2
           ``                  | BEGIN; DELETE FROM product; ROLLBACK
           part:1              | BEGIN; SAVEPOINT s; DELETE FROM product; ROLLBACK TO s; DELETE FROM part; COMMIT
-          *                   | TRUNCATE product
-          *                   | TRUNCATE part_low
-          *                   | CREATE TABLE part_new PARTITION OF part DEFAULT
-          *                   | ALTER TABLE part ATTACH PARTITION part_spare DEFAULT
-          *                   | ALTER TABLE part DETACH PARTITION part_low
-          *                   | DROP TABLE part_low
-          *                   | ALTER TABLE product ALTER price TYPE integer USING price * 2
-          *                   | ALTER TABLE product ADD title text DEFAULT 'new'
-          *                   | ALTER TABLE product RENAME price TO cost
-          *                   | ALTER TYPE color RENAME VALUE 'red' TO 'crimson'
-          *                   | INSERT INTO product SELECT generate_series(3, 50003)
+          product:*           | TRUNCATE product
+          part:*              | TRUNCATE part_low
+          part:*              | ALTER TABLE part ATTACH PARTITION part_spare DEFAULT
+          part:*              | ALTER TABLE part DETACH PARTITION part_low
+          part:*              | DROP TABLE part_low
+          product:*           | ALTER TABLE product ALTER price TYPE integer USING price * 2
+          product:*           | ALTER TABLE product ADD title text DEFAULT 'new'
+          product:*           | ALTER TABLE product RENAME price TO cost
+          product:*           | ALTER TABLE product DROP price, ADD price integer
+          part:*              | ALTER TYPE color RENAME VALUE 'red' TO 'crimson'
+          ``                  | ALTER TYPE color ADD VALUE 'blue' BEFORE 'red'
+          ``                  | CREATE TABLE part_new PARTITION OF part DEFAULT
+          ``                  | ALTER TABLE part_low RENAME TO part_first
+          ``                  | ALTER TABLE product ALTER price SET DEFAULT 1, ALTER price SET NOT NULL
+          ``                  | GRANT SELECT (price) ON product TO PUBLIC
           ``                  | VACUUM (FREEZE, ANALYZE)
           ``                  | CREATE INDEX ON product (price)
           """)
@@ -81,6 +87,10 @@ class PlainSqlIT extends PostgresFixture {
   @Test
   void ignoresObjectsThatShadowBuiltInsOnWritersSearchPath() throws SQLException {
     installTable("product", "price");
+    new Installer(connection)
+        .installViews(
+            ViewFile.parseViews(
+                "{\"views\": {\"row\": {\"table\": \"product\"}}}".getBytes(UTF_8)));
     runSql(
         """
         CREATE DOMAIN public.text AS pg_catalog.text CHECK (false);
@@ -111,11 +121,67 @@ class PlainSqlIT extends PostgresFixture {
         "UPDATE product SET id = pg_catalog.int4pl(id, 10)");
 
     assertThat(origin.listInvalidations(installed))
-        .containsExactly("product:1", "product:11", "product:2", "product:12");
+        .containsExactlyInAnyOrder(
+            "product:1",
+            "product:11",
+            "product:2",
+            "product:12",
+            "row:1",
+            "row:11",
+            "row:2",
+            "row:12");
     server.runSql(
         "SET search_path = public, pg_catalog",
-        "INSERT INTO product SELECT pg_catalog.generate_series(20, 60000)");
-    assertThat(origin.listInvalidations(installed)).containsExactly("*");
+        "SET fencecache.has_bulk_write = 'on'; INSERT INTO product VALUES (20)");
+    assertThat(origin.listInvalidations(installed)).endsWith("product:20", "row:20");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          color_range      | [red,red]
+          color_multirange | {[red,red]}
+          color_range[]    | {"[red,red]"}
+          palette          | ("[red,red]")
+          """)
+  void invalidatesRowAfterRenameOfNestedEnumLabel(String type, String value) throws SQLException {
+    runSql(
+        """
+        CREATE TYPE color_range AS RANGE (subtype = color); CREATE DOMAIN span AS color_range;
+        CREATE TYPE palette AS (colors span); ALTER TABLE product ADD colors %s DEFAULT '%s'
+        """
+            .formatted(type, value));
+    long version = origin.read("product:1").version();
+    LogPosition added = origin.probe();
+
+    runSql("ALTER TYPE color RENAME VALUE 'red' TO 'crimson'");
+
+    assertThat(origin.listInvalidations(added)).contains("product:*");
+    assertThat(origin.readText("product:1")).contains("crimson");
+    assertThat(origin.read("product:1").version()).isGreaterThan(version);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"regclass", "regrole[]", "aclitem", "owned", "shade"})
+  void refusesTypeWhoseTextChangesWithoutWrite(String type) throws SQLException {
+    runSql(
+        """
+        CREATE TYPE owned AS (owner regrole); CREATE TYPE shade AS ENUM ();
+        CREATE FUNCTION print(shade) RETURNS json RETURN to_json(now());
+        CREATE CAST (shade AS json) WITH FUNCTION print;
+        ALTER TABLE product ADD extra %s
+        """
+            .formatted(type));
+
+    assertThatThrownBy(() -> origin.read("product:1")).hasMessageContaining("column=extra");
+    assertThatThrownBy(() -> installTable("product"))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("column=extra", "without a write");
+    installTable("product", "price");
+    assertThat(origin.readText("product:1")).contains("10");
   }
 
   @Test
@@ -156,10 +222,12 @@ class PlainSqlIT extends PostgresFixture {
     runSql(damage + "; UPDATE product SET price = 99");
 
     assertThatThrownBy(() -> origin.read("product:1"))
-        .hasMessageContainingAll("UNAVAILABLE", "trigger");
+        .hasMessageContainingAll("UNSUPPORTED", "trigger");
     assertThatThrownBy(() -> origin.commit(TestOrigin.createWrite("product:1", null)))
         .hasMessageContainingAll("UNAVAILABLE", "trigger");
-    assertThat(origin.listInvalidations(start)).containsExactly("*");
+    assertThat(origin.listInvalidations(start))
+        .contains("product:*")
+        .allMatch(key -> key.startsWith("product:"));
     assertThat(origin.readText("part:1")).contains("red");
 
     installTable("product");
@@ -181,14 +249,15 @@ class PlainSqlIT extends PostgresFixture {
 
     assertThat(after.version()).isGreaterThan(before.version());
     assertThat(after.validFrom()).isGreaterThan(before.validThrough());
-    assertThat(origin.listInvalidations(start)).containsExactly("*");
+    assertThat(origin.listInvalidations(start)).containsExactly("product:*");
   }
 
   @Test
   void stopsServingTableThatGainsRowLevelSecurity() throws SQLException {
     runSql("ALTER TABLE product ENABLE ROW LEVEL SECURITY");
 
-    assertThatThrownBy(() -> origin.read("product:1")).hasMessageContaining("UNAVAILABLE");
+    assertThatThrownBy(() -> origin.read("product:1"))
+        .hasMessageContainingAll("UNSUPPORTED", "row-level security");
   }
 
   @Test
@@ -216,7 +285,7 @@ class PlainSqlIT extends PostgresFixture {
 
     runSql("ALTER TABLE product RENAME price TO cost; UPDATE product SET cost = 2");
     assertThatThrownBy(() -> origin.read("product:1"))
-        .hasMessageContainingAll("UNAVAILABLE", "was altered");
+        .hasMessageContainingAll("UNSUPPORTED", "column=price");
   }
 
   @Test

@@ -9,6 +9,8 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
+import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.PrefixKeys;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.RequestId;
@@ -28,6 +30,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -210,13 +213,23 @@ final class TestOrigin implements AutoCloseable {
     return this.<SlotCounts>startCall(Database::readSlotCounts).join();
   }
 
-  /** Returns the keys of all writes after {@code after}, or "*" for "every key". */
+  /** Returns the keys of all writes after {@code after}, with "PREFIX*" for a whole prefix. */
   List<String> listInvalidations(LogPosition after) {
-    probe();
-    OutboxBatch batch = readOutbox(after);
-    return batch.everyKey()
-        ? List.of("*")
-        : batch.records().stream().map(record -> record.key().toString()).toList();
+    long head = probe().position();
+    var keys = new ArrayList<String>();
+    for (long position = after.position(); position < head; ) {
+      OutboxBatch batch = readOutbox(new LogPosition(after.historyId(), position));
+      for (OutboxRecord record : batch.records()) {
+        byte[] prefix = PrefixKeys.findPrefix(record.key());
+        if (prefix == null) {
+          keys.add(record.key().toString());
+        } else if (record.key().getSlot() == 0) {
+          keys.add(new String(prefix, UTF_8) + "*");
+        }
+      }
+      position = batch.completeThrough();
+    }
+    return keys;
   }
 
   @Override

@@ -12,6 +12,10 @@ import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Installer;
 import dev.fencecache.postgres.schema.TableOptions;
+import dev.fencecache.postgres.schema.ViewFile;
+import dev.fencecache.postgres.schema.ViewOptions;
+import dev.fencecache.postgres.schema.ViewSuggester;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -19,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -30,12 +35,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "postgres",
     description =
-        "Install, check or uninstall PostgreSQL tables, and manage the failover candidates.")
+        "Install, check or uninstall PostgreSQL tables and views, and manage the failover candidates.")
 public final class PostgresCommand {
   @Mixin private final Console console = new Console();
 
-  /** A mixin with the database and the tables that a command applies to. */
-  static final class TargetOptions {
+  /** A mixin with the database that a command applies to. */
+  static class UrlOptions {
     @Option(
         names = "--url",
         paramLabel = "JDBC_URL",
@@ -43,24 +48,55 @@ public final class PostgresCommand {
         showDefaultValue = CommandLine.Help.Visibility.NEVER,
         description =
             "The primary, as jdbc:postgresql://HOST:PORT/DATABASE?user=USER. The password comes from the URL, PGPASSWORD or ~/.pgpass.")
-    private String url = "";
+    String url = "";
+  }
 
+  /** A mixin with the database and the tables that a command applies to. */
+  static final class TargetOptions extends UrlOptions {
     @Option(
         names = "--table",
         paramLabel = "TABLE",
         showDefaultValue = CommandLine.Help.Visibility.NEVER,
         description =
-            "A table name as in SQL. Repeatable. Without one, check covers every installed table.")
+            "A table name as in SQL. Repeatable. Without one, install and check cover everything that is installed.")
     private List<String> tableNames = new ArrayList<>();
+  }
+
+  /** A mixin with the options of both {@code install} and {@code uninstall}. */
+  static final class ScriptOptions {
+    @Option(
+        names = "--views",
+        paramLabel = "FILE",
+        description = "A JSON file that declares views.")
+    private @Nullable Path viewFile;
+
+    @Option(
+        names = "--allow-publication",
+        paramLabel = "NAME",
+        showDefaultValue = CommandLine.Help.Visibility.NEVER,
+        description =
+            "A publication FOR ALL TABLES whose consumers accept the tables of schema fencecache. Repeatable.")
+    private List<String> allowedPublications = new ArrayList<>();
+
+    @Option(names = "--dry-run", description = "Print the SQL and change nothing.")
+    private boolean dryRun;
+
+    List<ViewOptions> readViews() {
+      return viewFile == null ? List.of() : ViewFile.readViews(viewFile);
+    }
   }
 
   private interface Planner {
     String planScript(Installer installer) throws SQLException;
   }
 
+  private interface DatabaseAction {
+    void run(Connection connection) throws SQLException;
+  }
+
   @Command(
       name = "install",
-      description = "Add or repair the trigger that records a table's writes.")
+      description = "Add or repair tables and views, and upgrade the schema of an earlier release.")
   void installTables(
       @Mixin TargetOptions target,
       @Option(
@@ -82,8 +118,7 @@ public final class PostgresCommand {
               description =
                   "What precedes the primary key in a key. By default, the table's name and a colon.")
           @Nullable String keyPrefix,
-      @Option(names = "--dry-run", description = "Print the SQL and change nothing.")
-          boolean dryRun) {
+      @Mixin ScriptOptions options) {
     List<TableOptions> tables =
         target.tableNames.stream()
             .map(
@@ -94,21 +129,63 @@ public final class PostgresCommand {
                         valueColumn,
                         keyPrefix))
             .toList();
-    runScript(target, installer -> installer.planInstall(tables), dryRun, "Installed");
+    List<ViewOptions> views = options.readViews();
+    if (tables.isEmpty() && (columnNames != null || valueColumn != null || keyPrefix != null)) {
+      throw new IllegalArgumentException(
+          "--columns, --value-column and --key-prefix require --table");
+    }
+    runScript(
+        target,
+        options,
+        installer -> installer.planInstall(tables, views),
+        "Installed",
+        views.stream().map(ViewOptions::name).toList());
   }
 
   @Command(
       name = "uninstall",
-      description = "Remove a table's trigger, and with the last table the schema fencecache.")
+      description = "Remove tables and views, and with the last one the schema fencecache.")
   void uninstallTables(
       @Mixin TargetOptions target,
-      @Option(names = "--dry-run", description = "Print the SQL and change nothing.")
-          boolean dryRun) {
-    if (target.tableNames.isEmpty()) {
-      throw new IllegalArgumentException("--table is required");
+      @Option(names = "--view", paramLabel = "NAME", description = "One view. Repeatable.")
+          @Nullable List<String> namedViews,
+      @Mixin ScriptOptions options) {
+    var viewNames = new ArrayList<String>(Objects.requireNonNullElse(namedViews, List.of()));
+    options.readViews().forEach(view -> viewNames.add(view.name()));
+    if (target.tableNames.isEmpty() && viewNames.isEmpty()) {
+      throw new IllegalArgumentException("--table, --view or --views is required");
     }
     runScript(
-        target, installer -> installer.planUninstall(target.tableNames), dryRun, "Uninstalled");
+        target,
+        options,
+        installer -> installer.planUninstall(target.tableNames, viewNames),
+        "Uninstalled",
+        viewNames);
+  }
+
+  @Command(
+      name = "suggest",
+      description = "Print a first file of views, from a table's foreign keys.")
+  void suggestViews(
+      @Mixin UrlOptions target,
+      @Option(
+              names = "--table",
+              paramLabel = "TABLE",
+              required = true,
+              description = "The table whose rows are the pages, named as in SQL.")
+          String tableName) {
+    runAction(
+        target,
+        connection -> {
+          ViewSuggester.Suggestion suggestion = ViewSuggester.suggestViews(connection, tableName);
+          console.printLine("%s", suggestion.json());
+          suggestion
+              .notes()
+              .forEach(note -> console.getErr().println(Console.escapeControlCharacters(note)));
+          console
+              .getErr()
+              .println("The file lists every column. Remove those that readers must not see.");
+        });
   }
 
   @Command(
@@ -161,23 +238,35 @@ public final class PostgresCommand {
     return new FailoverCandidates(postgres.loadInstances(deployment));
   }
 
-  private void runScript(TargetOptions target, Planner planner, boolean dryRun, String result) {
+  private void runScript(
+      TargetOptions target,
+      ScriptOptions options,
+      Planner planner,
+      String result,
+      List<String> viewNames) {
+    List<String> names = Stream.concat(target.tableNames.stream(), viewNames.stream()).toList();
+    runAction(
+        target,
+        connection -> {
+          var installer = new Installer(connection, options.allowedPublications);
+          String script = planner.planScript(installer);
+          if (options.dryRun) {
+            console.printLine("%s", script.stripTrailing());
+          } else {
+            installer.runScript(script);
+            console.printLine(
+                "%s %s on %s",
+                result,
+                names.isEmpty() ? "the current schema and triggers" : String.join(", ", names),
+                new JdbcUrl(target.url));
+          }
+        });
+  }
+
+  private static void runAction(UrlOptions target, DatabaseAction action) {
     var url = new JdbcUrl(target.url);
     try (Connection connection = url.openConnection(Duration.ZERO)) {
-      var installer = new Installer(connection);
-      String script = planner.planScript(installer);
-      if (dryRun) {
-        console.printLine("%s", script.stripTrailing());
-      } else {
-        installer.runScript(script);
-        console.printLine(
-            "%s %s on %s",
-            result,
-            target.tableNames.isEmpty()
-                ? "the current schema"
-                : String.join(", ", target.tableNames),
-            url);
-      }
+      action.run(connection);
     } catch (SQLException e) {
       String advice =
           Sql.hasState(e, "55P03") ? "; a long transaction is using the table, so try again" : "";

@@ -33,7 +33,7 @@ public final class PostgresOptions {
       paramLabel = "TABLE",
       showDefaultValue = CommandLine.Help.Visibility.NEVER,
       description =
-          "A PostgreSQL table that must be installed. Every installed table is served. Repeatable.")
+          "A PostgreSQL table that must be installed. Every installed table and view is served. Repeatable.")
   private List<String> tableNames = new ArrayList<>();
 
   /** Returns {@code topology} with one origin per URL, if there are URLs. */

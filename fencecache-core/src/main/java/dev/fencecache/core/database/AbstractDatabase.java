@@ -61,7 +61,7 @@ public abstract class AbstractDatabase implements Database {
       return;
     }
     long position = after.position();
-    if (position > getPosition()) {
+    if (position > getOutboxPosition()) {
       callback.onFailure(createError(ErrorCode.BEHIND, "position=" + position + " is not reached"));
     } else if (position < getOutbox().getTruncatedThrough()) {
       callback.onFailure(
@@ -69,7 +69,7 @@ public abstract class AbstractDatabase implements Database {
     } else {
       List<OutboxRecord> records = getOutbox().readRecords(position, maxRecordCount);
       long completeThrough =
-          records.isEmpty() ? getPosition() : records.get(records.size() - 1).position();
+          records.isEmpty() ? getOutboxPosition() : records.get(records.size() - 1).position();
       callback.onSuccess(
           new OutboxBatch(after.historyId(), position, completeThrough, false, records));
     }
@@ -90,7 +90,8 @@ public abstract class AbstractDatabase implements Database {
     }
     if (slotCountCapacity.tryAcquire(1) || lastSlotCounts == null) {
       lastSlotCounts =
-          new SlotCounts(getHistoryId(), getPosition(), SlotSet.ALL, getOutbox().copySlotCounts());
+          new SlotCounts(
+              getHistoryId(), getOutboxPosition(), SlotSet.ALL, getOutbox().copySlotCounts());
     }
     callback.onSuccess(lastSlotCounts);
   }
@@ -135,6 +136,11 @@ public abstract class AbstractDatabase implements Database {
   protected abstract long getPosition();
 
   protected abstract Outbox getOutbox();
+
+  /** Returns the position through which {@link #getOutbox} is complete. */
+  protected long getOutboxPosition() {
+    return getPosition();
+  }
 
   /** Returns whether the outbox may be read, and otherwise fails {@code callback}. */
   protected boolean checkOutboxAvailable(Callback<?> callback) {

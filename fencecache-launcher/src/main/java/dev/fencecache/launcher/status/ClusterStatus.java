@@ -43,6 +43,12 @@ public record ClusterStatus(
     if (primary == null) {
       warnings.add("No primary: commits fail, and reads fail once freshness cannot be proven");
     } else {
+      for (String name : primary.listLabelValues("postgres_table_unrecorded", "table")) {
+        warnings.add(
+            "Table or view not served, because its writes are not recorded: "
+                + name
+                + ". Run \"postgres check\"");
+      }
       for (String name : primary.listLabelValues("postgres_unlisted_standby", "name")) {
         warnings.add(
             ("Unlisted PostgreSQL standby: %1$s. Reads stop while it is silent; add it with"

@@ -1,47 +1,53 @@
 package dev.fencecache.postgres.schema;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How the rows of one table map to keys and values.
+ * A table with one writable key per row.
  *
- * @param keyPrefix what precedes the primary key in a row's key
- * @param columnNames the cached columns, {@code keyColumn} included; empty for every column
+ * @param key the primary key
+ * @param columnNames the cached columns, those of {@code key} included; empty for every column
  * @param valueColumn the {@code bytea} column that is the value; null if that is the row as JSON
  */
 public record CachedTable(
     String keyPrefix,
-    String schemaName,
-    String tableName,
-    String keyColumn,
-    KeyType keyType,
+    TableName table,
+    KeyColumns key,
     List<String> columnNames,
-    @Nullable String valueColumn) {
+    @Nullable String valueColumn)
+    implements Definition {
   /** Holds the keys under {@link ClusterView#RESERVED_PREFIX}. */
   public static final CachedTable RESERVED =
       new CachedTable(
           ClusterView.RESERVED_PREFIX,
-          "fencecache",
-          "reserved_row",
-          "name",
-          KeyType.TEXT,
+          new TableName("fencecache", "reserved_row"),
+          new KeyColumns(List.of("name"), List.of(KeyType.TEXT)),
           List.of("name", "value"),
           "value");
 
-  /** Returns the quoted, schema-qualified name. */
-  public String getSqlName() {
-    return Sql.quoteIdentifier(schemaName) + "." + Sql.quoteIdentifier(tableName);
+  @Override
+  public List<Source> listSources() {
+    boolean allColumns = columnNames.isEmpty();
+    return List.of(new Source(table, key, allColumns ? key.names() : columnNames, allColumns));
   }
 
-  /** Returns the name of the trigger function, which needs no quoting. */
-  String getTriggerFunction() {
-    return "record_"
-        + UUID.nameUUIDFromBytes(getSqlName().getBytes(UTF_8)).toString().replace("-", "");
+  @Override
+  public String describeName() {
+    return "table=" + table;
+  }
+
+  @Override
+  public String createValueExpression() {
+    return "(SELECT %s FROM (SELECT %s FROM %s t WHERE %s) r)"
+        .formatted(
+            valueColumn == null
+                ? "convert_to(row_to_json(r.*)::text, 'UTF8')"
+                : "coalesce(r." + Sql.quoteIdentifier(valueColumn) + ", '')::bytea",
+            columnNames.isEmpty() ? "t.*" : Sql.joinIdentifiers("t.", columnNames),
+            table.toSql(),
+            key.createCondition());
   }
 }

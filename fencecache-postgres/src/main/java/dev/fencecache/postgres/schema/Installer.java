@@ -1,37 +1,20 @@
 package dev.fencecache.postgres.schema;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.fencecache.postgres.jdbc.Sql;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 
 /**
- * Plans and runs the SQL scripts that add tables to the cache and remove them. Each script is one
- * transaction. Planning changes nothing, and throws {@link IllegalArgumentException} for a request
- * that cannot be met.
+ * Plans and runs the SQL scripts that add tables and views to the cache and remove them. Each
+ * script is one transaction, and planning changes nothing. A request that cannot be met throws
+ * {@link IllegalArgumentException}.
  */
 public final class Installer {
-  /** Element {@code n} converts the tables and types of format {@code n} to the next format. */
-  private static final List<List<String>> MIGRATION_FILES =
-      List.of(
-          List.of("tables.sql"),
-          List.of("format-2.sql"),
-          List.of("format-3.sql", "format-3-commits.sql"));
-
-  /** The functions of the current format. An upgrade drops all older ones. */
-  private static final List<String> FUNCTION_FILES =
-      List.of("fingerprint.sql", "log.sql", "history.sql", "commit.sql", "cleanup.sql");
-
-  private static final String PUBLISH_DEFINITIONS =
-      "UPDATE fencecache.installation SET definition_id = gen_random_uuid();\n";
+  /** The SQLSTATE of {@code fencecache.require_no_problem}. */
+  private static final String UNSUPPORTED_COLUMN_STATE = "42611";
 
   /** Objects outside our schema, other than our triggers, that dropping it would remove. */
   private static final String DEPENDENTS_QUERY =
@@ -44,81 +27,86 @@ public final class Installer {
       """;
 
   private final Connection connection;
+  private final List<String> allowedPublications;
 
   public Installer(Connection connection) {
-    this.connection = connection;
+    this(connection, List.of());
   }
 
   /**
-   * Returns the script that installs or repairs the tables, and upgrades an older schema. A table
-   * that is already installed keeps each option that the request leaves out.
+   * Creates an installer.
+   *
+   * @param allowedPublications publications of all tables whose consumers accept unknown tables
    */
-  public String planInstall(List<TableOptions> requests) throws SQLException {
-    TableCatalog catalog = TableCatalog.load(connection);
-    var parts = new ArrayList<String>();
-    var tables = new ArrayList<>(catalog.tables());
-    if (!catalog.isInstalled() && requests.isEmpty()) {
-      throw new IllegalArgumentException("nothing is installed, so --table is required");
-    }
-    if (catalog.isOutdated()) {
-      if (catalog.isInstalled()) {
-        parts.add(readResource("drop-functions.sql"));
-      }
-      MIGRATION_FILES.stream()
-          .skip(catalog.formatVersion())
-          .flatMap(List::stream)
-          .forEach(fileName -> parts.add(readResource(fileName)));
-      FUNCTION_FILES.forEach(fileName -> parts.add(readResource(fileName)));
-      tables.forEach(table -> parts.add(TableScripts.createTriggerFunction(table)));
-    }
-    if (!catalog.isInstalled()) {
-      parts.add(TableScripts.createInstallScript(CachedTable.RESERVED));
-      tables.add(CachedTable.RESERVED);
-    }
-    for (TableOptions request : requests) {
-      TableOptions options =
-          catalog
-              .findTable(connection, request.name())
-              .map(request::inheritOptions)
-              .orElse(request);
-      CachedTable table = TableInspector.inspectTable(connection, options);
-      tables.forEach(other -> checkKeyPrefix(table, other));
-      tables.add(table);
-      parts.add(TableScripts.createInstallScript(table));
-    }
-    parts.add(PUBLISH_DEFINITIONS);
-    return joinScript(parts);
+  public Installer(Connection connection, List<String> allowedPublications) {
+    this.connection = connection;
+    this.allowedPublications = allowedPublications;
   }
 
-  /** Returns the script that removes the tables' triggers, and with the last one the schema. */
-  public String planUninstall(List<String> tableNames) throws SQLException {
+  public String planInstall(List<TableOptions> tables) throws SQLException {
+    return planInstall(tables, List.of());
+  }
+
+  /**
+   * Returns the script that installs or repairs the tables and views, or without any, all that are
+   * installed. It also upgrades an older schema. A table that is already installed keeps each
+   * option that the request leaves out.
+   */
+  public String planInstall(List<TableOptions> tables, List<ViewOptions> views)
+      throws SQLException {
     TableCatalog catalog = TableCatalog.load(connection);
-    var tables = new ArrayList<CachedTable>();
-    var parts = new ArrayList<String>();
+    List<Definition> requested = inspectRequests(catalog, tables, views);
+    if (requested.isEmpty()) {
+      throw new IllegalArgumentException("nothing is installed, so --table or --views is required");
+    }
+    var definitions =
+        new ArrayList<Definition>(
+            catalog.isInstalled() ? catalog.definitions() : List.of(CachedTable.RESERVED));
+    for (Definition definition : requested) {
+      definitions.removeIf(other -> isReplacedBy(other, definition));
+      definitions.forEach(other -> checkKeyPrefix(definition, other));
+      definitions.add(definition);
+    }
+    return planScript(catalog, definitions, requested);
+  }
+
+  public String planUninstall(List<String> tableNames) throws SQLException {
+    return planUninstall(tableNames, List.of());
+  }
+
+  /** Returns the script that removes the tables and views, and with the last one the schema. */
+  public String planUninstall(List<String> tableNames, List<String> viewNames) throws SQLException {
+    TableCatalog catalog = TableCatalog.load(connection);
+    var definitions = new ArrayList<>(catalog.definitions());
     for (String name : tableNames) {
-      CachedTable table =
+      definitions.remove(
           catalog
               .findTable(connection, name)
               .orElseThrow(
-                  () -> new IllegalArgumentException("table=" + name + " is not installed"));
-      tables.add(table);
-      // Triggers go first: writers, too, lock their table before ours.
-      parts.add(
-          "DROP FUNCTION IF EXISTS fencecache." + table.getTriggerFunction() + "() CASCADE;\n");
+                  () -> new IllegalArgumentException("table=" + name + " is not installed")));
     }
-    if (tables.containsAll(catalog.getUserTables())) {
+    for (String name : viewNames) {
+      definitions.remove(
+          catalog
+              .findView(name)
+              .orElseThrow(
+                  () -> new IllegalArgumentException("view=" + name + " is not installed")));
+    }
+    if (definitions.equals(List.of(CachedTable.RESERVED))) {
       checkNoDependents();
-      parts.add("SELECT fencecache.lock_log();\nDROP SCHEMA fencecache CASCADE;\n");
-    } else {
-      tables.forEach(table -> parts.add(TableScripts.createUninstallScript(table)));
-      parts.add(PUBLISH_DEFINITIONS);
+      definitions.clear();
     }
-    return joinScript(parts);
+    return planScript(catalog, definitions, List.of());
   }
 
   /** Plans and runs an installation. */
-  public void installTables(TableOptions... requests) throws SQLException {
-    runScript(planInstall(List.of(requests)));
+  public void installTables(TableOptions... tables) throws SQLException {
+    runScript(planInstall(List.of(tables)));
+  }
+
+  /** Plans and runs the installation of views, such as those of {@link ViewFile#parseViews}. */
+  public void installViews(List<ViewOptions> views) throws SQLException {
+    runScript(planInstall(List.of(), views));
   }
 
   /** Runs a planned script. After a failure nothing has changed; close the connection. */
@@ -126,7 +114,43 @@ public final class Installer {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.execute(script);
+    } catch (SQLException e) {
+      if (!Sql.hasState(e, UNSUPPORTED_COLUMN_STATE)) {
+        throw e;
+      }
+      Sql.runStatements(connection, "ROLLBACK");
+      throw new IllegalArgumentException(Sql.describeFailure(e), e);
     }
+  }
+
+  private List<Definition> inspectRequests(
+      TableCatalog catalog, List<TableOptions> tables, List<ViewOptions> views)
+      throws SQLException {
+    var requested = new ArrayList<Definition>();
+    for (TableOptions table : tables) {
+      TableOptions options =
+          catalog.findTable(connection, table.name()).map(table::inheritOptions).orElse(table);
+      requested.add(TableInspector.inspectTable(connection, options));
+    }
+    for (ViewOptions view : views) {
+      requested.add(ViewInspector.inspectView(connection, view));
+    }
+    if (requested.isEmpty()) {
+      for (Definition installed : catalog.getUserDefinitions()) {
+        requested.add(DefinitionCheck.inspectAgain(connection, installed));
+      }
+    }
+    return requested;
+  }
+
+  private String planScript(
+      TableCatalog catalog, List<Definition> definitions, List<Definition> requested)
+      throws SQLException {
+    ReferenceCheck.checkReferences(definitions);
+    if (catalog.isOutdated() && !definitions.isEmpty()) {
+      PublicationCheck.requireAllowed(connection, allowedPublications);
+    }
+    return new ScriptPlanner(connection, catalog, definitions).planScript(requested);
   }
 
   private void checkNoDependents() throws SQLException {
@@ -140,34 +164,28 @@ public final class Installer {
     }
   }
 
-  private static void checkKeyPrefix(CachedTable table, CachedTable other) {
-    String prefix = table.keyPrefix();
-    if (table.getSqlName().equals(other.getSqlName())) {
-      if (!prefix.equals(other.keyPrefix())) {
-        throw new IllegalArgumentException(
-            "table=%s is installed with key_prefix=%s; uninstall it first"
-                .formatted(table.getSqlName(), other.keyPrefix()));
-      }
+  private static boolean isReplacedBy(Definition installed, Definition requested) {
+    return installed.keyPrefix().equals(requested.keyPrefix())
+        && installed.describeName().equals(requested.describeName());
+  }
+
+  private static void checkKeyPrefix(Definition definition, Definition other) {
+    String prefix = definition.keyPrefix();
+    if (definition.describeName().equals(other.describeName())) {
+      throw new IllegalArgumentException(
+          "%s is installed with key_prefix=%s; uninstall it first"
+              .formatted(other.describeName(), other.keyPrefix()));
     } else if (prefix.startsWith(other.keyPrefix()) || other.keyPrefix().startsWith(prefix)) {
       throw new IllegalArgumentException(
-          "key_prefix=%s overlaps key_prefix=%s of table=%s; choose another with --key-prefix"
-              .formatted(prefix, other.keyPrefix(), other.getSqlName()));
-    }
-  }
-
-  /** The lock timeout bounds how long the user's statements queue behind the script. */
-  private static String joinScript(List<String> parts) {
-    return "BEGIN ISOLATION LEVEL READ COMMITTED;\nSET LOCAL lock_timeout = '2s';\n\n"
-        + String.join("\n", parts)
-        + "COMMIT;\n";
-  }
-
-  private static String readResource(String fileName) {
-    try (InputStream input =
-        Objects.requireNonNull(Installer.class.getResourceAsStream(fileName))) {
-      return new String(input.readAllBytes(), UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+          "key_prefix=%s of %s overlaps key_prefix=%s of %s; %s"
+              .formatted(
+                  prefix,
+                  definition.describeName(),
+                  other.keyPrefix(),
+                  other.describeName(),
+                  definition instanceof CachedView
+                      ? "rename the view"
+                      : "choose another with --key-prefix"));
     }
   }
 }

@@ -1,14 +1,18 @@
 package dev.fencecache.postgres.schema;
 
 import java.math.BigInteger;
+import java.time.YearMonth;
 import java.util.Locale;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The SQL type to which a key's text is cast for a lookup. */
+/** The SQL type to which a part of a key is cast for a lookup, and that part's one spelling. */
 public enum KeyType {
   BIGINT("0|-?[1-9][0-9]{0,18}"),
   TEXT("[^\\x00]*"),
-  UUID("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+  UUID("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"),
+  DATE(createDateForm("")),
+  TIMESTAMPTZ(createDateForm("T([01][0-9]|2[0-3])(:[0-5][0-9]){2}(\\.[0-9]{0,5}[1-9])?Z"));
 
   private final Pattern canonicalForm;
 
@@ -21,11 +25,57 @@ public enum KeyType {
   }
 
   /**
-   * Returns whether PostgreSQL prints some value of this type as {@code text}. Another spelling,
-   * such as {@code 007}, must not find the row, because no invalidation would ever name it.
+   * Returns whether {@link #createTextExpression} prints some value as {@code text}. Another
+   * spelling, such as {@code 007}, must not find the row, because no invalidation would name it.
    */
   boolean isCanonical(String text) {
-    return canonicalForm.matcher(text).matches()
-        && (this != BIGINT || new BigInteger(text).bitLength() < Long.SIZE);
+    Matcher matcher = canonicalForm.matcher(text);
+    return matcher.matches()
+        && switch (this) {
+          case BIGINT -> new BigInteger(text).bitLength() < Long.SIZE;
+          case TEXT, UUID -> true;
+          case DATE -> isValidDate(matcher, 5_874_897);
+          case TIMESTAMPTZ -> isValidDate(matcher, 294_276);
+        };
+  }
+
+  /**
+   * Returns an expression that {@code concat} prints canonically in any session. It runs no cast
+   * that a user could define, even after the column's type has changed: {@code array_larger}
+   * accepts only two arrays of the same type.
+   */
+  String createTextExpression(String column) {
+    String checked =
+        "(pg_catalog.array_larger(ARRAY[%s], '{}'::pg_catalog.%s[]))[1]"
+            .formatted(column, getSqlName());
+    return switch (this) {
+      case BIGINT, TEXT, UUID -> column;
+      case DATE -> createIsoText(checked);
+      case TIMESTAMPTZ ->
+          "pg_catalog.regexp_replace(%s, 'T[0-9:.]+', E'\\\\&Z')"
+              .formatted(createIsoText("pg_catalog.timezone('UTC', " + checked + ")"));
+    };
+  }
+
+  private static String createIsoText(String value) {
+    return "pg_catalog.btrim(pg_catalog.concat(pg_catalog.to_json(" + value + ")), '\"')";
+  }
+
+  private static String createDateForm(String timeForm) {
+    return "-?infinity|(?<year>[0-9]{4}|[1-9][0-9]{4,6})-(?<month>0[1-9]|1[0-2])-(?<day>[0-9]{2})"
+        + timeForm
+        + "(?<era> BC)?";
+  }
+
+  private static boolean isValidDate(Matcher date, int maxYear) {
+    if (date.group("year") == null) {
+      return true;
+    }
+    int year = Integer.parseInt(date.group("year"));
+    boolean isCommonEra = date.group("era") == null;
+    return year >= 1
+        && year <= (isCommonEra ? maxYear : 4713)
+        && YearMonth.of(isCommonEra ? year : 1 - year, Integer.parseInt(date.group("month")))
+            .isValidDay(Integer.parseInt(date.group("day")));
   }
 }

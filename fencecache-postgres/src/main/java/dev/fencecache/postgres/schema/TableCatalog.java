@@ -14,11 +14,11 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cached tables of one database.
+ * The cached tables and views of one database.
  *
- * @param definitionId changes with every installation and removal of a table
+ * @param definitionId changes whenever {@code definitions} does
  */
-public record TableCatalog(long formatVersion, String definitionId, List<CachedTable> tables) {
+public record TableCatalog(long formatVersion, String definitionId, List<Definition> definitions) {
   /** The catalog of a database in which nothing is installed. */
   public static final TableCatalog EMPTY = new TableCatalog(0, "", List.of());
 
@@ -49,11 +49,17 @@ public record TableCatalog(long formatVersion, String definitionId, List<CachedT
     return new TableCatalog(
         formatVersion,
         rows.getFirst().getString("definition_id"),
-        rows.stream().map(TableCatalog::decodeTable).toList());
+        rows.stream()
+            .map(
+                row ->
+                    formatVersion < 3
+                        ? decodeOldTable(row)
+                        : Definition.parseJson(row.getString("definition")))
+            .toList());
   }
 
   public boolean isInstalled() {
-    return !tables.isEmpty();
+    return !definitions.isEmpty();
   }
 
   /** An older schema can only be upgraded or uninstalled. */
@@ -70,40 +76,59 @@ public record TableCatalog(long formatVersion, String definitionId, List<CachedT
     }
   }
 
-  /** Returns the tables other than {@link CachedTable#RESERVED}. */
-  public List<CachedTable> getUserTables() {
-    return tables.stream().filter(table -> !table.equals(CachedTable.RESERVED)).toList();
+  /** Returns the definitions other than {@link CachedTable#RESERVED}. */
+  public List<Definition> getUserDefinitions() {
+    return definitions.stream()
+        .filter(definition -> !definition.equals(CachedTable.RESERVED))
+        .toList();
   }
 
-  /** Returns where {@code key} is stored, or null if no row can have this key. */
-  public @Nullable RowAddress resolveKey(Key key) {
-    CachedTable table = findTableOfKey(key);
-    String text = key.toString();
-    if (table == null || !Arrays.equals(text.getBytes(UTF_8), key.getBytes())) {
-      return null;
-    }
-    String primaryKey = text.substring(table.keyPrefix().length());
-    return table.keyType().isCanonical(primaryKey) ? new RowAddress(table, primaryKey) : null;
-  }
-
-  /** Returns the table whose prefix {@code key} has, or null. */
-  public @Nullable CachedTable findTableOfKey(Key key) {
-    for (CachedTable table : tables) {
-      if (key.startsWith(table.keyPrefix().getBytes(UTF_8))) {
-        return table;
+  /** Returns the definition whose prefix {@code key} has, or null. */
+  public @Nullable Definition findDefinition(Key key) {
+    for (Definition definition : definitions) {
+      if (key.startsWith(definition.keyPrefix().getBytes(UTF_8))) {
+        return definition;
       }
     }
     return null;
   }
 
+  /** Returns what follows the definition's prefix in {@code key}, or null if it can name no row. */
+  public static @Nullable String findPrimaryKey(Definition definition, Key key) {
+    String text = key.toString();
+    if (!Arrays.equals(text.getBytes(UTF_8), key.getBytes())) {
+      return null;
+    }
+    String primaryKey = text.substring(definition.keyPrefix().length());
+    return definition.key().isCanonical(primaryKey) ? primaryKey : null;
+  }
+
+  /** Returns the row that a write to {@code key} changes, or null if the key cannot be written. */
+  public @Nullable RowAddress resolveKey(Key key) {
+    if (!(findDefinition(key) instanceof CachedTable table)) {
+      return null;
+    }
+    String primaryKey = findPrimaryKey(table, key);
+    return primaryKey == null ? null : new RowAddress(table, primaryKey);
+  }
+
   /** Returns the error message for a key that {@link #resolveKey} does not resolve. */
-  public String describeInvalidKey() {
+  public String describeInvalidKey(Key key) {
+    if (findDefinition(key) instanceof CachedView view) {
+      return view.describeName() + " is read-only; write to its tables";
+    }
     List<String> forms =
-        getUserTables().stream()
-            .map(table -> table.keyPrefix() + "<" + table.keyType().getSqlName() + ">")
+        getUserDefinitions().stream()
+            .map(definition -> definition.keyPrefix() + definition.key().describeForm())
             .toList();
-    return "a key has none of the installed forms %s; \"fencecache postgres install\" adds a table"
+    return "a key has none of the installed forms %s; \"fencecache postgres install\" adds a table or view"
         .formatted(forms);
+  }
+
+  Optional<Definition> findView(String name) {
+    return definitions.stream()
+        .filter(definition -> definition instanceof CachedView view && view.name().equals(name))
+        .findFirst();
   }
 
   /**
@@ -118,21 +143,25 @@ public record TableCatalog(long formatVersion, String definitionId, List<CachedT
     List<String> parts = row.getStrings("parts");
     List<String> schemaNames =
         parts.size() == 1 ? row.getStrings("search_path") : List.of(parts.get(parts.size() - 2));
-    return schemaNames.stream()
-        .flatMap(
-            schemaName ->
-                getUserTables().stream().filter(table -> table.schemaName().equals(schemaName)))
-        .filter(table -> table.tableName().equals(parts.getLast()))
-        .findFirst();
+    for (String schemaName : schemaNames) {
+      for (Definition definition : getUserDefinitions()) {
+        if (definition instanceof CachedTable table
+            && table.table().equals(new TableName(schemaName, parts.getLast()))) {
+          return Optional.of(table);
+        }
+      }
+    }
+    return Optional.empty();
   }
 
-  private static CachedTable decodeTable(Row row) {
+  /** Decodes a row of {@code cached_table} in format 1 or 2. */
+  private static Definition decodeOldTable(Row row) {
     return new CachedTable(
         row.getString("key_prefix"),
-        row.getString("schema_name"),
-        row.getString("table_name"),
-        row.getString("key_column"),
-        KeyType.valueOf(row.getString("key_type").toUpperCase(Locale.ROOT)),
+        new TableName(row.getString("schema_name"), row.getString("table_name")),
+        new KeyColumns(
+            List.of(row.getString("key_column")),
+            List.of(KeyType.valueOf(row.getString("key_type").toUpperCase(Locale.ROOT)))),
         row.isNull("column_names") ? List.of() : row.getStrings("column_names"),
         row.findString("value_column"));
   }

@@ -4,10 +4,14 @@ import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
-/** Decides from the system catalogs whether and how a table can be cached. */
+/**
+ * Decides from the system catalogs whether and how a table can be cached. Its methods throw {@link
+ * IllegalArgumentException}, naming the cause, for what is unsupported.
+ */
 final class TableInspector {
   private static final String TABLE_QUERY =
       """
@@ -41,101 +45,124 @@ final class TableInspector {
   private static final String COLUMN_QUERY =
       """
       SELECT a.attname, format_type(a.atttypid, NULL) AS type, a.attnotnull,
+             format_type(base.oid, -1) AS base_type, base.typtype = 'e' AS is_enum,
              a.attgenerated = 'v' AS is_virtual, NOT l.collisdeterministic AS is_nondeterministic,
-             a.attnum = ANY (k.conkey) AS is_key, k.condeferrable
-        FROM pg_attribute a
+             array_position(k.conkey, a.attnum) AS key_position, k.condeferrable
+        FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
+        JOIN pg_type base ON base.oid = coalesce(nullif(t.typbasetype, 0), t.oid)
         LEFT JOIN pg_constraint k ON k.conrelid = a.attrelid AND k.contype = 'p'
         LEFT JOIN pg_collation l ON l.oid = a.attcollation
        WHERE a.attrelid = to_regclass(?) AND a.attnum > 0 AND NOT a.attisdropped ORDER BY a.attnum
       """;
 
-  private final TableOptions options;
+  private final String requestedName;
+  private final TableName table;
   private final List<Row> columns;
 
-  private TableInspector(TableOptions options, List<Row> columns) {
-    this.options = options;
-    this.columns = columns;
-  }
-
-  /** Throws {@link IllegalArgumentException}, naming the cause, if the table is unsupported. */
-  static CachedTable inspectTable(Connection connection, TableOptions options) throws SQLException {
-    return new TableInspector(options, Sql.queryRows(connection, COLUMN_QUERY, options.name()))
-        .defineTable(Sql.queryRows(connection, TABLE_QUERY, options.name()));
-  }
-
-  private CachedTable defineTable(List<Row> matches) {
+  /** Inspects the table whose name in SQL is {@code name}. */
+  TableInspector(Connection connection, String name) throws SQLException {
+    requestedName = name;
+    List<Row> matches = Sql.queryRows(connection, TABLE_QUERY, name);
     if (matches.isEmpty()) {
       throw createError("does not exist (as in SQL, upper-case letters need double quotes)");
     }
-    Row table = matches.getFirst();
-    if (!table.isNull("problem")) {
-      throw createError(table.getString("problem"));
+    Row match = matches.getFirst();
+    if (!match.isNull("problem")) {
+      throw createError(match.getString("problem"));
     }
-    Row key = findKeyColumn();
-    return new CachedTable(
-        Objects.requireNonNullElse(options.keyPrefix(), table.getString("relname") + ":"),
-        table.getString("nspname"),
-        table.getString("relname"),
-        key.getString("attname"),
-        selectKeyType(key),
-        selectColumns(),
-        options.valueColumn());
+    table = new TableName(match.getString("nspname"), match.getString("relname"));
+    columns = Sql.queryRows(connection, COLUMN_QUERY, name);
   }
 
-  private Row findKeyColumn() {
-    List<Row> keys = columns.stream().filter(column -> column.isTrue("is_key")).toList();
-    if (keys.isEmpty()) {
+  static CachedTable inspectTable(Connection connection, TableOptions options) throws SQLException {
+    return new TableInspector(connection, options.name()).defineTable(options);
+  }
+
+  TableName getTable() {
+    return table;
+  }
+
+  List<String> listColumnNames() {
+    return columns.stream().map(column -> column.getString("attname")).toList();
+  }
+
+  /** Returns the columns of the primary key in its order, or none. */
+  List<String> findPrimaryKey() {
+    return columns.stream()
+        .filter(column -> !column.isNull("key_position"))
+        .sorted(Comparator.comparingLong(column -> column.getLong("key_position")))
+        .map(column -> column.getString("attname"))
+        .toList();
+  }
+
+  List<String> getPrimaryKey() {
+    List<String> names = findPrimaryKey();
+    if (names.isEmpty()) {
       throw createError("has no primary key");
-    } else if (keys.size() > 1) {
-      throw createError("has a composite primary key; one column is required");
-    } else if (keys.getFirst().isTrue("condeferrable")) {
-      throw createError("has a deferrable primary key, so two rows can share a key");
-    } else if (keys.getFirst().isTrue("is_nondeterministic")) {
-      throw createError("has a primary key with a nondeterministic collation");
     }
-    return keys.getFirst();
+    return names;
   }
 
-  private KeyType selectKeyType(Row key) {
-    return switch (key.getString("type")) {
+  KeyColumns defineKey(List<String> columnNames) {
+    return new KeyColumns(columnNames, columnNames.stream().map(this::selectKeyType).toList());
+  }
+
+  /** Returns the row of {@link #COLUMN_QUERY} for a column whose changes a trigger can see. */
+  Row getColumn(String name) {
+    int index = listColumnNames().indexOf(name);
+    if (index < 0) {
+      throw createError("has no column=%s; its columns are %s".formatted(name, listColumnNames()));
+    } else if (columns.get(index).isTrue("is_virtual")) {
+      throw createError("has the virtual column=" + name + ", whose changes a trigger cannot see");
+    }
+    return columns.get(index);
+  }
+
+  IllegalArgumentException createError(String problem) {
+    return new IllegalArgumentException("table=" + requestedName + " " + problem);
+  }
+
+  private CachedTable defineTable(TableOptions options) {
+    KeyColumns key = defineKey(getPrimaryKey());
+    if (columns.getFirst().isTrue("condeferrable")) {
+      throw createError("has a deferrable primary key, so two rows can share a key");
+    }
+    String valueColumn = options.valueColumn();
+    List<String> names = valueColumn == null ? options.columnNames() : List.of(valueColumn);
+    for (String name : names) {
+      Row column = getColumn(name);
+      if (valueColumn != null
+          && !(column.getString("type").equals("bytea") && column.isTrue("attnotnull"))) {
+        throw createError("must declare value_column=" + name + " as bytea NOT NULL");
+      }
+    }
+    return new CachedTable(
+        Objects.requireNonNullElse(options.keyPrefix(), table.name() + ":"),
+        table,
+        key,
+        names.isEmpty()
+            ? names
+            : listColumnNames().stream()
+                .filter(name -> key.names().contains(name) || names.contains(name))
+                .toList(),
+        valueColumn);
+  }
+
+  private KeyType selectKeyType(String name) {
+    Row column = getColumn(name);
+    if (column.isTrue("is_nondeterministic")) {
+      throw createError("has the key column=" + name + " with a nondeterministic collation");
+    }
+    return switch (column.getString("type")) {
       case "smallint", "integer", "bigint" -> KeyType.BIGINT;
       case "text", "character varying" -> KeyType.TEXT;
       case "uuid" -> KeyType.UUID;
+      case "date" -> KeyType.DATE;
+      case "timestamp with time zone" -> KeyType.TIMESTAMPTZ;
       case String type ->
           throw createError(
-              "has a primary key of type=%s; an integer type, text, varchar or uuid is required"
-                  .formatted(type));
+              "has the key column=%s of type=%s; an integer type, text, varchar, uuid, date or timestamptz is required"
+                  .formatted(name, type));
     };
-  }
-
-  private List<String> selectColumns() {
-    List<String> names =
-        options.valueColumn() == null ? options.columnNames() : List.of(options.valueColumn());
-    names.forEach(this::checkColumn);
-    return names.isEmpty()
-        ? names
-        : columns.stream()
-            .filter(
-                column -> column.isTrue("is_key") || names.contains(column.getString("attname")))
-            .map(column -> column.getString("attname"))
-            .toList();
-  }
-
-  private void checkColumn(String name) {
-    List<String> names = columns.stream().map(column -> column.getString("attname")).toList();
-    if (!names.contains(name)) {
-      throw createError("has no column=%s; its columns are %s".formatted(name, names));
-    }
-    Row column = columns.get(names.indexOf(name));
-    if (column.isTrue("is_virtual")) {
-      throw createError("has the virtual column=" + name + ", whose changes a trigger cannot see");
-    } else if (options.valueColumn() != null
-        && !(column.getString("type").equals("bytea") && column.isTrue("attnotnull"))) {
-      throw createError("must declare value_column=" + name + " as bytea NOT NULL");
-    }
-  }
-
-  private IllegalArgumentException createError(String problem) {
-    return new IllegalArgumentException("table=" + options.name() + " " + problem);
   }
 }

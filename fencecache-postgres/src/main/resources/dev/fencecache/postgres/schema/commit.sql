@@ -1,16 +1,44 @@
+-- Returns the quoted key columns, each after qualifier.
+CREATE OR REPLACE FUNCTION fencecache.list_key_columns(cached fencecache.cached_table, qualifier text)
+RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN substr(format(repeat(',' || qualifier || '%I', cardinality(cached.key_columns)),
+                       VARIADIC cached.key_columns), 2);
+END $$;
+
+-- Returns the SQL condition that the row t has the key w.primary_key.
+CREATE OR REPLACE FUNCTION fencecache.match_key(cached fencecache.cached_table) RETURNS text
+LANGUAGE sql STABLE AS $$
+  SELECT format('(%s) = (%s)', fencecache.list_key_columns(cached, 't.'), cached.key_values)
+$$;
+
 -- Validates a JSON value and returns the names of its fields.
-CREATE OR REPLACE FUNCTION fencecache.list_fields(key_column name, primary_key text, value bytea)
+CREATE OR REPLACE FUNCTION fencecache.list_fields(
+  key_columns name[], key_types text[], primary_key text, value bytea)
 RETURNS text[] LANGUAGE plpgsql STABLE AS $$
 DECLARE
   document CONSTANT json := convert_from(value, 'UTF8')::json;
+  part text := primary_key;
+  field text;
 BEGIN
   IF json_typeof(document) <> 'object' THEN
     RAISE invalid_parameter_value USING MESSAGE =
       format('the value must be a JSON object of columns, not a JSON %s', json_typeof(document));
-  ELSIF document ->> key_column <> primary_key THEN
-    RAISE invalid_parameter_value USING MESSAGE =
-      format('field=%I must equal the primary key in the key', key_column);
   END IF;
+  FOR index IN 1 .. cardinality(key_columns) LOOP
+    field := document ->> key_columns[index];
+    IF cardinality(key_columns) > 1 THEN
+      part := replace(replace(split_part(primary_key, ':', index), '%3A', ':'), '%25', '%');
+    END IF;
+    IF key_types[index] = 'timestamptz' THEN
+      field := field::timestamptz;
+      part := part::timestamptz;
+    END IF;
+    IF field <> part THEN
+      RAISE invalid_parameter_value USING MESSAGE =
+        format('field=%I must equal the primary key in the key', key_columns[index]);
+    END IF;
+  END LOOP;
   RETURN ARRAY(SELECT json_object_keys(document));
 END $$;
 
@@ -30,7 +58,7 @@ BEGIN
     INTO unknown_field, column_list, source_query
     FROM (SELECT DISTINCT unnest(field_names)) fields (field)
     LEFT JOIN (SELECT attname, atttypid, atttypmod,
-                      attname <> cached.key_column AND attgenerated = '' AND attidentity <> 'a'
+                      attname <> ALL (cached.key_columns) AND attgenerated = '' AND attidentity <> 'a'
                  FROM pg_attribute
                 WHERE attrelid = format('%I.%I', cached.schema_name, cached.table_name)::regclass
                   AND attnum > 0 AND NOT attisdropped
@@ -63,21 +91,20 @@ BEGIN
   FOREACH statement IN ARRAY ARRAY[
     CASE WHEN must_insert THEN NULL
          WHEN column_list IS NULL
-           THEN 'SELECT w.primary_key FROM %1$s, %7$s
-                  WHERE t.%2$I = w.primary_key::%3$s FOR NO KEY UPDATE OF t'
-         ELSE 'UPDATE %1$s SET (%4$s) = (%5$s) FROM %7$s
-                WHERE t.%2$I = w.primary_key::%3$s RETURNING t.%2$I::text' END,
-    'INSERT INTO %1$s (%2$I%6$s) SELECT w.primary_key::%3$s, source.*
-     FROM %7$s, LATERAL (%5$s) source ON CONFLICT (%2$I) DO NOTHING RETURNING t.%2$I::text'
+           THEN 'SELECT w.primary_key FROM %1$s, %7$s WHERE %3$s FOR NO KEY UPDATE OF t'
+         ELSE 'UPDATE %1$s SET (%4$s) = (%5$s) FROM %7$s WHERE %3$s RETURNING %8$s' END,
+    'INSERT INTO %1$s (%2$s%6$s) SELECT %9$s, source.*
+     FROM %7$s, LATERAL (%5$s) source ON CONFLICT (%2$s) DO NOTHING RETURNING %8$s'
   ] LOOP
     CONTINUE WHEN statement IS NULL;
     stored_keys := '{}';
     FOR stored_key IN EXECUTE format(
-      statement, target, cached.key_column, cached.key_type, column_list,
-      coalesce(source_query, 'SELECT'), ', ' || column_list,
+      statement, target, fencecache.list_key_columns(cached, ''), fencecache.match_key(cached),
+      column_list, coalesce(source_query, 'SELECT'), ', ' || column_list,
       -- Planning a join takes longer than writing one row.
       CASE cardinality(primary_keys) WHEN 1 THEN '(SELECT $1[1], $2[1])' ELSE 'unnest($1, $2)' END
-        || ' w (primary_key, value)') USING primary_keys, row_values
+        || ' w (primary_key, value)',
+      cached.key_expression, cached.key_values) USING primary_keys, row_values
     LOOP
       stored_keys := array_append(stored_keys, stored_key);
     END LOOP;
@@ -108,8 +135,8 @@ RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   is_present boolean;
 BEGIN
-  EXECUTE format('SELECT true FROM %I.%I t WHERE t.%I = $1::%s FOR NO KEY UPDATE',
-                 cached.schema_name, cached.table_name, cached.key_column, cached.key_type)
+  EXECUTE format('SELECT true FROM %I.%I t, (SELECT $1) w (primary_key) WHERE %s FOR NO KEY UPDATE OF t',
+                 cached.schema_name, cached.table_name, fencecache.match_key(cached))
   INTO is_present USING primary_key;
   RETURN is_present IS TRUE;
 END $$;
@@ -158,7 +185,8 @@ BEGIN
   FOR part IN
     SELECT w.step, key_prefix, w.value IS NULL AS is_delete, w.expected_version = 0 AS is_absent,
            CASE WHEN t.value_column IS NULL
-                THEN fencecache.list_fields(t.key_column, w.primary_key, w.value) END AS field_names,
+                THEN fencecache.list_fields(t.key_columns, t.key_types, w.primary_key, w.value)
+           END AS field_names,
            array_agg(w.primary_key) AS primary_keys, array_agg(w.value) AS row_values,
            array_agg(ordinality) AS indexes
       FROM unnest(writes) WITH ORDINALITY w JOIN fencecache.cached_table t USING (key_prefix)
@@ -172,8 +200,8 @@ BEGIN
       PERFORM fencecache.upsert_rows(
         cached, part.field_names, part.primary_keys, part.row_values, part.is_absent);
     ELSIF NOT part.is_absent THEN
-      EXECUTE format('DELETE FROM %I.%I t WHERE t.%I = ANY ($1::%s[])',
-                     cached.schema_name, cached.table_name, cached.key_column, cached.key_type)
+      EXECUTE format('DELETE FROM %I.%I t USING unnest($1) w (primary_key) WHERE %s',
+                     cached.schema_name, cached.table_name, fencecache.match_key(cached))
       USING part.primary_keys;
     END IF;
     FOR recorded IN
@@ -223,9 +251,9 @@ BEGIN
       EXECUTE format(
         'SELECT array_agg(DISTINCT w.transaction_index) FROM unnest($1) w
           WHERE CASE WHEN w.key_prefix = $2 THEN w.value IS DISTINCT FROM (
-                  SELECT coalesce(%s, ''''::bytea) FROM %I.%I t WHERE t.%I = w.primary_key::%s) END',
+                  SELECT coalesce(%s, ''''::bytea) FROM %I.%I t WHERE %s) END',
         coalesce('t.' || quote_ident(cached.value_column), 'NULL'),
-        cached.schema_name, cached.table_name, cached.key_column, cached.key_type)
+        cached.schema_name, cached.table_name, fencecache.match_key(cached))
       INTO part.indexes USING writes, cached.key_prefix;
     END IF;
     inexact_indexes := inexact_indexes || part.indexes;
@@ -334,7 +362,7 @@ BEGIN
   END IF;
   SELECT table_name INTO changed_name FROM fencecache.cached_table t
    WHERE key_prefix = ANY (key_prefixes)
-     AND (fingerprint = fencecache.compute_fingerprint(t)) IS NOT TRUE;
+     AND NOT fencecache.is_tracked(t);
   IF FOUND THEN
     RAISE serialization_failure USING MESSAGE = format(
       'table=%I was altered or its trigger is not enabled; run "fencecache postgres check"',

@@ -1,65 +1,193 @@
--- Describes what the JSON form of a user-defined type depends on: enum labels and field names.
-CREATE OR REPLACE FUNCTION fencecache.describe_type(type_id oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN (
-    SELECT concat_ws(' ',
-      (SELECT string_agg(e.xmin::text, ',' ORDER BY e.oid) FROM pg_enum e WHERE e.enumtypid = t.oid),
-      (SELECT string_agg(concat(a.xmin, fencecache.describe_type(a.atttypid)), ',' ORDER BY a.attnum)
-         FROM pg_attribute a WHERE a.attrelid = t.typrelid AND a.attnum > 0),
-      fencecache.describe_type(greatest(t.typelem, t.typbasetype)))
-    FROM pg_type t WHERE t.oid = type_id);
-END $$;
+-- A fingerprint lists the catalog's facts through which values can change without firing a trigger.
+-- A fact is 'SUBJECT#STATE', or '!PROBLEM' if it means that changes can go unnoticed.
 
--- Hashes the catalog rows through which a table's values can change without firing its trigger:
--- TRUNCATE, ALTER TABLE, partition changes, and the trigger itself being disabled for a while.
--- It also covers the committed bulk writes that are in no batch yet.
--- Returns NULL while writes are not being recorded. It takes no lock on the table.
-CREATE OR REPLACE FUNCTION fencecache.compute_fingerprint(cached fencecache.cached_table) RETURNS text
+-- Returns the facts on which the text of a type's values depends.
+CREATE OR REPLACE FUNCTION fencecache.describe_type(type_id oid, subject text) RETURNS text[]
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
   first_user_oid CONSTANT oid := 16384;
-  table_ids oid[];
-  description text;
 BEGIN
-  SELECT ARRAY[c.oid],
-         (SELECT string_agg(
-                   concat(a.xmin, CASE WHEN a.atttypid >= first_user_oid
-                                       THEN fencecache.describe_type(a.atttypid) END),
-                   ',' ORDER BY a.attnum)
-            FROM pg_attribute a
-           WHERE a.attrelid = c.oid AND a.attnum > 0
-             AND (cached.column_names IS NULL OR a.attname = ANY (cached.column_names))
-          HAVING count(*) >= coalesce(cardinality(cached.column_names), 0)
-             AND bool_or(a.attname = cached.key_column
-                   AND a.atttypid = ANY ('{int2,int4,int8,text,varchar,uuid}'::regtype[])
-                   AND (a.attcollation = 0 OR (SELECT l.collisdeterministic FROM pg_collation l
-                                                WHERE l.oid = a.attcollation))))
-    INTO table_ids, description
-    FROM pg_class c
-   WHERE c.relname = cached.table_name
-     AND c.relnamespace = (SELECT n.oid FROM pg_namespace n WHERE n.nspname = cached.schema_name);
+  RETURN ARRAY(
+    WITH RECURSIVE used (id) AS (
+      SELECT type_id
+      UNION
+      SELECT part.id FROM used JOIN pg_type t ON t.oid = used.id, LATERAL (
+          VALUES (t.typelem), (t.typbasetype)
+          UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
+          UNION ALL SELECT rngsubtype FROM pg_range WHERE rngtypid = t.oid
+          UNION ALL SELECT rngtypid FROM pg_range WHERE rngmultitypid = t.oid) part (id)
+       WHERE part.id <> 0)
+    SELECT fact FROM used JOIN pg_type t ON t.oid = used.id, LATERAL (
+      SELECT format('enum label %L of %s#%s', enumlabel, subject, oid)
+        FROM pg_enum WHERE enumtypid = t.oid
+      UNION ALL
+      SELECT format('field %I of %s#%s:%s:%s', attname, subject, t.oid, attnum, atttypid)
+        FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped
+      UNION ALL
+      SELECT 'lc_monetary#' || current_setting('lc_monetary') WHERE t.oid = 'money'::regtype
+      UNION ALL
+      SELECT CASE WHEN l.lanname IN ('c', 'internal')
+                  THEN format('the cast of %s to json#%s', subject, p.oid)
+                  ELSE format('!%s uses type=%I, whose cast to json can change without a write',
+                              subject, t.typname) END
+        FROM pg_cast c JOIN pg_proc p ON p.oid = c.castfunc JOIN pg_language l ON l.oid = p.prolang
+       WHERE c.castsource = t.oid AND c.casttarget = 'json'::regtype
+      UNION ALL
+      SELECT format('!%s uses type=%I, whose text can change without a write', subject, t.typname)
+       WHERE CASE WHEN t.oid < first_user_oid THEN t.typname LIKE 'reg%' OR t.typname = 'aclitem'
+                  ELSE t.typoutput::oid >= first_user_oid
+                   AND (SELECT provolatile <> 'i' FROM pg_proc WHERE oid = t.typoutput) END
+    ) facts (fact));
+END $$;
+
+-- Returns the facts of one table: its columns, and the storage and trigger of each partition. A
+-- trigger's xmin shows that it was disabled for a while.
+CREATE OR REPLACE FUNCTION fencecache.describe_source(source fencecache.source_table) RETURNS text[]
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  subject CONSTANT text := format('table=%I.%I', source.schema_name, source.table_name);
+  table_ids oid[];
+  facts text[] := '{}';
+  missing_columns name[] := source.column_names;
+  item record;
+BEGIN
+  FOR item IN
+    SELECT attrelid, attname, attnum, atttypid, attcollation, attgenerated,
+           source.key_types[array_position(source.key_columns, attname)] AS key_type
+      FROM pg_attribute
+     WHERE attrelid = (SELECT oid FROM pg_class WHERE relname = source.table_name AND relnamespace =
+                         (SELECT oid FROM pg_namespace WHERE nspname = source.schema_name))
+       AND attnum > 0 AND NOT attisdropped
+       AND (source.has_all_columns OR attname = ANY (source.column_names))
+  LOOP
+    table_ids := ARRAY[item.attrelid];
+    missing_columns := array_remove(missing_columns, item.attname);
+    facts := facts || format('column=%I of %s#%s:%s:%s',
+                             item.attname, subject, item.attnum, item.atttypid, item.attcollation);
+    IF item.atttypid <> ALL ('{bool,int2,int4,int8,float4,float8,numeric,text,varchar,bpchar,bytea,
+                               uuid,date,timestamp,timestamptz,json,jsonb}'::regtype[]) THEN
+      facts := facts || fencecache.describe_type(
+        item.atttypid, format('column=%I of %s', item.attname, subject));
+    END IF;
+    IF item.attgenerated = 'v' THEN
+      facts := facts || (
+        SELECT CASE WHEN item.attname = ANY (source.column_names)
+                    THEN format('!column=%I of %s is virtual', item.attname, subject)
+                    ELSE format('column=%I of %s#%s', item.attname, subject, oid) END
+          FROM pg_attrdef WHERE adrelid = item.attrelid AND adnum = item.attnum);
+    END IF;
+    IF item.key_type <> (CASE WHEN item.atttypid = ANY ('{int2,int4,int8}'::regtype[]) THEN 'bigint'
+                              WHEN item.atttypid = 'varchar'::regtype THEN 'text'
+                              WHEN item.atttypid = 'timestamptz'::regtype THEN 'timestamptz'
+                              ELSE item.atttypid::regtype::text END) THEN
+      facts := facts || format('!the key column=%I of %s has another type', item.attname, subject);
+    ELSIF item.key_type = 'text' THEN
+      facts := facts || ARRAY(
+        SELECT format('!the key column=%I of %s has a nondeterministic collation', item.attname, subject)
+          FROM pg_collation WHERE oid = item.attcollation AND NOT collisdeterministic);
+    END IF;
+  END LOOP;
+  IF missing_columns <> '{}' THEN
+    RETURN ARRAY[format('!%s or its column=%I does not exist', subject, missing_columns[1])];
+  END IF;
 
   -- One iteration per level of partitioning.
-  WHILE description IS NOT NULL AND table_ids <> '{}' LOOP
-    SELECT description || ';' || string_agg(member.state, ',' ORDER BY member.id),
+  WHILE table_ids <> '{}' LOOP
+    SELECT facts || array_agg(
+             CASE WHEN c.relrowsecurity THEN format('!%s has row-level security', subject)
+                  WHEN c.relkind NOT IN ('r', 'p') OR c.relpersistence <> 'p'
+                    THEN format('!%s or a partition is not a logged table', subject)
+                  ELSE format('the storage of %s (TRUNCATE, a rewrite or a partition)#%s:%s:%s',
+                              subject, c.oid, c.relfilenode, CASE WHEN c.relispartition THEN
+                                (SELECT i.xmin FROM pg_inherits i WHERE i.inhrelid = c.oid) END) END)
+                 || array_agg(coalesce(
+             (SELECT format('the trigger of %s#%s:%s', subject, c.oid, t.xmin) FROM pg_trigger t
+               WHERE t.tgrelid = c.oid AND t.tgname = 'fencecache_record_write' AND t.tgenabled = 'A'
+                 AND (SELECT proname FROM pg_proc WHERE oid = t.tgfoid) = source.trigger_function),
+             format('!%s or a partition lacks the trigger fencecache_record_write in state ENABLE ALWAYS',
+                    subject))),
            ARRAY(SELECT i.inhrelid FROM pg_inherits i WHERE i.inhparent = ANY (table_ids))
-      INTO description, table_ids
-      FROM (SELECT c.oid,
-                   concat_ws(':', c.oid, c.relfilenode,
-                             ARRAY(SELECT i.xmin FROM pg_inherits i WHERE i.inhrelid = c.oid))
-                   || (SELECT t.xmin || ':' || (SELECT p.xmin FROM pg_proc p WHERE p.oid = t.tgfoid
-                                                   AND p.proname = cached.trigger_function)
-                         FROM pg_trigger t
-                        WHERE t.tgrelid = c.oid AND t.tgname = 'fencecache_record_write'
-                          AND t.tgenabled = 'A' AND c.relkind IN ('r', 'p')
-                          AND c.relpersistence = 'p' AND NOT c.relrowsecurity)
-              FROM pg_class c WHERE c.oid = ANY (table_ids) OFFSET 0) member (id, state)
-    HAVING count(*) = count(member.state);
+      INTO facts, table_ids FROM pg_class c WHERE c.oid = ANY (table_ids);
   END LOOP;
-  description := description || (
-    SELECT coalesce(string_agg(';' || transaction_id, '' ORDER BY transaction_id), '')
-      FROM fencecache.bulk_write
-     WHERE key_prefix = cached.key_prefix
-       AND transaction_id IS DISTINCT FROM pg_current_xact_id_if_assigned());
-  RETURN encode(sha256(convert_to(description, 'UTF8')), 'base64');
+  RETURN facts;
+END $$;
+
+-- Returns the facts of all source tables, sorted. It takes no lock on them.
+CREATE OR REPLACE FUNCTION fencecache.list_facts(prefix text) RETURNS text[]
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN ARRAY(SELECT fact FROM fencecache.source_table s, unnest(fencecache.describe_source(s)) fact
+                WHERE s.key_prefix = prefix ORDER BY fact COLLATE "C");
+END $$;
+
+-- Returns why changes can go unnoticed, or NULL. Problems sort first.
+CREATE OR REPLACE FUNCTION fencecache.find_problem(facts text[]) RETURNS text
+LANGUAGE sql IMMUTABLE AS $$ SELECT CASE WHEN starts_with(facts[1], '!') THEN substr(facts[1], 2) END $$;
+
+-- Whether each visible change to these keys' values is in the outbox or in a batch.
+CREATE OR REPLACE FUNCTION fencecache.is_tracked(cached fencecache.cached_table) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN fencecache.find_problem(cached.fingerprint) IS NULL
+     AND cached.fingerprint = fencecache.list_facts(cached.key_prefix)
+     AND NOT EXISTS (SELECT FROM fencecache.bulk_write WHERE key_prefix = cached.key_prefix
+                        AND transaction_id IS DISTINCT FROM pg_current_xact_id_if_assigned());
+END $$;
+
+CREATE OR REPLACE FUNCTION fencecache.is_empty_partition(table_id oid) RETURNS boolean
+LANGUAGE plpgsql SET lock_timeout = '5ms' AS $$
+BEGIN
+  RETURN pg_relation_size(table_id) IS NOT DISTINCT FROM 0;
+EXCEPTION WHEN lock_not_available THEN
+  RETURN false;
+END $$;
+
+-- Returns the differences that can have changed a value, or NULL. A new enum label is in no cached
+-- value. A new partition that is empty now adds no row, whatever it held when it was attached.
+CREATE OR REPLACE FUNCTION fencecache.describe_change(old_facts text[], new_facts text[]) RETURNS text
+LANGUAGE sql AS $$
+  SELECT coalesce(
+    fencecache.find_problem(new_facts),
+    CASE WHEN fencecache.find_problem(old_facts) IS NOT NULL THEN 'its writes are recorded again'
+         WHEN cardinality(old_facts) = 1 THEN 'a change to ' || rtrim(old_facts[1], '#') END,
+    (SELECT left('a change to ' || string_agg(DISTINCT substring(fact FROM '^(.*)#'), ', '), 500)
+       FROM ((SELECT unnest(old_facts) EXCEPT SELECT unnest(new_facts))
+             UNION ALL
+             SELECT fact FROM (SELECT unnest(new_facts) EXCEPT SELECT unnest(old_facts)) added (fact)
+              WHERE CASE WHEN fact ~ '^the (storage|trigger) '
+                         THEN NOT fencecache.is_empty_partition(substring(fact FROM '^.*#([0-9]+)')::oid)
+                         ELSE NOT starts_with(fact, 'enum label ') END) changed (fact)))
+$$;
+
+-- Stores the new fingerprints, and raises the versions of the key prefixes whose values may have
+-- changed without outbox rows. The caller holds the log's lock, and takes its snapshot afterwards.
+CREATE OR REPLACE FUNCTION fencecache.record_changes() RETURNS TABLE (prefix text, cause text)
+LANGUAGE plpgsql AS $$
+DECLARE
+  old_facts text[];
+  new_facts text[];
+BEGIN
+  FOR prefix IN SELECT key_prefix FROM fencecache.cached_table
+                 WHERE fingerprint <> fencecache.list_facts(key_prefix)
+                UNION SELECT key_prefix FROM fencecache.bulk_write
+  LOOP
+    SELECT fingerprint, fencecache.list_facts(prefix) INTO old_facts, new_facts
+      FROM fencecache.cached_table WHERE key_prefix = prefix;
+    cause := CASE WHEN FOUND THEN fencecache.describe_change(old_facts, new_facts) ELSE 'uninstall' END;
+    DELETE FROM fencecache.bulk_write WHERE key_prefix = prefix;
+    cause := coalesce(cause, CASE WHEN FOUND THEN 'a transaction whose rows were not all recorded' END);
+    -- Nothing has been served since an earlier problem was recorded.
+    IF cause IS NULL OR fencecache.find_problem(old_facts) || fencecache.find_problem(new_facts) <> '' THEN
+      UPDATE fencecache.cached_table SET fingerprint = new_facts WHERE key_prefix = prefix;
+      CONTINUE;
+    END IF;
+    -- Each API commit that used the old offset is in the caller's snapshot, or will abort.
+    PERFORM pg_advisory_xact_lock('fencecache.cached_table'::regclass::integer, 0);
+    -- The new offset puts every version of the prefix above every earlier one.
+    UPDATE fencecache.cached_table
+       SET fingerprint = new_facts, sweep_after_key = '',
+           version_offset = version_offset + nextval('fencecache.write_number')
+     WHERE key_prefix = prefix;
+    RETURN NEXT;
+  END LOOP;
 END $$;

@@ -1,49 +1,29 @@
--- Write numbers of one key rise in commit order, because each is drawn under the key's row lock.
-CREATE OR REPLACE FUNCTION fencecache.record_write(written_key text, is_delete boolean) RETURNS bigint
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-  new_write_number bigint;
-BEGIN
-  IF octet_length(written_key) > 1024 THEN
-    RETURN NULL;  -- No client can name this key.
-  END IF;
-  WITH recorded AS (
-    INSERT INTO fencecache.key_version
-    VALUES (nextval('fencecache.write_number'), pg_current_xact_id(), is_delete, written_key)
-    ON CONFLICT (key) DO UPDATE
-       SET write_number = nextval('fencecache.write_number'),
-           transaction_id = excluded.transaction_id, is_deleted = is_delete
-    RETURNING transaction_id, write_number, key)
-  INSERT INTO fencecache.outbox TABLE recorded RETURNING write_number INTO new_write_number;
-  RETURN new_write_number;
-END $$;
+-- The most writes at one position.
+CREATE OR REPLACE FUNCTION fencecache.get_page_size() RETURNS integer
+LANGUAGE sql IMMUTABLE AS 'SELECT 12000';
 
--- A batch with more writes invalidates every key.
-CREATE OR REPLACE FUNCTION fencecache.get_max_write_count() RETURNS integer
-LANGUAGE sql IMMUTABLE AS 'SELECT 50000';
-
--- Ends the recording of this transaction's writes to a table, if its batch is already oversized.
-CREATE OR REPLACE FUNCTION fencecache.detect_bulk_write(prefix text) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
-BEGIN
-  IF EXISTS (SELECT FROM fencecache.outbox WHERE transaction_id = pg_current_xact_id()
-             OFFSET fencecache.get_max_write_count()) THEN
-    INSERT INTO fencecache.bulk_write VALUES (pg_current_xact_id(), prefix) ON CONFLICT DO NOTHING;
-    PERFORM set_config('fencecache.has_bulk_write', 'on', true);
-  END IF;
-END $$;
-
--- The outbox rows that are visible in to_snapshot and not in from_snapshot.
-CREATE OR REPLACE FUNCTION fencecache.list_writes(from_snapshot pg_snapshot, to_snapshot pg_snapshot)
+-- Returns a page of the outbox rows that are visible in to_snapshot and not in from_snapshot: those
+-- that follow the given one in the order of the index outbox_order.
+CREATE OR REPLACE FUNCTION fencecache.list_writes(
+  from_snapshot pg_snapshot, to_snapshot pg_snapshot,
+  after_id xid8 = '0', after_number bigint = 0, after_key text = '')
 RETURNS SETOF fencecache.outbox LANGUAGE sql STABLE AS $$
-  SELECT * FROM fencecache.outbox
-   WHERE transaction_id = ANY (ARRAY(SELECT pg_snapshot_xip(from_snapshot)
-                                     EXCEPT SELECT pg_snapshot_xip(to_snapshot)))
+  (SELECT * FROM fencecache.outbox
+    WHERE transaction_id = after_id AND (write_number, key) > (after_number, after_key)
+    ORDER BY transaction_id, write_number, key)
   UNION ALL
-  SELECT * FROM fencecache.outbox
-   WHERE transaction_id >= pg_snapshot_xmax(from_snapshot)
-     AND transaction_id < pg_snapshot_xmax(to_snapshot)
-     AND pg_visible_in_snapshot(transaction_id, to_snapshot)
+  (SELECT * FROM fencecache.outbox
+    WHERE transaction_id = ANY (ARRAY(
+            SELECT id FROM pg_snapshot_xip(from_snapshot) id
+             WHERE id > after_id AND pg_visible_in_snapshot(id, to_snapshot)))
+    ORDER BY transaction_id, write_number, key)
+  UNION ALL
+  (SELECT * FROM fencecache.outbox
+    WHERE transaction_id >= pg_snapshot_xmax(from_snapshot) AND transaction_id > after_id
+      AND transaction_id < pg_snapshot_xmax(to_snapshot)
+      AND pg_visible_in_snapshot(transaction_id, to_snapshot)
+    ORDER BY transaction_id, write_number, key)
+  LIMIT fencecache.get_page_size()
 $$;
 
 -- Whether a visible row that transaction_id wrote belongs to the batch of batch_snapshot or an
@@ -63,71 +43,84 @@ END $$;
 -- so those writes are durable even if their own commits were asynchronous. known_history_id and
 -- known_position are the last batch that the calling origin has seen. Needs READ COMMITTED.
 CREATE OR REPLACE FUNCTION fencecache.append_batch(node_id text, known_history_id bigint, known_position bigint)
-RETURNS fencecache.batch LANGUAGE plpgsql AS $$
+RETURNS fencecache.batch LANGUAGE plpgsql SET enable_sort = off SET jit = off AS $$
 DECLARE
+  max_page_count CONSTANT integer := 400;
   head fencecache.batch;
   appended fencecache.batch;
-  changed_prefixes text[];
+  write_count integer;
 BEGIN
   PERFORM fencecache.lock_log(), set_config('synchronous_commit', 'local', true);
   SELECT * INTO head FROM fencecache.batch ORDER BY position DESC LIMIT 1;
-  appended := ROW(coalesce(head.position, 0) + 1, head.history_id, false,
-                  (SELECT pg_current_snapshot()));
-
-  changed_prefixes := ARRAY(SELECT key_prefix FROM fencecache.cached_table t
-                             WHERE fingerprint IS DISTINCT FROM fencecache.compute_fingerprint(t));
-  IF changed_prefixes <> '{}' THEN
-    -- Each API commit that used the old offsets is in this batch's snapshot, or will abort.
-    PERFORM pg_advisory_xact_lock('fencecache.cached_table'::regclass::integer, 0);
-    DELETE FROM fencecache.bulk_write WHERE key_prefix = ANY (changed_prefixes);
-    -- The new offset puts every version of the table above every earlier one.
-    UPDATE fencecache.cached_table t
-       SET fingerprint = fencecache.compute_fingerprint(t), sweep_after_key = '',
-           version_offset = version_offset + nextval('fencecache.write_number')
-     WHERE key_prefix = ANY (changed_prefixes);
-    appended.snapshot := (SELECT pg_current_snapshot());
-    appended.is_every_key := true;
-  END IF;
-
+  SELECT coalesce(head.position, 0) + 1, head.history_id, false,
+         coalesce(array_agg(prefix), '{}'), coalesce(array_agg(cause), '{}')
+    INTO appended.position, appended.history_id, appended.is_every_key,
+         appended.changed_prefixes, appended.causes
+    FROM fencecache.record_changes();
+  appended.snapshot := (SELECT pg_current_snapshot());
   appended := fencecache.assign_history(appended, head, node_id, known_history_id, known_position);
 
-  -- An idle database gets no batch. A newly seen open transaction gets one, so that later calls
-  -- do not scan its outbox rows again.
-  IF NOT appended.is_every_key
-     AND NOT EXISTS (SELECT FROM pg_snapshot_xip(appended.snapshot) open_id
-                      WHERE open_id >= pg_snapshot_xmax(head.snapshot))
-     AND NOT EXISTS (SELECT FROM fencecache.list_writes(head.snapshot, appended.snapshot)) THEN
-    RETURN head;
+  IF NOT appended.is_every_key THEN
+    write_count := (SELECT count(*) FROM fencecache.list_writes(head.snapshot, appended.snapshot));
+    IF write_count = fencecache.get_page_size() THEN
+      appended.position := head.position + max_page_count;
+    -- An idle database gets no batch. A newly seen open transaction gets one, so that later calls
+    -- do not scan its outbox rows again.
+    ELSIF write_count = 0 AND appended.changed_prefixes = '{}' AND appended.history_id = head.history_id
+          AND NOT EXISTS (SELECT FROM pg_snapshot_xip(appended.snapshot) open_id
+                           WHERE open_id >= pg_snapshot_xmax(head.snapshot)) THEN
+      RETURN head;
+    END IF;
   END IF;
   INSERT INTO fencecache.batch VALUES (appended.*);
   RETURN appended;
 END $$;
 
--- Returns the batches that follow after_position, or no row if that batch was truncated. Writes are
--- in write_number order. keys is NULL for "every key", which also replaces an oversized batch.
-CREATE OR REPLACE FUNCTION fencecache.read_batches(after_position bigint)
-RETURNS TABLE (keys text[], write_numbers bigint[]) LANGUAGE plpgsql STABLE AS $$
+-- Returns the pages that follow after_position, up to about two pages' worth of writes, or no row
+-- if the log was truncated there. A batch's last page has the batch's position, and its other pages
+-- have the positions after the previous batch. next_cursor is NULL on a last page, and otherwise is
+-- the after_cursor of the next call.
+CREATE OR REPLACE FUNCTION fencecache.read_pages(after_position bigint, after_cursor text)
+RETURNS TABLE (page_position bigint, keys text[], write_numbers bigint[], prefixes text[],
+               causes text[], next_cursor text)
+LANGUAGE plpgsql STABLE SET enable_sort = off SET jit = off AS $$
 DECLARE
-  max_write_count CONSTANT integer := fencecache.get_max_write_count();
-  max_key_bytes CONSTANT integer := 4 * 1024 * 1024;
-  previous_snapshot pg_snapshot;
+  last_write text[] := coalesce(nullif(after_cursor, ''), '{0,0,""}');
+  previous fencecache.batch;
   batch fencecache.batch;
-  key_bytes bigint;
+  write_count integer := 0;
 BEGIN
-  FOR batch IN SELECT * FROM fencecache.batch WHERE position >= after_position ORDER BY position LOOP
-    IF batch.position > after_position THEN
-      EXIT WHEN previous_snapshot IS NULL;
-      SELECT coalesce(array_agg(key), '{}'), coalesce(array_agg(write_number), '{}'),
-             sum(octet_length(key))
-        INTO keys, write_numbers, key_bytes
-        FROM (SELECT * FROM (SELECT * FROM fencecache.list_writes(previous_snapshot, batch.snapshot)
-                              LIMIT max_write_count + 1) limited ORDER BY write_number) ordered;
-      IF batch.is_every_key OR cardinality(keys) > max_write_count OR key_bytes > max_key_bytes THEN
-        keys := NULL;
-        write_numbers := '{}';
+  SELECT * INTO previous FROM fencecache.batch WHERE position <= after_position
+   ORDER BY position DESC LIMIT 1;
+  page_position := after_position;
+  WHILE previous.position IS NOT NULL AND write_count < 2 * fencecache.get_page_size() LOOP
+    SELECT * INTO batch FROM fencecache.batch WHERE position > page_position ORDER BY position LIMIT 1;
+    EXIT WHEN NOT FOUND;
+    page_position := page_position + 1;
+    SELECT coalesce(array_agg(key), '{}'),
+           coalesce(array_agg(write_number), '{}'),
+           ARRAY[max(transaction_id)::text, (array_agg(write_number))[count(*)]::text,
+                 (array_agg(key))[count(*)]]
+      INTO keys, write_numbers, last_write
+      FROM fencecache.list_writes(previous.snapshot, batch.snapshot,
+                                  last_write[1]::xid8, last_write[2]::bigint, last_write[3])
+     WHERE NOT batch.is_every_key;
+    write_count := write_count + cardinality(keys);
+    prefixes := '{}';
+    causes := '{}';
+    next_cursor := last_write;
+    IF cardinality(keys) < fencecache.get_page_size() OR page_position = batch.position THEN
+      prefixes := batch.changed_prefixes;
+      causes := batch.causes;
+      IF batch.is_every_key OR cardinality(keys) = fencecache.get_page_size() THEN
+        prefixes := prefixes || ''::text;
+        causes := causes || 'more writes than one batch can list'::text;
       END IF;
-      RETURN NEXT;
+      page_position := batch.position;
+      next_cursor := NULL;
+      last_write := '{0,0,""}';
+      previous := batch;
     END IF;
-    previous_snapshot := batch.snapshot;
+    RETURN NEXT;
   END LOOP;
 END $$;

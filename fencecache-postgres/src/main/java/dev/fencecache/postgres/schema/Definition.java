@@ -1,0 +1,57 @@
+package dev.fencecache.postgres.schema;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/**
+ * How the keys with one prefix map to rows and values. It is stored as JSON, so the names of its
+ * record components are part of the schema's format.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "kind")
+@JsonSubTypes({
+  @JsonSubTypes.Type(name = "table", value = CachedTable.class),
+  @JsonSubTypes.Type(name = "view", value = CachedView.class)
+})
+public sealed interface Definition permits CachedTable, CachedView {
+  JsonMapper MAPPER = new JsonMapper();
+
+  /**
+   * A table whose rows are part of the values.
+   *
+   * @param key the columns that tell to which key a row belongs
+   * @param columnNames every column that the definition names
+   * @param allColumns whether values also hold all others, including those added later
+   */
+  record Source(TableName table, KeyColumns key, List<String> columnNames, boolean allColumns) {}
+
+  static Definition parseJson(String json) {
+    try {
+      return MAPPER.readValue(json, Definition.class);
+    } catch (JsonProcessingException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  String keyPrefix();
+
+  /** Returns the table of which {@link #key} names columns. */
+  TableName table();
+
+  KeyColumns key();
+
+  List<Source> listSources();
+
+  /** Returns the name for messages, such as {@code view=page}. */
+  String describeName();
+
+  /** Returns the SQL for the {@code bytea} value of {@code w.primary_key}; NULL if it is absent. */
+  String createValueExpression();
+
+  default String formatJson() {
+    return MAPPER.valueToTree(this).toString();
+  }
+}

@@ -1,0 +1,85 @@
+package dev.fencecache.postgres.schema;
+
+import static dev.fencecache.postgres.jdbc.Sql.quoteIdentifier;
+import static dev.fencecache.postgres.jdbc.Sql.quoteLiteral;
+
+import dev.fencecache.postgres.jdbc.Sql;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The columns whose values follow the prefix in a key. Several are separated by colons, with {@code
+ * :} and {@code %} percent-encoded within each.
+ *
+ * @param types parallel to {@code names}
+ */
+public record KeyColumns(List<String> names, List<KeyType> types) {
+  /** Returns whether {@code text} is the one spelling of some values of the columns. */
+  boolean isCanonical(String text) {
+    if (types.size() == 1) {
+      return types.getFirst().isCanonical(text);
+    }
+    String[] parts = text.split(":", -1);
+    return parts.length == types.size()
+        && IntStream.range(0, parts.length)
+            .allMatch(
+                index -> {
+                  String decoded = parts[index].replace("%3A", ":").replace("%25", "%");
+                  return decoded.replace("%", "%25").replace(":", "%3A").equals(parts[index])
+                      && types.get(index).isCanonical(decoded);
+                });
+  }
+
+  /** Returns the form of a key after its prefix, such as {@code <bigint>:<text>}. */
+  String describeForm() {
+    return joinParts(":", index -> "<" + types.get(index).getSqlName() + ">");
+  }
+
+  /** Returns the SQL for the key of a row in which {@link #createNotNullTest} holds. */
+  String createKeyExpression(String prefix, String qualifier) {
+    return "pg_catalog.concat(%s, %s)"
+        .formatted(
+            quoteLiteral(prefix), joinParts(", ':', ", index -> encodePart(qualifier, index)));
+  }
+
+  String createNotNullTest(String qualifier) {
+    return joinParts(
+        " AND ", index -> qualifier + quoteIdentifier(names.get(index)) + " IS NOT NULL");
+  }
+
+  /** Returns the SQL list of the values that the canonical text {@code w.primary_key} denotes. */
+  String createValueList() {
+    return joinParts(", ", index -> decodePart(index) + "::" + types.get(index).getSqlName());
+  }
+
+  /** Returns the SQL condition that the row {@code t} has the key {@code w.primary_key}. */
+  String createCondition() {
+    return "(%s) = (%s)".formatted(Sql.joinIdentifiers("t.", names), createValueList());
+  }
+
+  private String encodePart(String qualifier, int index) {
+    KeyType type = types.get(index);
+    String text = type.createTextExpression(qualifier + quoteIdentifier(names.get(index)));
+    return types.size() > 1 && (type == KeyType.TEXT || type == KeyType.TIMESTAMPTZ)
+        ? "pg_catalog.replace(pg_catalog.replace(pg_catalog.concat("
+            + text
+            + ") COLLATE pg_catalog.\"C\", '%', '%25'), ':', '%3A')"
+        : text;
+  }
+
+  private String decodePart(int index) {
+    return types.size() == 1
+        ? "w.primary_key"
+        : "replace(replace(split_part(w.primary_key, ':', "
+            + (index + 1)
+            + "), '%3A', ':'), '%25', '%')";
+  }
+
+  private String joinParts(String separator, IntFunction<String> formatter) {
+    return IntStream.range(0, names.size())
+        .mapToObj(formatter)
+        .collect(Collectors.joining(separator));
+  }
+}

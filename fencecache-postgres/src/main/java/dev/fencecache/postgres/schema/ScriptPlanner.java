@@ -1,0 +1,185 @@
+package dev.fencecache.postgres.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.fencecache.postgres.jdbc.Row;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.Definition.Source;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * Plans the one transaction that takes a database from its catalog to a list of definitions. It
+ * leaves alone what is already right, because touching a trigger invalidates its table's keys.
+ */
+final class ScriptPlanner {
+  /** Element {@code n} converts the tables and types of format {@code n} to the next format. */
+  private static final List<List<String>> MIGRATION_FILES =
+      List.of(
+          List.of("tables.sql"),
+          List.of("format-2.sql"),
+          List.of("format-3.sql", "format-3-commits.sql"));
+
+  /** The functions of the current format. An upgrade drops all older ones. */
+  private static final List<String> FUNCTION_FILES =
+      List.of(
+          "versions.sql",
+          "fingerprint.sql",
+          "record.sql",
+          "log.sql",
+          "history.sql",
+          "commit.sql",
+          "cleanup.sql",
+          "install.sql");
+
+  private static final String TRIGGER_QUERY =
+      """
+      WITH root AS (SELECT oid FROM pg_class WHERE oid = to_regclass(?) AND relkind IN ('r', 'p')),
+           member AS (TABLE root UNION SELECT relid FROM root, pg_partition_tree(oid)),
+           recorder AS (SELECT oid, prosrc FROM pg_proc WHERE oid = to_regproc('fencecache.' || ?)),
+           attached AS (SELECT t.* FROM pg_trigger t JOIN recorder ON recorder.oid = tgfoid)
+      SELECT EXISTS (TABLE root) AS has_table, (SELECT prosrc FROM recorder) AS body,
+             EXISTS (SELECT tgrelid FROM attached EXCEPT TABLE member) AS is_on_other_table,
+             EXISTS (TABLE member EXCEPT SELECT tgrelid FROM attached
+                      WHERE tgname = 'fencecache_record_write' AND tgenabled = 'A') AS lacks_trigger
+      """;
+
+  private final Connection connection;
+  private final TableCatalog catalog;
+  private final List<Definition> definitions;
+  private final List<String> locks = new ArrayList<>();
+  private final List<String> triggerStatements = new ArrayList<>();
+
+  /** Without {@code definitions}, the script drops the schema. */
+  ScriptPlanner(Connection connection, TableCatalog catalog, List<Definition> definitions) {
+    this.connection = connection;
+    this.catalog = catalog;
+    this.definitions =
+        definitions.stream().sorted(Comparator.comparing(Definition::keyPrefix)).toList();
+  }
+
+  /** Returns the script, which also repairs and verifies the recording of {@code requested}. */
+  String planScript(List<Definition> requested) throws SQLException {
+    List<Definition> stored =
+        definitions.stream()
+            .filter(
+                definition -> catalog.isOutdated() || !catalog.definitions().contains(definition))
+            .toList();
+    List<Definition> replaced =
+        catalog.definitions().stream()
+            .filter(definition -> !definitions.contains(definition))
+            .toList();
+    for (TableName table :
+        listTables(Stream.of(requested, stored, replaced).flatMap(List::stream))) {
+      planTrigger(table);
+    }
+    // The lock timeout bounds how long the user's statements queue behind the script.
+    var parts =
+        new ArrayList<>(
+            List.of("BEGIN ISOLATION LEVEL READ COMMITTED;\nSET LOCAL lock_timeout = '2s';\n"));
+    if (catalog.isInstalled()) {
+      parts.add(Scripts.createDefinitionCheck(catalog.definitionId()));
+    }
+    // Writers, too, lock their tables before ours.
+    if (!locks.isEmpty()) {
+      parts.add(Scripts.createLockLoop(locks));
+    }
+    if (definitions.isEmpty()) {
+      parts.addAll(triggerStatements);
+      parts.add("SELECT fencecache.lock_log();\nDROP SCHEMA fencecache CASCADE;\n");
+    } else {
+      parts.addAll(planUpgrade());
+      parts.addAll(triggerStatements);
+      parts.addAll(planDefinitions(stored, replaced));
+      requested.forEach(
+          definition -> parts.add(Scripts.callWithPrefix("require_no_problem", definition)));
+    }
+    return String.join("\n", parts) + "COMMIT;\n";
+  }
+
+  private List<String> planUpgrade() {
+    var fileNames = new ArrayList<String>();
+    if (catalog.isOutdated()) {
+      if (catalog.isInstalled()) {
+        fileNames.add("drop-functions.sql");
+      }
+      MIGRATION_FILES.stream().skip(catalog.formatVersion()).forEach(fileNames::addAll);
+      fileNames.addAll(FUNCTION_FILES);
+    }
+    return fileNames.stream().map(ScriptPlanner::readResource).toList();
+  }
+
+  private List<String> planDefinitions(List<Definition> stored, List<Definition> replaced) {
+    List<String> prefixes = definitions.stream().map(Definition::keyPrefix).toList();
+    List<Definition> removed =
+        replaced.stream().filter(definition -> !prefixes.contains(definition.keyPrefix())).toList();
+    var parts = new ArrayList<String>();
+    if (!stored.isEmpty() || !removed.isEmpty()) {
+      removed.forEach(definition -> parts.add(Scripts.deleteVersions(definition)));
+      parts.add("SELECT fencecache.lock_log();\n");
+      removed.forEach(definition -> parts.add(Scripts.callWithPrefix("remove_prefix", definition)));
+      stored.forEach(definition -> parts.add(Scripts.storeDefinition(definition)));
+      // The id is a hash, so that a printed script also runs on another database in the same state.
+      String json = definitions.stream().map(Definition::formatJson).toList().toString();
+      parts.add(
+          "UPDATE fencecache.installation SET definition_id = '%s';\n"
+              .formatted(UUID.nameUUIDFromBytes(json.getBytes(UTF_8))));
+    }
+    return parts;
+  }
+
+  private void planTrigger(TableName table) throws SQLException {
+    var function = new TriggerFunction(table, definitions);
+    Row state = Sql.queryRow(connection, TRIGGER_QUERY, table.toSql(), table.toTriggerFunction());
+    boolean hasTable = state.isTrue("has_table");
+    boolean mustDrop = !function.isNeeded() || state.isTrue("is_on_other_table");
+    int statementCount = triggerStatements.size();
+    if (mustDrop) {
+      triggerStatements.add(Scripts.dropFunction(table));
+    }
+    if (function.isNeeded()) {
+      String body = function.createBody();
+      if (mustDrop || !body.equals(state.findString("body"))) {
+        triggerStatements.add(Scripts.createFunction(table, body));
+      }
+      if (!catalog.isInstalled() || (hasTable && mustDrop) || state.isTrue("lacks_trigger")) {
+        triggerStatements.add(Scripts.createTrigger(table));
+      }
+    }
+    // A transaction that has written the table under the old function must end first.
+    if (hasTable && triggerStatements.size() > statementCount) {
+      locks.add(
+          "LOCK TABLE %s IN %s EXCLUSIVE MODE"
+              .formatted(table.toSql(), mustDrop ? "ACCESS" : "SHARE ROW"));
+    }
+    if (function.isNeeded()) {
+      triggerStatements.add(Scripts.restrictFunction(table));
+    }
+  }
+
+  private static List<TableName> listTables(Stream<Definition> definitions) {
+    return definitions
+        .flatMap(definition -> definition.listSources().stream())
+        .map(Source::table)
+        .distinct()
+        .toList();
+  }
+
+  private static String readResource(String fileName) {
+    try (InputStream input =
+        Objects.requireNonNull(ScriptPlanner.class.getResourceAsStream(fileName))) {
+      return new String(input.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package dev.fencecache.postgres.schema;
+
+import static dev.fencecache.postgres.jdbc.Sql.quoteLiteral;
+
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.Definition.Source;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Generates the statements of the installer's scripts. */
+final class Scripts {
+  private Scripts() {}
+
+  /** Fails the script unless the definitions are those for which it was planned. */
+  static String createDefinitionCheck(String definitionId) {
+    return """
+      DO $$
+      BEGIN
+        PERFORM FROM fencecache.installation WHERE definition_id = %s FOR UPDATE;
+        IF NOT FOUND THEN
+          RAISE 'the installed tables and views have changed since this script was planned; run the command again';
+        END IF;
+      END $$;
+      """
+        .formatted(quoteLiteral(definitionId));
+  }
+
+  /**
+   * Runs {@code LOCK TABLE} statements. Writers lock the same tables in any order, so an attempt
+   * releases its locks before PostgreSQL would abort a writer for a deadlock.
+   */
+  static String createLockLoop(List<String> statements) {
+    String body =
+        """
+
+      BEGIN
+        FOR attempt IN 1 .. 10 LOOP
+          BEGIN
+            SET LOCAL lock_timeout = %d;
+            %s;
+            EXIT;
+          EXCEPTION WHEN lock_not_available THEN
+            IF attempt = 10 THEN
+              RAISE;
+            END IF;
+            PERFORM pg_sleep(0.1);
+          END;
+        END LOOP;
+        SET LOCAL lock_timeout = '2s';
+      END
+      """
+            .formatted(Math.max(20, 500 / statements.size()), String.join(";\n      ", statements));
+    return "DO " + quoteBody(body) + ";\n";
+  }
+
+  static String createFunction(TableName table, String body) {
+    return """
+      CREATE OR REPLACE FUNCTION fencecache.%s() RETURNS trigger
+      LANGUAGE plpgsql SECURITY DEFINER AS %s;
+      """
+        .formatted(table.toTriggerFunction(), quoteBody(body));
+  }
+
+  static String restrictFunction(TableName table) {
+    return "SELECT fencecache.restrict_trigger_function('fencecache.%s', to_regclass(%s));\n"
+        .formatted(table.toTriggerFunction(), quoteLiteral(table.toSql()));
+  }
+
+  /** Also drops every trigger that calls the function, on whatever table. */
+  static String dropFunction(TableName table) {
+    return "DROP FUNCTION IF EXISTS fencecache." + table.toTriggerFunction() + "() CASCADE;\n";
+  }
+
+  /** ENABLE ALWAYS also covers logical replication and session_replication_role = replica. */
+  static String createTrigger(TableName table) {
+    return """
+      CREATE OR REPLACE TRIGGER fencecache_record_write AFTER INSERT OR UPDATE OR DELETE ON %1$s
+      FOR EACH ROW EXECUTE FUNCTION fencecache.%2$s();
+      ALTER TABLE %1$s ENABLE ALWAYS TRIGGER fencecache_record_write;
+      """
+        .formatted(table.toSql(), table.toTriggerFunction());
+  }
+
+  /** Stores a new or changed definition, with a fingerprint that invalidates its keys. */
+  static String storeDefinition(Definition definition) {
+    String prefix = quoteLiteral(definition.keyPrefix());
+    KeyColumns key = definition.key();
+    String tableOptions =
+        definition instanceof CachedTable table && !table.columnNames().isEmpty()
+            ? quoteArray(table.columnNames()) + ", " + quoteLiteral(table.valueColumn())
+            : "NULL, NULL";
+    var script =
+        new StringBuilder(
+            """
+      INSERT INTO fencecache.cached_table (key_prefix, schema_name, table_name, version_offset)
+      VALUES (%1$s, %2$s, fencecache.choose_version_offset()) ON CONFLICT DO NOTHING;
+      UPDATE fencecache.cached_table
+         SET (schema_name, table_name, key_columns, key_types) = (%2$s, %3$s),
+             (column_names, value_column) = (%4$s),
+             key_values = %5$s,
+             key_expression = %6$s,
+             definition = %7$s,
+             fingerprint = ARRAY['the definition#']
+       WHERE key_prefix = %1$s;
+      DELETE FROM fencecache.source_table WHERE key_prefix = %1$s;
+      """
+                .formatted(
+                    prefix,
+                    quoteTable(definition.table()),
+                    quoteKey(key),
+                    tableOptions,
+                    quoteLiteral(key.createValueList()),
+                    quoteLiteral(key.createKeyExpression("", "t.")),
+                    quoteLiteral(definition.formatJson())));
+    List<Source> sources = definition.listSources();
+    for (int index = 0; index < sources.size(); index++) {
+      Source source = sources.get(index);
+      script.append(
+          "INSERT INTO fencecache.source_table VALUES (%s, %d, %s, '%s', %s, %s, %s);\n"
+              .formatted(
+                  prefix,
+                  index,
+                  quoteTable(source.table()),
+                  source.table().toTriggerFunction(),
+                  quoteKey(source.key()),
+                  quoteArray(source.columnNames()),
+                  source.allColumns()));
+    }
+    return script.toString();
+  }
+
+  static String deleteVersions(Definition definition) {
+    return "DELETE FROM fencecache.%s WHERE starts_with(key, %s);\n"
+        .formatted(
+            definition instanceof CachedView ? "view_version" : "key_version",
+            quoteLiteral(definition.keyPrefix()));
+  }
+
+  /** Calls one of our SQL functions with the definition's key prefix. */
+  static String callWithPrefix(String function, Definition definition) {
+    return "SELECT fencecache.%s(%s);\n".formatted(function, quoteLiteral(definition.keyPrefix()));
+  }
+
+  static String quoteArray(List<String> elements) {
+    return elements.stream()
+        .map(Sql::quoteLiteral)
+        .collect(Collectors.joining(", ", "ARRAY[", "]"));
+  }
+
+  private static String quoteTable(TableName table) {
+    return quoteLiteral(table.schema()) + ", " + quoteLiteral(table.name());
+  }
+
+  private static String quoteKey(KeyColumns key) {
+    return quoteArray(key.names())
+        + ", "
+        + quoteArray(key.types().stream().map(KeyType::getSqlName).toList());
+  }
+
+  private static String quoteBody(String body) {
+    String delimiter = "$$";
+    for (int index = 0; body.contains(delimiter); index++) {
+      delimiter = "$body" + index + "$";
+    }
+    return delimiter + body + delimiter;
+  }
+}

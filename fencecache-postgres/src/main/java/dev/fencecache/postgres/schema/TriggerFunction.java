@@ -1,0 +1,160 @@
+package dev.fencecache.postgres.schema;
+
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.Definition.Source;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Generates the body of the function that records one table's writes, for every definition that
+ * reads the table. It computes keys from the old and the new row alone.
+ *
+ * <p>The function runs with its owner's rights and the writer's {@code search_path}, because
+ * setting that costs a quarter of its time. Every type, function and operator in it must therefore
+ * be schema-qualified, and it must not cast a column, since users can define casts.
+ */
+final class TriggerFunction {
+  /** Allows for a million rows that are each part of three keys. */
+  private static final int MAX_TRANSACTION_WRITE_COUNT = 3_000_000;
+
+  /** Inlines {@code record_write} for the common case. */
+  private static final String RECORD_ROW =
+      """
+        IF keys[1] IS NOT NULL THEN
+          PERFORM fencecache.record_write(keys[1], true);
+        END IF;
+        IF pg_catalog.octet_length(keys[2]) OPERATOR(pg_catalog.<=) %d THEN
+          WITH recorded AS (
+            INSERT INTO fencecache.key_version
+            VALUES (fencecache.choose_write_number(pg_catalog.texteq(TG_OP, 'INSERT')),
+                    pg_catalog.pg_current_xact_id(), false, keys[2])
+            ON CONFLICT (key) DO UPDATE
+               SET write_number = fencecache.choose_write_number(pg_catalog.texteq(TG_OP, 'INSERT')),
+                   transaction_id = excluded.transaction_id, is_deleted = false
+            RETURNING transaction_id, write_number, key)
+          INSERT INTO fencecache.outbox TABLE recorded;
+        END IF;
+      """
+          .formatted(Limits.MAX_KEY_BYTES);
+
+  private record Use(Definition definition, Source source) {}
+
+  /** A cached table, if there is one, precedes the views. */
+  private final List<Use> uses;
+
+  TriggerFunction(TableName table, Collection<Definition> definitions) {
+    uses =
+        definitions.stream()
+            .sorted(Comparator.comparing(definition -> definition instanceof CachedView))
+            .flatMap(
+                definition ->
+                    definition.listSources().stream().map(source -> new Use(definition, source)))
+            .filter(use -> use.source.table().equals(table))
+            .toList();
+  }
+
+  boolean isNeeded() {
+    return !uses.isEmpty();
+  }
+
+  /**
+   * PL/pgSQL keeps a field's type in its cached plan, so a session that outlives a migration takes
+   * the exception handler. One row in about 100,000 checks the size of its transaction.
+   */
+  String createBody() {
+    boolean hasTable = uses.getFirst().definition instanceof CachedTable;
+    boolean hasView = uses.getLast().definition instanceof CachedView;
+    return """
+
+      DECLARE
+        keys pg_catalog.text[];
+        view_key pg_catalog.text;
+      BEGIN
+        IF pg_catalog.texteq(pg_catalog.current_setting('fencecache.has_bulk_write', true), 'on') THEN
+          IF fencecache.has_bulk_write(%1$s) THEN
+            RETURN NULL;
+          END IF;
+        END IF;
+        BEGIN
+          keys := ARRAY[
+            %2$s];
+        EXCEPTION WHEN datatype_mismatch OR undefined_column OR undefined_function THEN
+          keys := fencecache.evaluate_keys(OLD, NEW, %1$s, %3$s);
+        END;
+      %4$s%5$s\
+        IF pg_catalog.int4eq(pg_catalog.int4mod(pg_catalog.int4(
+             pg_catalog.date_part('microseconds', pg_catalog.clock_timestamp())), 100003), 0) THEN
+          PERFORM fencecache.detect_bulk_write(%1$s, %6$d);
+        END IF;
+        RETURN NULL;
+      END
+      """
+        .formatted(
+            Scripts.quoteArray(uses.stream().map(use -> use.definition.keyPrefix()).toList()),
+            uses.stream()
+                .map(use -> createKeyPair(use, "OLD", "NEW"))
+                .collect(Collectors.joining(",\n      ")),
+            Scripts.quoteArray(uses.stream().map(TriggerFunction::createKeyQuery).toList()),
+            hasTable ? RECORD_ROW : "",
+            hasView ? createViewLoop(hasTable ? "keys[3:]" : "keys") : "",
+            MAX_TRANSACTION_WRITE_COUNT);
+  }
+
+  private static String createViewLoop(String keys) {
+    return """
+        FOREACH view_key IN ARRAY %s LOOP
+          IF pg_catalog.octet_length(view_key) OPERATOR(pg_catalog.<=) %d THEN
+            INSERT INTO fencecache.outbox
+            VALUES (pg_catalog.pg_current_xact_id(),
+                    pg_catalog.int8inc(pg_catalog.pg_sequence_last_value('fencecache.write_number')),
+                    view_key, true)
+            ON CONFLICT DO NOTHING;
+          END IF;
+        END LOOP;
+      """
+        .formatted(keys, Limits.MAX_KEY_BYTES);
+  }
+
+  /** The FROM clause fails for a missing column, before {@code ($1).name} could call a function. */
+  private static String createKeyQuery(Use use) {
+    return "SELECT ARRAY[%s] FROM (SELECT %s FROM (SELECT ($1).*) fencecache_row) checked"
+        .formatted(
+            createKeyPair(use, "($1)", "($2)"), Sql.joinIdentifiers("", use.source.columnNames()));
+  }
+
+  /** Returns the key that the row has left and the key whose value it changes, each or NULL. */
+  private static String createKeyPair(Use use, String oldRow, String newRow) {
+    Source source = use.source;
+    String changeTest;
+    if (!source.allColumns()) {
+      changeTest = createChangeTest(source.columnNames(), oldRow, newRow);
+    } else if (use.definition instanceof CachedView) {
+      changeTest = "pg_catalog.record_image_ne(%s, %s) IS NOT FALSE".formatted(oldRow, newRow);
+    } else {
+      changeTest = "true";
+    }
+    return createKey(use, oldRow, createChangeTest(source.key().names(), oldRow, newRow))
+        + ",\n      "
+        + createKey(use, newRow, changeTest);
+  }
+
+  private static String createKey(Use use, String row, String condition) {
+    KeyColumns key = use.source.key();
+    return "CASE WHEN %s AND %s THEN %s END"
+        .formatted(
+            key.createNotNullTest(row + "."),
+            condition,
+            key.createKeyExpression(use.definition.keyPrefix(), row + "."));
+  }
+
+  /** Compares bytes: {@code json} has no equality, and 1.0 equals 1.00 but prints differently. */
+  private static String createChangeTest(List<String> columnNames, String oldRow, String newRow) {
+    return "pg_catalog.record_image_ne(ROW(%s), ROW(%s))"
+        .formatted(
+            Sql.joinIdentifiers(oldRow + ".", columnNames),
+            Sql.joinIdentifiers(newRow + ".", columnNames));
+  }
+}
