@@ -28,6 +28,8 @@
     <module>fencecache-simulator</module>
     <module>fencecache-benchmarks</module>
     <module>fencecache-cli</module>
+    <module>packaging/client</module>
+    <module>packaging/launcher</module>
     <module>tools/independent-check</module>
   </modules>
 
@@ -85,6 +87,11 @@
       </dependency>
       <dependency>
         <groupId>dev.fencecache</groupId>
+        <artifactId>fencecache-client-unshaded</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.fencecache</groupId>
         <artifactId>fencecache-server</artifactId>
         <version>${project.version}</version>
       </dependency>
@@ -106,6 +113,11 @@
       <dependency>
         <groupId>dev.fencecache</groupId>
         <artifactId>fencecache-launcher</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.fencecache</groupId>
+        <artifactId>fencecache-launcher-unshaded</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>
@@ -248,6 +260,53 @@
         <plugin>
           <artifactId>maven-resources-plugin</artifactId>
           <version>3.5.0</version>
+        </plugin>
+        <plugin>
+          <!-- The jars under packaging/ carry Netty in a package of ours, so an application can use any version. -->
+          <artifactId>maven-shade-plugin</artifactId>
+          <version>3.6.1</version>
+          <configuration>
+            <createDependencyReducedPom>false</createDependencyReducedPom>
+            <artifactSet>
+              <includes>
+                <include>dev.fencecache:*</include>
+                <include>io.netty:*</include>
+              </includes>
+              <excludes>
+                <exclude>dev.fencecache:fencecache-client</exclude>
+              </excludes>
+            </artifactSet>
+            <filters>
+              <filter>
+                <artifact>io.netty:*</artifact>
+                <includes>
+                  <include>io/netty/**</include>
+                  <include>META-INF/native/**</include>
+                  <include>META-INF/license/**</include>
+                  <include>META-INF/*.txt</include>
+                </includes>
+              </filter>
+            </filters>
+            <relocations>
+              <relocation>
+                <pattern>io.netty</pattern>
+                <shadedPattern>dev.fencecache.shaded.io.netty</shadedPattern>
+              </relocation>
+              <!-- Netty derives the names of its native libraries from its package. -->
+              <relocation>
+                <pattern>^META-INF/native/(lib)?netty_</pattern>
+                <shadedPattern>META-INF/native/$1dev_fencecache_shaded_netty_</shadedPattern>
+                <rawString>true</rawString>
+              </relocation>
+            </relocations>
+          </configuration>
+          <executions>
+            <execution>
+              <goals>
+                <goal>shade</goal>
+              </goals>
+            </execution>
+          </executions>
         </plugin>
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>

@@ -18,7 +18,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.fencecache</groupId>
-      <artifactId>fencecache-client</artifactId>
+      <artifactId>fencecache-client-unshaded</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.fencecache</groupId>
@@ -38,7 +38,7 @@
     </dependency>
     <dependency>
       <groupId>dev.fencecache</groupId>
-      <artifactId>fencecache-launcher</artifactId>
+      <artifactId>fencecache-launcher-unshaded</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.fencecache</groupId>

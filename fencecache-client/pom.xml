@@ -7,7 +7,7 @@
     <artifactId>fencecache-parent</artifactId>
     <version>0.1.0</version>
   </parent>
-  <artifactId>fencecache-client</artifactId>
+  <artifactId>fencecache-client-unshaded</artifactId>
   <description>The public API, floors, routing, and the read and commit paths</description>
 
   <properties>

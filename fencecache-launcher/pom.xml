@@ -7,13 +7,13 @@
     <artifactId>fencecache-parent</artifactId>
     <version>0.1.0</version>
   </parent>
-  <artifactId>fencecache-launcher</artifactId>
+  <artifactId>fencecache-launcher-unshaded</artifactId>
   <description>Cluster configuration; starts, stops and supervises local processes</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.fencecache</groupId>
-      <artifactId>fencecache-client</artifactId>
+      <artifactId>fencecache-client-unshaded</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.fencecache</groupId>
-      <artifactId>fencecache-client</artifactId>
+      <artifactId>fencecache-client-unshaded</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.fencecache</groupId>

@@ -13,11 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.fencecache</groupId>
-      <artifactId>fencecache-client</artifactId>
+      <artifactId>fencecache-client-unshaded</artifactId>
     </dependency>
     <dependency>
       <groupId>dev.fencecache</groupId>
-      <artifactId>fencecache-launcher</artifactId>
+      <artifactId>fencecache-launcher-unshaded</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

@@ -18,7 +18,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.fencecache</groupId>
-      <artifactId>fencecache-client</artifactId>
+      <artifactId>fencecache-client-unshaded</artifactId>
     </dependency>
   </dependencies>
 </project>

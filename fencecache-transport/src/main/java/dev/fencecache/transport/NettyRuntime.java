@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Channel failures reach the pipeline's handlers.
 public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
+  static {
+    NettyDefaults.applyDefaults();
+  }
+
   final TransportSettings settings;
   final ErrorReporter errors;
   final ConnectionQuota quota;

@@ -21,24 +21,27 @@ final class Sockets {
   /** Tasks yield to socket reads and flushes after this long; Netty's default is a second. */
   private static final int TASK_QUANTUM_MILLIS = 1;
 
+  private static final boolean USES_EPOLL =
+      NettyDefaults.mayLoadNativeLibraries() && Epoll.isAvailable();
+
   private Sockets() {}
 
   static SingleThreadIoEventLoop createEventLoop(String threadName) {
     return new SingleThreadIoEventLoop(
         null,
         new DefaultThreadFactory(threadName, true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+        USES_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_QUANTUM_MILLIS);
   }
 
   static ChannelFactory<Channel> getChannelFactory() {
-    return Epoll.isAvailable() ? EpollSocketChannel::new : NioSocketChannel::new;
+    return USES_EPOLL ? EpollSocketChannel::new : NioSocketChannel::new;
   }
 
   static ChannelFactory<ServerChannel> getServerChannelFactory() {
-    return Epoll.isAvailable() ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
+    return USES_EPOLL ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
   }
 
   /**
@@ -47,7 +50,7 @@ final class Sockets {
    */
   static void enableDeadPeerDetection(Channel channel) {
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-    if (Epoll.isAvailable()) {
+    if (USES_EPOLL) {
       channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, 4000);
       channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, 60);
       channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, 5);

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -11,6 +13,9 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
@@ -22,6 +27,10 @@ import org.slf4j.LoggerFactory;
  * are valid and the key matches the certificate. Thread-safe.
  */
 public final class TlsContexts {
+  static {
+    NettyDefaults.applyDefaults();
+  }
+
   private final ReloadingContext clientContext;
   private final @Nullable ReloadingContext serverContext;
 
@@ -81,7 +90,16 @@ public final class TlsContexts {
       this.files = files;
       this.builderFactory = builderFactory;
       this.fileStamps = readFileStamps();
-      this.context = buildContext();
+      // A thread that has used the native TLS library keeps the class loader alive, and crashes if
+      // it
+      // exits after the library was unloaded. So it must not be a thread of the application.
+      Executor newThread =
+          task -> new DefaultThreadFactory("fencecache-tls").newThread(task).start();
+      try {
+        this.context = CompletableFuture.supplyAsync(this::buildContext, newThread).join();
+      } catch (CompletionException e) {
+        throw e.getCause() instanceof IllegalArgumentException cause ? cause : e;
+      }
     }
 
     synchronized SslContext getContext() {
@@ -108,7 +126,12 @@ public final class TlsContexts {
     private SslContext buildContext() {
       try {
         // The key store stays in memory, and JKS avoids the slow key derivation of PKCS #12.
-        return builderFactory.get().protocols("TLSv1.3").keyStoreType("JKS").build();
+        return builderFactory
+            .get()
+            .sslProvider(NettyDefaults.mayLoadNativeLibraries() ? null : SslProvider.JDK)
+            .protocols("TLSv1.3")
+            .keyStoreType("JKS")
+            .build();
       } catch (SSLException | IllegalArgumentException e) {
         throw new IllegalArgumentException(
             "cannot load TLS files=" + files + ": " + e.getMessage(), e);

@@ -56,6 +56,11 @@ public final class InProcessServer implements AutoCloseable {
     return deployment.listSeeds();
   }
 
+  /** Returns the directory of the credentials and, with TLS, {@code ca.pem}. */
+  public Path getSecretsDirectory() {
+    return deployment.secrets().directory();
+  }
+
   /** Returns a new connected client, which the caller closes. */
   public FenceCacheClient createClient() {
     return deployment
