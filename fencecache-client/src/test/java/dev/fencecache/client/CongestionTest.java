@@ -21,13 +21,12 @@ class CongestionTest {
     readAllKeys(client, node);
     int normalCount = readAllKeys(client, node);
 
-    // Too short for a hedge or a suspicion.
-    node.replyDelay = Duration.ofNanos(800_000);
+    node.replyDelay = Duration.ofMillis(5);
     readAllKeys(client, node);
-    assertThat(readAllKeys(client, node)).isBetween(1, normalCount / 3);
+    assertThat(readAllKeys(client, node)).isZero();
 
     node.replyDelay = Duration.ZERO;
-    IntStream.range(0, 12).forEach(pass -> readAllKeys(client, node));
+    readAllKeys(client, node);
     assertThat(readAllKeys(client, node)).isEqualTo(normalCount);
   }
 

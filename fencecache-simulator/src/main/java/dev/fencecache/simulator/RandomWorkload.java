@@ -101,6 +101,9 @@ final class RandomWorkload {
     List<Write> writes = callKeys.stream().distinct().map(this::drawWrite).toList();
     if (choices.drawChance(bypassWritePercent)) {
       cluster.getBackend().commitWrites(writes);
+      if (choices.drawChance(30)) {
+        session.observeCommits();
+      }
     } else {
       session.commitWrites(
           writes,

@@ -140,7 +140,8 @@ public final class RestartBenchmark {
       current.firstReply().complete(nowNanos);
       if (message instanceof CacheMessage.Hit && usedHitCount > oldHitCount) {
         current.firstHit().complete(nowNanos);
-      } else if (message instanceof ControlMessage.Pong) {
+      } else if (message instanceof ControlMessage.CacheStatus status
+          && status.copiedSlots() == null) {
         current.refilled().complete(nowNanos);
       }
     }

@@ -21,6 +21,11 @@ final class CacheMessageCodec {
     codec.registerType(
         ReadCodec.HIT_TYPE_ID, CacheMessage.Hit.class, ReadCodec::writeHit, ReadCodec::readHit);
     codec.registerType(
+        20,
+        CacheMessage.StreamWait.class,
+        (out, message) -> out.writeLong(message.callId()),
+        in -> new CacheMessage.StreamWait(in.readLong()));
+    codec.registerType(
         121,
         CacheMessage.LargeValue.class,
         (out, message) -> out.writeLong(message.callId()),

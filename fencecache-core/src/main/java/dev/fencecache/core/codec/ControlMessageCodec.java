@@ -82,10 +82,13 @@ final class ControlMessageCodec {
         in -> new HandshakeMessage.Wakeup());
     codec.registerType(
         12,
-        ControlMessage.RefillProgress.class,
+        ControlMessage.CacheStatus.class,
         (out, message) ->
             out.writeLong(message.callId())
-                .writeObject(message.servedSlots(), DataCodec::writeSlots),
-        in -> new ControlMessage.RefillProgress(in.readLong(), DataCodec.readSlots(in)));
+                .writeLong(message.uptimeMillis())
+                .writeNullable(message.copiedSlots(), DataCodec::writeSlots),
+        in ->
+            new ControlMessage.CacheStatus(
+                in.readLong(), in.readLong(), in.readNullable(DataCodec::readSlots)));
   }
 }

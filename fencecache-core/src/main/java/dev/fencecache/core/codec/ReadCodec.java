@@ -59,11 +59,18 @@ public final class ReadCodec {
         .writeLong(get.historyId())
         .writeLong(get.floor())
         .writeInt(get.maxValueBytes())
-        .writeBoolean(get.hitOnly());
+        .writeBoolean(get.hitOnly())
+        .writeBoolean(get.awaitsStream());
   }
 
   static CacheMessage.Get readGet(WireReader in) {
     return new CacheMessage.Get(
-        in.readLong(), in.readKey(), in.readLong(), in.readLong(), in.readInt(), in.readBoolean());
+        in.readLong(),
+        in.readKey(),
+        in.readLong(),
+        in.readLong(),
+        in.readInt(),
+        in.readBoolean(),
+        in.readBoolean());
   }
 }

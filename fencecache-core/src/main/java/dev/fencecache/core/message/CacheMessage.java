@@ -7,6 +7,7 @@ import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Signature;
 import dev.fencecache.core.data.SignedAnswer;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -34,12 +35,27 @@ public sealed interface CacheMessage extends Message {
    * @param maxValueBytes an entry with a longer value is answered with {@link LargeValue}; the
    *     limit does not apply to a deferred reply
    * @param hitOnly whether a miss fails at once, without taking or awaiting a lease
+   * @param awaitsStream whether an entry that its stream has not yet proven through {@code floor}
+   *     gets a {@link StreamWait}
    */
-  record Get(long callId, Key key, long historyId, long floor, int maxValueBytes, boolean hitOnly)
+  record Get(
+      long callId,
+      Key key,
+      long historyId,
+      long floor,
+      int maxValueBytes,
+      boolean hitOnly,
+      boolean awaitsStream)
       implements SlotRequest, ReaderMessage {
     /** Creates a request that accepts a lease, or a value of any length. */
     public Get(long callId, Key key, long historyId, long floor) {
       this(callId, key, historyId, floor, Limits.MAX_VALUE_BYTES, /* hitOnly= */ false);
+    }
+
+    /** Creates a request that does not wait for the stream. */
+    public Get(
+        long callId, Key key, long historyId, long floor, int maxValueBytes, boolean hitOnly) {
+      this(callId, key, historyId, floor, maxValueBytes, hitOnly, /* awaitsStream= */ false);
     }
 
     @Override
@@ -56,6 +72,14 @@ public sealed interface CacheMessage extends Message {
    * request on a second connection, where the value delays no small reply.
    */
   record LargeValue(long callId) implements CacheMessage {}
+
+  /**
+   * Precedes the reply to a {@link Get} that waits for the node's stream, for at most {@link
+   * #MAX_NANOS}.
+   */
+  record StreamWait(long callId) implements CacheMessage {
+    public static final long MAX_NANOS = Duration.ofMillis(150).toNanos();
+  }
 
   /**
    * Makes the reader the lease holder. It reads an answer with {@code validThrough >= leaseFloor}

@@ -19,10 +19,13 @@ public sealed interface ControlMessage extends Message {
   record Pong(long callId) implements ControlMessage {}
 
   /**
-   * The reply to a {@link Ping} from a starting cache node, which serves only the slots that it has
-   * copied so far.
+   * A cache node's reply to a {@link Ping}. A starting node also sends its later progress, with a
+   * {@code callId} of 0.
+   *
+   * @param copiedSlots the slots that a starting node serves so far, or null once it serves all
    */
-  record RefillProgress(long callId, SlotSet servedSlots) implements ControlMessage {}
+  record CacheStatus(long callId, long uptimeMillis, @Nullable SlotSet copiedSlots)
+      implements ControlMessage {}
 
   /**
    * Asks for the result of a database probe that starts after this request arrives.

@@ -39,6 +39,7 @@ public final class CacheNode implements ConnectionHandler {
   private final FailoverProber prober;
   private final FailoverProber relayProber;
   private final ControlService control;
+  private final StatusPublisher status;
   private final HistoryTracker historyTracker;
   private final FreshnessMonitor freshness;
   private @Nullable CacheService service;
@@ -58,12 +59,14 @@ public final class CacheNode implements ConnectionHandler {
             this::probeForMonitoring,
             position -> service != null && service.hasReached(position));
     control = new ControlService(context, view, prober, prober::getLineage);
+    status = new StatusPublisher(context, this::findCopiedSlots);
     historyTracker = new HistoryTracker(context, prober, this::adoptHistory);
     context.getMetrics().registerGauge("memory_limit_bytes", () -> (double) memory.byteSize());
   }
 
   public void start() {
     historyTracker.verifyHistory();
+    status.start();
     freshness.start("freshness_age_seconds");
   }
 
@@ -101,11 +104,8 @@ public final class CacheNode implements ConnectionHandler {
       if (service != null) {
         service.handleNotification(notification);
       }
-    } else if (message instanceof ControlMessage.Ping
-        && (service == null || service.isStarting())) {
-      connection.send(
-          new ControlMessage.RefillProgress(
-              message.callId(), service == null ? SlotSet.of() : service.findServedSlots()));
+    } else if (message instanceof ControlMessage.Ping) {
+      status.answerPing(connection, message.callId());
     } else {
       control.handleMessage(connection, message);
     }
@@ -114,9 +114,17 @@ public final class CacheNode implements ConnectionHandler {
   @Override
   public void onClose(Connection connection) {
     control.removeConnection(connection);
+    status.removeConnection(connection);
     if (service != null) {
       service.removeConnection(connection);
     }
+  }
+
+  private @Nullable SlotSet findCopiedSlots() {
+    if (service == null) {
+      return SlotSet.of();
+    }
+    return service.isStarting() ? service.findServedSlots() : null;
   }
 
   private void handleRequest(Connection connection, CacheMessage.Request request) {

@@ -37,6 +37,7 @@ final class CacheService {
   private final PeerRefill refill;
   private final SlotExporter exporter;
   private final LeaseTable leases;
+  private final StreamWaiters streamWaiters;
   private final LargeKeySampler largeKeys;
   private final HitReader[] readers;
   private final Counter deleteCounter;
@@ -56,6 +57,7 @@ final class CacheService {
     refill = new PeerRefill(context, state);
     exporter = new SlotExporter(state);
     leases = new LeaseTable(context, state, settings);
+    streamWaiters = new StreamWaiters(context, state, this::handleRequest);
     largeKeys = new LargeKeySampler(state);
     readers = new HitReader[settings.loopCount()];
     Arrays.setAll(readers, _ -> new HitReader(context, state, repairer, refill));
@@ -145,7 +147,7 @@ final class CacheService {
     }
     if (get.hitOnly()) {
       connection.send(new ControlMessage.Failure(get.callId(), MISS_ERROR));
-    } else {
+    } else if (!streamWaiters.tryAddRead(connection, get)) {
       leases.handleMiss(connection, get);
     }
   }
@@ -168,6 +170,7 @@ final class CacheService {
 
   void removeConnection(Connection connection) {
     leases.removeConnection(connection);
+    streamWaiters.removeConnection(connection);
   }
 
   /** Stops using the state and fails the deferred requests with {@code error}. */
@@ -176,6 +179,7 @@ final class CacheService {
     repairer.close();
     refill.close();
     leases.close(error);
+    streamWaiters.close(error);
   }
 
   private void handleFill(Key key, long leaseId, SignedAnswer signedAnswer) {

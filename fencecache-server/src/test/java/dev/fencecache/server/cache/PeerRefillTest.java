@@ -45,11 +45,7 @@ class PeerRefillTest {
 
     finishCopy(node);
 
-    assertThat(
-            node.sendMessage(new ControlMessage.Ping(2))
-                .getReply(ControlMessage.Pong.class)
-                .callId())
-        .isEqualTo(2);
+    assertThat(findServedSlots(node)).isNull();
     assertThat(SAME_SLOT_KEYS).allMatch(key -> node.sendGet(key, 1).getValue().equals(value));
   }
 
@@ -159,8 +155,8 @@ class PeerRefillTest {
 
   private static SlotSet findServedSlots(CacheFixture.Node node) {
     return node.sendMessage(new ControlMessage.Ping(1))
-        .getReply(ControlMessage.RefillProgress.class)
-        .servedSlots();
+        .getReply(ControlMessage.CacheStatus.class)
+        .copiedSlots();
   }
 
   private CacheFixture.Node startNodeWhilePeerIsPaused() {

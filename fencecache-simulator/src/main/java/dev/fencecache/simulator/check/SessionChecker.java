@@ -27,6 +27,9 @@ public final class SessionChecker {
   private long historyId = LogPosition.NO_HISTORY;
   private boolean historyChangeUnreported;
 
+  // Every read must reflect the writes before this time.
+  private long observedCommitsAtNanos = Long.MIN_VALUE;
+
   /** A state of a key that the session has written or read. */
   public record State(long historyId, int writeCount) {
     private static final State NONE = new State(LogPosition.NO_HISTORY, 0);
@@ -51,13 +54,20 @@ public final class SessionChecker {
     readStates.putAll(source.readStates);
     historyId = source.historyId;
     dependencies.addAll(source.dependencies);
+    observedCommitsAtNanos = source.observedCommitsAtNanos;
+  }
+
+  /** Records an observation of the database's commits that began at {@code startedAtNanos}. */
+  public void recordObservation(long startedAtNanos) {
+    observedCommitsAtNanos = Math.max(observedCommitsAtNanos, startedAtNanos);
   }
 
   public Obligation beginRead(Key key, long maxStalenessNanos, long nowNanos) {
     return new Obligation(
         key,
         // A new client reflects all earlier writes, so P3 and P4 survive a restart without a token.
-        Math.max(clientStartedAtNanos, nowNanos - maxStalenessNanos),
+        Math.max(
+            Math.max(clientStartedAtNanos, observedCommitsAtNanos), nowNanos - maxStalenessNanos),
         writtenStates.getOrDefault(key, State.NONE),
         readStates.getOrDefault(key, State.NONE));
   }

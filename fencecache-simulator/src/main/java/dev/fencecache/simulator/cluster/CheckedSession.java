@@ -12,6 +12,7 @@ import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
@@ -119,6 +120,27 @@ public final class CheckedSession {
           }
         };
     client.getEngine().commit(state, transaction, receiver);
+  }
+
+  /** Requires later reads to reflect every write that has been committed so far. */
+  public void observeCommits() {
+    long startedAtNanos = network.getNowNanos();
+    var call = new PendingCall();
+    var receiver =
+        new ResultCallback<LogPosition>() {
+          @Override
+          public void onResult(LogPosition position) {
+            checker.recordObservation(startedAtNanos);
+            call.complete();
+          }
+
+          @Override
+          public void onFailure(FenceCacheException error) {
+            recordError(error);
+            call.complete();
+          }
+        };
+    client.getEngine().observeCommits(state, receiver);
   }
 
   private void recordError(FenceCacheException error) {

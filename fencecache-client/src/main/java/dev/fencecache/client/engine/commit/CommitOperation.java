@@ -67,6 +67,7 @@ public final class CommitOperation extends Operation {
   // Attempts that were sent and have not been refused, so that each may still commit.
   private int unresolvedAttemptCount;
   private long firstUnresolvedAtNanos;
+  private String lossSuffix = "";
 
   // A reply from another history, held until a probe has shown which history is current.
   private OriginMessage.@Nullable CommitReply unconfirmedReply;
@@ -135,7 +136,7 @@ public final class CommitOperation extends Operation {
     }
     Peer primary = router.findPrimary();
     if (primary == null) {
-      resumeAfter(drawFailoverDelayNanos(), "the primary is unreachable");
+      resumeAfter(drawFailoverDelayNanos(), "the primary is unreachable" + lossSuffix);
     } else {
       unresolvedAttemptCount++;
       primary.sendCall(new CommitCall(primary));
@@ -265,6 +266,7 @@ public final class CommitOperation extends Operation {
 
     @Override
     protected void onLoss(String cause) {
+      lossSuffix = "; " + cause;
       handleError(RequestError.of(ErrorCode.INDETERMINATE, cause), drawFailoverDelayNanos());
     }
 

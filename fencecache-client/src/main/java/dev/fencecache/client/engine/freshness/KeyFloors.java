@@ -68,6 +68,10 @@ final class KeyFloors {
     return Math.max(baseFloor, highestEntryPosition);
   }
 
+  long getBaseFloor() {
+    return baseFloor;
+  }
+
   void raiseBaseFloor(long position) {
     baseFloor = Math.max(baseFloor, position);
   }

@@ -71,6 +71,13 @@ public final class SessionState {
     return floors.prefetchEntry(key.getHash());
   }
 
+  /**
+   * Returns the floor of all keys. On the event loop only, and possibly outdated: never a proof.
+   */
+  public long estimateBaseFloor() {
+    return floors.getBaseFloor();
+  }
+
   public long getFloor(Key key) {
     long stamp = lock.tryOptimisticRead();
     long floor = floors.getFloor(key.getHash());

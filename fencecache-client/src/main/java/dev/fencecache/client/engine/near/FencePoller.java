@@ -130,7 +130,7 @@ final class FencePoller extends DeadlineQueue.Entry {
       int firstSlot, Map<Peer, PollCall> calls, Function<Peer, PollCall> callFactory) {
     for (int slot = firstSlot; slot < firstSlot + SLOTS_PER_TASK; slot++) {
       Peer[] nodes = router.getPreferenceList(slot);
-      int rank = router.selectRank(nodes, 0);
+      int rank = router.findResponsiveCopy(nodes, 0);
       if (rank != Router.NO_RANK) {
         calls.computeIfAbsent(nodes[rank], callFactory).addSlot(slot);
       }

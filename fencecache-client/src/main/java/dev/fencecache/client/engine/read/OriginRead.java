@@ -150,7 +150,7 @@ final class OriginRead extends DeadlineQueue.Entry {
     ReplicaState replica =
         triedReplicas.size() < MAX_REPLICA_ATTEMPT_COUNT ? drawReplica(Peer::isResponsive) : null;
     if (replica == null) {
-      replica = drawReplica(Router.IS_REACHABLE);
+      replica = drawReplica(Peer::isAvailable);
       if (replica == null || !triedReplicas.isEmpty()) {
         return false;
       }
@@ -159,6 +159,8 @@ final class OriginRead extends DeadlineQueue.Entry {
       if (primary != null && primary.isResponsive()) {
         sendCall(new SubstituteCall(primary));
         return true;
+      } else if (primary != null) {
+        primary.checkHealth();
       }
     }
     triedReplicas.add(replica);
@@ -193,6 +195,7 @@ final class OriginRead extends DeadlineQueue.Entry {
     ReplicaState selected = null;
     int candidateCount = 0;
     for (ReplicaState replica : router.getReplicas()) {
+      replica.peer.checkHealth();
       if (condition.test(replica.peer)
           && !replica.peer.isInBackoff(nowNanos)
           && replica.isLikelyToMeet(floor.position(), nowNanos)
@@ -301,7 +304,7 @@ final class OriginRead extends DeadlineQueue.Entry {
       if (finished || primaryTried) {
         return true;
       }
-      if (peer.isResponsive() && !router.getHedgeBudget().tryAcquire()) {
+      if (peer.isAvailable() && !router.getHedgeBudget().tryAcquire()) {
         return false;
       }
       trySendNextCall();
@@ -333,7 +336,7 @@ final class OriginRead extends DeadlineQueue.Entry {
     protected void onReply(Message message) {
       long nowNanos = clock.readNanos();
       // If the primary is no faster, the replicas thereby stop counting as slow.
-      router.getReplicaLatency().recordLatency(nowNanos - sentAtNanos, nowNanos);
+      router.getReplicaHedgeDelay().recordLatency(nowNanos - sentAtNanos, nowNanos);
       super.onReply(message);
     }
 

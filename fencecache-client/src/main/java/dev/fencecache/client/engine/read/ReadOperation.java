@@ -97,7 +97,7 @@ final class ReadOperation extends RoutedOperation {
       if (reader.largeKeys.containsKey(key)) {
         cacheNode.sendLargeCall(call);
       } else {
-        cacheNode.batchCall(call);
+        cacheNode.sendCall(call);
       }
     } else if (!directReadPending && !tryFallBackOnNearCache()) {
       bypassCacheNodes(floor, priority);
@@ -246,6 +246,7 @@ final class ReadOperation extends RoutedOperation {
   private final class GetCall extends Call implements Callback<Answer> {
     private final LogPosition floor;
     private final ReadPriority priority;
+    private boolean hedgeRefused;
 
     GetCall(Peer cacheNode, LogPosition floor, ReadPriority priority) {
       super(cacheNode);
@@ -258,7 +259,21 @@ final class ReadOperation extends RoutedOperation {
       int maxValueBytes = large ? Limits.MAX_VALUE_BYTES : LargeValueLink.MAX_SMALL_VALUE_BYTES;
       boolean hitOnly = isWarmUpRead(peer);
       long position = hitOnly ? Math.max(floor.position(), findWarmUpFloor()) : floor.position();
-      return new CacheMessage.Get(callId, key, floor.historyId(), position, maxValueBytes, hitOnly);
+      return new CacheMessage.Get(
+          callId, key, floor.historyId(), position, maxValueBytes, hitOnly, isAwaitingStream());
+    }
+
+    /**
+     * Returns whether the floor is recent and applies to every key. The key has then probably not
+     * been written, and a healthy stream is about to prove that.
+     */
+    private boolean isAwaitingStream() {
+      LogPosition minimum = requirement.minimum();
+      return priority == ReadPriority.HIGH
+          && floor.position()
+              == Math.max(session.estimateBaseFloor(), minimum == null ? 0 : minimum.position())
+          && prober.getWindow().estimateLagNanos(floor.position() - 1, sentAtNanos)
+              < CacheMessage.StreamWait.MAX_NANOS;
     }
 
     @Override
@@ -298,8 +313,6 @@ final class ReadOperation extends RoutedOperation {
       pendingAttemptCount--;
       if (error.code() == ErrorCode.HISTORY_MISMATCH) {
         prober.reportHistoryMismatch();
-      } else if (error.code() == ErrorCode.UNAVAILABLE) {
-        peer.checkHealth();
       }
       FenceCacheException exception = Errors.toFinalException(error);
       if (exception != null) {
@@ -311,7 +324,8 @@ final class ReadOperation extends RoutedOperation {
 
     @Override
     protected boolean onSlow() {
-      if (!isFinished() && !tryJustifyHedge(peer, sentAtNanos)) {
+      if (!isFinished() && !tryAcquireHedge(peer, sentAtNanos, hedgeRefused)) {
+        hedgeRefused = true;
         return false;
       }
       resume();

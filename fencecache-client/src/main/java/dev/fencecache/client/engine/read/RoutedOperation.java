@@ -64,18 +64,26 @@ abstract class RoutedOperation extends Operation {
     triedRanks = 0;
   }
 
-  /** Returns whether a slow call to {@code peer} justifies another attempt. */
-  final boolean tryJustifyHedge(Peer peer, long sentAtNanos) {
-    if (clock.readNanos() - sentAtNanos
-            > (peer.isResponsive() ? LOST_CALL_NANOS : MAX_CACHE_TIER_NANOS)
-        || (!peer.isWorthAwaiting() && !peer.isReachable())) {
+  /**
+   * Returns whether an overdue call to {@code peer} may be followed by another attempt.
+   *
+   * @param repeated whether this was refused before for the call
+   */
+  final boolean tryAcquireHedge(Peer peer, long sentAtNanos, boolean repeated) {
+    if (!peer.isAvailable()
+        || clock.readNanos() - sentAtNanos
+            > (peer.isResponsive() ? LOST_CALL_NANOS : MAX_CACHE_TIER_NANOS)) {
       return true;
     }
-    // A hedge to a cold node costs a database read, so it needs more evidence than one slow call.
-    return (hasUntriedCopy()
+    // A hedge to a node without values costs a database read, so it waits for a slow ping too.
+    if ((hasUntriedCopy()
             || sentAttemptCount == 2
-            || (sentAttemptCount == 1 && !peer.isReachable()))
-        && router.getHedgeBudget().tryAcquire();
+            || (sentAttemptCount == 1 && repeated && !peer.isResponsive()))
+        && router.getHedgeBudget().tryAcquire()) {
+      return true;
+    }
+    peer.checkHealth();
+    return false;
   }
 
   private boolean hasUntriedCopy() {
@@ -83,17 +91,13 @@ abstract class RoutedOperation extends Operation {
   }
 
   private @Nullable Peer selectCacheNode() {
-    Peer owner = triedRanks == 0 ? router.findHealthyOwner(key.getSlot()) : null;
-    if (owner != null) {
-      triedRanks = 1;
-      return owner;
-    }
+
     if (Integer.bitCount(triedRanks) > 1
         && clock.readNanos() - startedAtNanos > MAX_CACHE_TIER_NANOS) {
       return null;
     }
     Peer[] nodes = router.getPreferenceList(key);
-    int rank = router.selectReadRank(key, nodes, triedRanks);
+    int rank = router.selectRank(key, triedRanks);
     if (rank == Router.NO_RANK) {
       return null;
     }

@@ -71,7 +71,7 @@ public final class CacheUpdater {
             : null;
     int remainingCopyCount = router.getView().copyCount();
     Peer[] nodes = router.getPreferenceList(write.key());
-    int servingRank = router.selectRank(nodes, 0);
+    int servingRank = router.selectRank(write.key(), 0);
     for (int rank = 0; rank < nodes.length; rank++) {
       Peer node = nodes[rank];
       boolean serving = rank == servingRank;

@@ -18,6 +18,9 @@ public abstract class Call extends DeadlineQueue.Entry {
   boolean slow;
   public boolean large;
 
+  /** Whether the latency of the reply is a sample for the estimates. */
+  boolean measured = true;
+
   public Call(Peer peer) {
     this.peer = peer;
   }

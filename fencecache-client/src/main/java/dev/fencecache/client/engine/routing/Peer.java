@@ -2,9 +2,10 @@ package dev.fencecache.client.engine.routing;
 
 import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.core.cluster.Member;
-import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.flow.TokenBucket;
 import dev.fencecache.core.link.PeerLink;
+import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.Clock;
@@ -12,55 +13,56 @@ import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** The connection to one node, with the calls in progress on it. Confined to the event loop. */
 public final class Peer implements ConnectionHandler {
-
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
   private static final int MAX_CALL_COUNT = 131_072;
-  private static final int MAX_PIGGYBACKED_CALL_COUNT = 1024;
-  private static final int PIGGYBACKED_CALLS_PER_MESSAGE = 2;
+
+  /** A copying node publishes its progress. Asking at this interval only covers a lost message. */
+  private static final long STATUS_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+
+  // Terms of computeCost. Calls can be waiting for a fill, so their count has a limited weight.
+  private static final double LOAD_FACTOR_PER_CALL = 1.0 / 32;
+  private static final double MAX_LOAD_FACTOR = 2.25;
+  private static final double WARM_UP_COST = 1.5;
+  private static final double SUSPICION_COST = 3;
 
   public final Member member;
-  final CongestionEstimator congestion = new CongestionEstimator();
-
   private final Clock clock;
   private final DeadlineQueue deadlines;
-  private final LatencyEstimator latency;
-  private final LatencyEstimator largeLatency;
+  private final HedgeDelay hedgeDelay;
+  private final HedgeDelay largeHedgeDelay;
   private final PeerLink link;
   private final LargeValueLink largeLink;
   private final PeerHealth health;
+  private final WarmUp warmUp;
   private final DeferredMessages deferredMessages;
-  private final CallBatch batch;
-  private final CallTable calls = new CallTable();
-  private final ArrayDeque<Call> piggybackedCalls = new ArrayDeque<>();
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private long lastCallId;
   private long repliedAtNanos;
   private long backoffEndNanos;
 
   // True during the first connection attempt too, which buffers what is sent.
   private boolean connected = true;
 
-  public Peer(
-      NodeContext context,
-      DeadlineQueue deadlines,
-      LatencyEstimator latency,
-      BatchDelayController batchDelay,
-      Member member) {
+  Peer(NodeContext context, DeadlineQueue deadlines, HedgeDelay hedgeDelay, Member member) {
     this.member = member;
-    this.latency = latency;
-    this.largeLatency = new LatencyEstimator(Duration.ofNanos(latency.getSlowNanos()));
-    this.clock = deadlines.clock;
+    this.hedgeDelay = hedgeDelay;
+    this.largeHedgeDelay = new HedgeDelay(Duration.ofNanos(hedgeDelay.getDelayNanos()));
+    this.clock = context.getClock();
     this.deadlines = deadlines;
     this.repliedAtNanos = clock.readNanos();
     this.backoffEndNanos = repliedAtNanos;
-    this.health = new PeerHealth(context, deadlines, this);
+    this.health = new PeerHealth(context, this, hedgeDelay);
+    this.warmUp = new WarmUp(clock);
     this.link = new PeerLink(context, member, this);
     this.largeLink = new LargeValueLink(context, this, link);
     this.deferredMessages = new DeferredMessages(deadlines, link);
-    this.batch = new CallBatch(deadlines, batchDelay, this);
   }
 
   Peer allowEarlyRetries(TokenBucket budget) {
@@ -70,47 +72,51 @@ public final class Peer implements ConnectionHandler {
 
   /** Returns whether a call can be sent. */
   public boolean isConnected() {
-    return connected && calls.getCallCount() < MAX_CALL_COUNT;
+    return connected && calls.size() < MAX_CALL_COUNT;
   }
 
-  /** Returns whether a call can be expected to get a prompt reply. */
+  /** Returns whether a call can be expected to get a reply, however slowly. */
+  public boolean isAvailable() {
+    return isConnected() && health.isAvailable();
+  }
+
+  /** Returns whether a call can be expected to get a reply within the hedge delay. */
   public boolean isResponsive() {
-    return isConnected() && !health.isSuspected();
-  }
-
-  /** Returns whether the peer is responsive and has not started recently. */
-  boolean isWarm() {
-    return isResponsive() && !health.isInSlowStart();
+    return isConnected() && health.isResponsive();
   }
 
   /** Returns whether the peer started so recently that some writers may not have reconnected. */
   public boolean mayLackDeletes() {
-    return health.mayLackDeletes();
+    return warmUp.mayLackDeletes();
   }
 
-  /** Returns whether a recently started peer gets this read of a slot that prefers it. */
-  boolean tryAdmitSlowStartRead(int slot) {
-    return isConnected() && health.tryAdmitSlowStartRead(slot);
+  /**
+   * Returns the expected latency of a read of {@code key}, where 1 is that of an idle, healthy
+   * node. It is infinite if the peer would not answer.
+   */
+  double computeCost(Key key) {
+    if (!isAvailable() || !warmUp.isServing(key.getSlot())) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return health.computeRelativeLatency()
+            * Math.min(MAX_LOAD_FACTOR, 1 + LOAD_FACTOR_PER_CALL * calls.size())
+        + (warmUp.isWarmFor(key) ? 0 : WARM_UP_COST)
+        + (health.isSuspected() ? SUSPICION_COST : 0);
   }
 
-  /** Returns whether the peer is responsive, or has stalled too briefly to give up on it. */
-  public boolean isWorthAwaiting() {
-    return isConnected() && !health.hasLastingSuspicion();
-  }
-
-  /** Returns whether a call can be expected to get a reply, however slowly. */
-  public boolean isReachable() {
-    return isConnected() && !health.isUnreachable();
+  /** Reports that a read avoided this peer, which is pinged if that could restore it. */
+  public void checkHealth() {
+    if (!link.isOpen()) {
+      return;
+    }
+    health.checkPeer();
+    if (warmUp.isCopying() && health.computePingAgeNanos() > STATUS_INTERVAL_NANOS) {
+      health.sendPing();
+    }
   }
 
   public boolean hasRepliedSince(long timeNanos) {
     return repliedAtNanos - timeNanos > 0;
-  }
-
-  public void checkHealth() {
-    if (connected) {
-      health.checkPeer();
-    }
   }
 
   public void startBackoff(long durationNanos) {
@@ -132,13 +138,6 @@ public final class Peer implements ConnectionHandler {
     } else {
       deferredMessages.sendMessages();
       link.send(message);
-      for (int count = 0;
-          count < PIGGYBACKED_CALLS_PER_MESSAGE && !piggybackedCalls.isEmpty();
-          count++) {
-        Call call = piggybackedCalls.remove();
-        registerCall(call, CALL_TIMEOUT_NANOS);
-        link.send(call.createRequest());
-      }
     }
   }
 
@@ -152,31 +151,30 @@ public final class Peer implements ConnectionHandler {
   }
 
   public void sendCall(Call call) {
-    registerCall(call, latency.getSlowNanos());
+    sendCall(call, hedgeDelay.getDelayNanos());
+  }
+
+  void sendCall(Call call, long overdueNanos) {
+    registerCall(call, overdueNanos);
     sendMessage(call.createRequest());
   }
 
-  /** Sends {@code call} at once, or during congestion together with the next ones. */
-  public void batchCall(Call call) {
-    batch.addCall(call);
-  }
-
-  /** Sends {@code call} behind a later urgent message, or discards it if too many are waiting. */
+  /** Sends {@code call} like {@link #deferMessage}. */
   public void piggybackCall(Call call) {
-    if (piggybackedCalls.size() < MAX_PIGGYBACKED_CALL_COUNT) {
-      piggybackedCalls.add(call);
-    }
+    call.measured = false;
+    registerCall(call, CALL_TIMEOUT_NANOS);
+    deferMessage(call.createRequest());
   }
 
   /** Sends a call whose reply is expected to have a large value. */
   public void sendLargeCall(Call call) {
     call.large = true;
-    registerCall(call, largeLatency.getSlowNanos());
+    registerCall(call, largeHedgeDelay.getDelayNanos());
     largeLink.sendMessage(call.createRequest());
   }
 
   public int getCallCount() {
-    return calls.getCallCount();
+    return calls.size();
   }
 
   public void flushRequests() {
@@ -187,40 +185,29 @@ public final class Peer implements ConnectionHandler {
     abandonCalls(call -> call.large, "closed the connection for large values");
   }
 
-  private void registerCall(Call call, long delayNanos) {
-    call.sentAtNanos = clock.readNanos();
-    calls.addCall(call);
-    deadlines.schedule(call, call.sentAtNanos + delayNanos);
-  }
-
-  /** Ends the calls that meet {@code condition} with {@link Call#onLoss}. */
-  private void abandonCalls(Predicate<Call> condition, String cause) {
-    for (Call call : calls.removeCalls(condition)) {
-      deadlines.cancel(call);
-      call.onLoss("node=" + member.id() + " " + cause);
-    }
-  }
-
-  public void close() {
+  void close() {
     connected = false;
-    batch.sendCalls();
     deferredMessages.sendMessages();
     link.close();
     largeLink.close();
-    abandonCalls(CallTable.ANY_CALL, "is no longer used");
+    abandonCalls(call -> true, "is no longer used");
   }
 
   void handleDeadline(Call call) {
-    long elapsedNanos = clock.readNanos() - call.sentAtNanos;
+    long nowNanos = clock.readNanos();
+    long elapsedNanos = nowNanos - call.sentAtNanos;
     if (elapsedNanos < CALL_TIMEOUT_NANOS || !call.slow) {
       call.slow = true;
-      health.checkPeer();
-      long delayNanos =
-          call.onSlow() ? CALL_TIMEOUT_NANOS : Math.min(elapsedNanos + 1, CALL_TIMEOUT_NANOS);
-      deadlines.schedule(call, clock.readNanos() + delayNanos);
+      if (!hasRepliedSince(call.sentAtNanos)) {
+        health.recordSilence();
+      }
+      deadlines.schedule(call, nowNanos + CALL_TIMEOUT_NANOS);
+      if (!call.onSlow()) {
+        deadlines.schedule(call, nowNanos + Math.min(elapsedNanos + 1, CALL_TIMEOUT_NANOS));
+      }
       return;
     }
-    calls.removeCall(call.callId);
+    calls.remove(call.callId);
     if (call.large) {
       largeLink.closeIfSilentSince(call.sentAtNanos);
     }
@@ -234,34 +221,41 @@ public final class Peer implements ConnectionHandler {
 
   @Override
   public void onOpen(Connection connection) {
-    if (!connected) {
-      connected = true;
-      health.checkRestartedPeer();
-    }
+    connected = true;
+    health.sendPing();
   }
 
   @Override
   public void onMessage(Connection connection, Message message) {
     repliedAtNanos = clock.readNanos();
+    health.recordReply();
+    if (message instanceof ControlMessage.CacheStatus status) {
+      warmUp.recordStatus(status);
+    }
     handleReply(message, repliedAtNanos);
   }
 
   void handleReply(Message message, long nowNanos) {
-    Call call = calls.removeCall(message.callId());
+    if (message instanceof CacheMessage.StreamWait) {
+      Call waiting = calls.get(message.callId());
+      if (waiting != null) {
+        waiting.measured = false;
+        deadlines.schedule(
+            waiting, nowNanos + CacheMessage.StreamWait.MAX_NANOS + 2 * hedgeDelay.getDelayNanos());
+      }
+      return;
+    }
+    Call call = calls.remove(message.callId());
     if (call == null) {
       return;
     }
     deadlines.cancel(call);
-    boolean ping =
-        message instanceof ControlMessage.Pong || message instanceof ControlMessage.RefillProgress;
-    // Pings go mostly to slow peers, which must not raise the threshold that excludes them.
-    if (!ping) {
-      LatencyEstimator estimator = call.large ? largeLatency : latency;
-      congestion.recordReply(estimator.isInTail(nowNanos - call.sentAtNanos));
-      estimator.recordLatency(nowNanos - call.sentAtNanos, nowNanos);
-    }
-    if (!call.large && member.role() == Role.CACHE) {
-      batch.recordLatency(nowNanos - call.sentAtNanos, ping, nowNanos);
+    if (call.measured) {
+      (call.large ? largeHedgeDelay : hedgeDelay)
+          .recordLatency(nowNanos - call.sentAtNanos, nowNanos);
+      if (!call.large) {
+        health.recordLatency(nowNanos - call.sentAtNanos);
+      }
     }
     if (message instanceof ControlMessage.Failure failure) {
       call.onError(failure.error());
@@ -273,9 +267,26 @@ public final class Peer implements ConnectionHandler {
   @Override
   public void onClose(Connection connection) {
     connected = false;
-    // Registers the waiting calls, so that they are abandoned too.
-    batch.sendCalls();
+    health.recordDisconnection();
     largeLink.close();
-    abandonCalls(CallTable.ANY_CALL, "is disconnected");
+    String reason = connection.getCloseReason();
+    abandonCalls(call -> true, "is disconnected" + (reason == null ? "" : ": " + reason));
+  }
+
+  private void registerCall(Call call, long overdueNanos) {
+    call.callId = ++lastCallId;
+    call.sentAtNanos = clock.readNanos();
+    calls.put(call.callId, call);
+    deadlines.schedule(call, call.sentAtNanos + overdueNanos);
+  }
+
+  /** Ends the calls that meet {@code condition} with {@link Call#onLoss}. */
+  private void abandonCalls(Predicate<Call> condition, String cause) {
+    for (Call call : new ArrayList<>(calls.values())) {
+      if (condition.test(call) && calls.remove(call.callId) != null) {
+        deadlines.cancel(call);
+        call.onLoss("node=" + member.id() + " " + cause);
+      }
+    }
   }
 }

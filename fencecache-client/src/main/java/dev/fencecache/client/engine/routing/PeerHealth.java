@@ -1,147 +1,123 @@
 package dev.fencecache.client.engine.routing;
 
-import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
+import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 
 /**
- * Detects a paused, cut-off or slow peer. A slow call alone proves little, since it may be waiting
- * for a lease, so it triggers a ping. Only a prompt ping ends a suspicion: callers' reads test only
- * a starting peer, as far as {@link SlowStart} allows. Confined to the event loop.
+ * Estimates one peer's latency and availability. An overdue call proves little, since it may be
+ * waiting for a lease, so a ping decides. Pings are sent only when a read has avoided the peer, and
+ * so never outnumber reads. Confined to the event loop.
  */
-final class PeerHealth extends DeadlineQueue.Entry {
-  private static final long MIN_PING_INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
-  private static final long MAX_PING_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+final class PeerHealth {
+  private static final long MIN_PING_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long MAX_PING_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** Collection pauses and scheduling delays are shorter than this. */
+  private static final long MIN_PING_TIMEOUT_NANOS = Duration.ofMillis(30).toNanos();
 
   private static final long MAX_USEFUL_LATENCY_NANOS = Duration.ofMillis(600).toNanos();
 
-  /** Collection pauses and scheduling delays are shorter than this. */
-  private static final long LASTING_SUSPICION_NANOS = Duration.ofMillis(40).toNanos();
-
-  /** A starting node gets a few reads despite pings this slow, since each can be hedged. */
-  private static final long MAX_STARTING_LATENCY_NANOS = Duration.ofMillis(10).toNanos();
-
-  /** By this time after its start, a node has fences for the deletes that could not reach it. */
-  private static final long DELETE_REPAIR_NANOS = Duration.ofSeconds(2).toNanos();
-
+  /** Any reply returns the peer to {@link #AVAILABLE}. */
   private enum State {
-    HEALTHY,
-    /** A call was slow, and a ping is in flight. */
-    CHECKING,
-    /** Pings are unanswered, or the node is starting. */
-    UNAVAILABLE,
-    /** Pings are answered, but late. */
-    SLOW
+    AVAILABLE,
+    /** A call is overdue, and nothing has arrived since it was sent. */
+    SUSPECTED,
+    /** The same for a ping, or the peer has not replied since it reconnected. */
+    UNAVAILABLE
   }
 
-  private final NodeContext context;
-  private final DeadlineQueue deadlines;
+  private final Clock clock;
   private final Peer peer;
-  private final SlowStart slowStart;
-  private State state = State.HEALTHY;
-  private boolean starting;
-  private long reconnectedAtNanos;
-  private long suspectedAtNanos;
-  private long pongAtNanos;
-  private long pingLatencyNanos;
+  private final HedgeDelay hedgeDelay;
+  private final Counter pingCounter;
+  private final Counter unavailableCounter;
+  private State state = State.AVAILABLE;
+  private long latencyNanos;
+  private long pingIntervalNanos = MIN_PING_INTERVAL_NANOS;
+  private long pingedAtNanos;
 
-  PeerHealth(NodeContext context, DeadlineQueue deadlines, Peer peer) {
-    this.context = context;
-    this.deadlines = deadlines;
+  PeerHealth(NodeContext context, Peer peer, HedgeDelay hedgeDelay) {
+    this.clock = context.getClock();
     this.peer = peer;
-    slowStart = new SlowStart(context);
-    reconnectedAtNanos = readNanos();
+    this.hedgeDelay = hedgeDelay;
+    pingCounter = context.getMetrics().getCounter("pings_total");
+    unavailableCounter = context.getMetrics().getCounter("suspected_peers_total");
+    pingedAtNanos = clock.readNanos();
   }
 
   boolean isSuspected() {
-    return state == State.UNAVAILABLE || state == State.SLOW;
+    return state != State.AVAILABLE;
   }
 
-  /** Returns whether more calls would only time out. */
-  boolean isUnreachable() {
-    return state == State.UNAVAILABLE
-        || (state == State.SLOW && pingLatencyNanos > MAX_USEFUL_LATENCY_NANOS);
+  boolean isAvailable() {
+    return state != State.UNAVAILABLE && latencyNanos <= MAX_USEFUL_LATENCY_NANOS;
   }
 
-  boolean hasLastingSuspicion() {
-    return starting || (isSuspected() && readNanos() - suspectedAtNanos > LASTING_SUSPICION_NANOS);
+  boolean isResponsive() {
+    return !isSuspected() && latencyNanos <= hedgeDelay.getDelayNanos();
   }
 
-  boolean mayLackDeletes() {
-    return starting || (isInSlowStart() && readNanos() - reconnectedAtNanos < DELETE_REPAIR_NANOS);
+  /** Returns the latency as a multiple of the group's normal latency, at least 1. */
+  double computeRelativeLatency() {
+    return Math.max(1, (double) latencyNanos / (double) hedgeDelay.getNormalLatencyNanos());
   }
 
-  boolean isInSlowStart() {
-    return slowStart.isRamping();
+  /** The estimate falls at once but at most doubles, so that one outlier diverts no read. */
+  void recordLatency(long sampleNanos) {
+    latencyNanos =
+        Math.min(sampleNanos, 2 * Math.max(latencyNanos, hedgeDelay.getDelayNanos() / 2));
   }
 
-  boolean tryAdmitSlowStartRead(int slot) {
-    return (starting || !isSuspected()) && slowStart.tryAdmitRead(slot);
+  void recordReply() {
+    if (state == State.UNAVAILABLE) {
+      pingIntervalNanos = MIN_PING_INTERVAL_NANOS;
+    }
+    state = State.AVAILABLE;
   }
 
-  void checkPeer() {
-    if (starting) {
-      slowStart.recordSlowCall();
-    } else if (state == State.HEALTHY) {
-      state = State.CHECKING;
-      peer.sendCall(new PingCall(peer));
+  void recordSilence() {
+    if (state == State.AVAILABLE) {
+      state = State.SUSPECTED;
     }
   }
 
-  /** Keeps reads off a peer that has reconnected, until it answers a ping. */
-  void checkRestartedPeer() {
-    reconnectedAtNanos = readNanos();
-    markStarting();
-    peer.sendCall(new PingCall(peer));
-  }
-
-  private void markStarting() {
-    starting = true;
-    slowStart.stop();
-    markUnavailable();
-  }
-
-  private void markUnavailable() {
-    if (!isSuspected()) {
-      suspectedAtNanos = readNanos();
-      context.getMetrics().getCounter("suspected_peers_total").increment();
-    }
+  void recordDisconnection() {
     state = State.UNAVAILABLE;
-    deadlines.schedule(this, readNanos() + MAX_PING_INTERVAL_NANOS);
+    latencyNanos = 0;
   }
 
-  private void clearSuspicion() {
-    if (starting) {
-      starting = false;
-      slowStart.startRamp();
+  /** Pings the peer if it is not responsive, at doubling intervals. */
+  void checkPeer() {
+    if (!isResponsive() && computePingAgeNanos() >= pingIntervalNanos) {
+      pingIntervalNanos =
+          Math.min(
+              MAX_PING_INTERVAL_NANOS, 2 * Math.max(pingIntervalNanos, hedgeDelay.getDelayNanos()));
+      sendPing();
     }
-    state = State.HEALTHY;
-    deadlines.cancel(this);
   }
 
-  @Override
-  protected void onDeadline() {
-    if (!peer.isConnected()) {
-      clearSuspicion();
-      return;
-    }
-    if (readNanos() - pongAtNanos > 2 * (MAX_PING_INTERVAL_NANOS + pingLatencyNanos)) {
-      state = State.UNAVAILABLE;
-    }
-    deadlines.schedule(this, readNanos() + MAX_PING_INTERVAL_NANOS);
-    peer.sendCall(new PingCall(peer));
+  long computePingAgeNanos() {
+    return clock.readNanos() - pingedAtNanos;
   }
 
-  private long readNanos() {
-    return context.getClock().readNanos();
+  void sendPing() {
+    pingedAtNanos = clock.readNanos();
+    pingCounter.increment();
+    peer.sendCall(
+        new PingCall(),
+        Math.max(MIN_PING_TIMEOUT_NANOS, 2 * Math.max(latencyNanos, hedgeDelay.getDelayNanos())));
   }
 
   private final class PingCall extends Call {
-    PingCall(Peer target) {
-      super(target);
+    PingCall() {
+      super(PeerHealth.this.peer);
+      // Pings go mostly to slow peers, which must not raise the delay that excludes them.
+      measured = false;
     }
 
     @Override
@@ -151,43 +127,22 @@ final class PeerHealth extends DeadlineQueue.Entry {
 
     @Override
     protected void onReply(Message reply) {
-      pongAtNanos = readNanos();
-      pingLatencyNanos = pongAtNanos - sentAtNanos;
-      if (reply instanceof ControlMessage.RefillProgress progress) {
-        markStarting();
-        if (!slow || pingLatencyNanos < MAX_STARTING_LATENCY_NANOS) {
-          slowStart.admitCopiedSlots(progress.servedSlots());
-        }
-        // The first slots are copied soon after the node starts to listen.
-        long delayNanos =
-            Math.max(MIN_PING_INTERVAL_NANOS, (pongAtNanos - reconnectedAtNanos) / 16);
-        deadlines.schedule(
-            PeerHealth.this, pongAtNanos + Math.min(MAX_PING_INTERVAL_NANOS, delayNanos));
-      } else if (!slow) {
-        clearSuspicion();
-      } else if (isSuspected()) {
-        state = State.SLOW;
-        // A peer that has only just paused is tested again at once.
-        long delayNanos =
-            Math.min(MAX_PING_INTERVAL_NANOS, Math.max(0, sentAtNanos - suspectedAtNanos));
-        deadlines.schedule(PeerHealth.this, pongAtNanos + delayNanos);
+      latencyNanos = clock.readNanos() - sentAtNanos;
+      if (isResponsive()) {
+        pingIntervalNanos = MIN_PING_INTERVAL_NANOS;
       }
     }
 
     @Override
     protected void onError(RequestError error) {
-      markStarting();
-    }
-
-    @Override
-    protected void onLoss(String cause) {
-      // A reconnection or the periodic ping decides.
+      // A reconnection or a later ping decides.
     }
 
     @Override
     protected boolean onSlow() {
-      if (state == State.CHECKING) {
-        markUnavailable();
+      if (state != State.UNAVAILABLE && !peer.hasRepliedSince(sentAtNanos)) {
+        state = State.UNAVAILABLE;
+        unavailableCounter.increment();
       }
       return true;
     }

@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Maps keys and roles to peers, following the view. Confined to the event loop. */
@@ -27,16 +26,16 @@ public final class Router {
   private static final int EARLY_RETRIES_PER_SECOND = 10;
   private static final Duration SLOW_PRIMARY_LATENCY = Duration.ofMillis(100);
 
-  // Linked in advance: doing so at the first node failure deoptimizes the read path.
-  private static final Predicate<Peer> IS_RESPONSIVE = Peer::isResponsive;
-  private static final Predicate<Peer> IS_WORTH_AWAITING = Peer::isWorthAwaiting;
-  public static final Predicate<Peer> IS_REACHABLE = Peer::isReachable;
+  // Added to a peer's cost. The first keeps a key's readers on one lease. The second exceeds the
+  // cost of a brief stall, because a node without values must read the database.
+  private static final double OTHER_COPY_COST = 1;
+  private static final double FENCES_ONLY_COST = 5;
+  private static final double UNTRACKED_COST = 50;
 
   private final NodeContext context;
   private final DeadlineQueue deadlines;
-  private final LatencyEstimator cacheLatency;
-  private final LatencyEstimator replicaLatency;
-  private final BatchDelayController batchDelay;
+  private final HedgeDelay cacheHedgeDelay;
+  private final HedgeDelay replicaHedgeDelay;
   private final TokenBucket earlyRetries;
   private final PrimaryLocator locator;
   private final HedgeBudget hedgeBudget;
@@ -45,9 +44,6 @@ public final class Router {
   private SlotAssignment assignment = new SlotAssignment(ClusterView.EMPTY);
   private Peer[][] preferenceLists = new Peer[Key.SLOT_COUNT][];
 
-  // One more than the index in cacheNodes of each slot's owner, or 0 until its list is computed.
-  // Unlike the lists, this table stays in the processor's cache.
-  private char[] ownerNumbers = new char[Key.SLOT_COUNT];
   private Peer[] cacheNodes = {};
   private List<ReplicaState> replicas = List.of();
   private byte[][] uncachedPrefixes = {};
@@ -57,9 +53,9 @@ public final class Router {
     this.context = context;
     this.deadlines = deadlines;
     this.hedgeBudget = new HedgeBudget(context.getMetrics());
-    this.cacheLatency = new LatencyEstimator(minHedgeDelay);
-    this.replicaLatency = new LatencyEstimator(minHedgeDelay);
-    this.batchDelay = new BatchDelayController(context.getMetrics(), deadlines.clock.readNanos());
+    this.cacheHedgeDelay = new HedgeDelay(minHedgeDelay);
+    this.replicaHedgeDelay = new HedgeDelay(minHedgeDelay);
+
     this.earlyRetries = new TokenBucket(context.getClock(), EARLY_RETRIES_PER_SECOND, 2);
     this.locator = new PrimaryLocator(context, ClusterView.EMPTY, this::changePrimary);
   }
@@ -76,7 +72,7 @@ public final class Router {
     view = newView;
     assignment = new SlotAssignment(newView);
     preferenceLists = new Peer[Key.SLOT_COUNT][];
-    ownerNumbers = new char[Key.SLOT_COUNT];
+
     cacheNodes = assignment.getCacheNodes().stream().map(this::connectPeer).toArray(Peer[]::new);
     replicas =
         newView.getMembers(Role.REPLICA).stream()
@@ -126,49 +122,55 @@ public final class Router {
         nodes[rank] = cacheNodes[indexes[rank]];
       }
       preferenceLists[slot] = nodes;
-      ownerNumbers[slot] = (char) (nodes.length == 0 ? 0 : indexes[0] + 1);
     }
     return preferenceLists[slot];
   }
 
-  /** Returns the slot's owner if it is certain to be the choice of {@link #selectRank}. */
-  public @Nullable Peer findHealthyOwner(int slot) {
-    Peer owner = ownerNumbers[slot] == 0 ? null : cacheNodes[ownerNumbers[slot] - 1];
-    return owner != null && owner.isWarm() && owner.congestion.getDivertedShare() == 0
-        ? owner
-        : null;
-  }
-
   /**
-   * Returns the rank of the node to ask, or {@link #NO_RANK} if none is likely to answer.
+   * Returns the rank of the cache node with the lowest cost, or {@link #NO_RANK} if none is likely
+   * to answer. The nodes that it passes over are checked.
    *
    * @param excludedRanks a bit for each rank that must not be returned
    */
-  public int selectRank(Peer[] nodes, int excludedRanks) {
-    int rank = findResponsiveCopy(nodes, excludedRanks);
-    if (rank != NO_RANK) {
-      return avoidCongestion(nodes, rank, excludedRanks);
+  public int selectRank(Key key, int excludedRanks) {
+    Peer[] nodes = getPreferenceList(key);
+    int bestRank = NO_RANK;
+    double bestCost = Double.POSITIVE_INFINITY;
+    // No peer costs less than 1, so a healthy owner ends the search.
+    for (int rank = 0; rank < nodes.length && computeRankCost(rank) + 1 < bestCost; rank++) {
+      if ((excludedRanks & (1 << rank)) == 0) {
+        double cost = computeRankCost(rank) + nodes[rank].computeCost(key);
+        if (cost < bestCost) {
+          bestCost = cost;
+          bestRank = rank;
+        }
+      }
     }
-    // Later nodes are cold, so a brief stall of every copy must not send their load to the
-    // database.
-    rank = findRank(nodes, view.getTrackingCount(), excludedRanks, IS_WORTH_AWAITING);
-    return rank == NO_RANK ? findRank(nodes, nodes.length, excludedRanks, IS_REACHABLE) : rank;
+    for (int rank = 0; rank < (bestRank == NO_RANK ? nodes.length : bestRank); rank++) {
+      if ((excludedRanks & (1 << rank)) == 0) {
+        nodes[rank].checkHealth();
+      }
+    }
+    return bestRank;
   }
 
-  /** Like {@link #selectRank}, but gives a restarted node its share of first attempts. */
-  public int selectReadRank(Key key, Peer[] nodes, int triedRanks) {
-    int rank = selectRank(nodes, triedRanks);
-    return rank > 0 && triedRanks == 0 && nodes[0].tryAdmitSlowStartRead(key.getSlot()) ? 0 : rank;
-  }
-
-  /** Like {@link #selectRank}, among the responsive nodes that keep the slot's values. */
+  /**
+   * Returns the rank of a responsive node that keeps the slot's values and has all deletes, or
+   * {@link #NO_RANK}.
+   */
   public int findResponsiveCopy(Peer[] nodes, int excludedRanks) {
-    int rank = findRank(nodes, view.copyCount(), excludedRanks, Peer::isWarm);
-    return rank == NO_RANK ? findRank(nodes, view.copyCount(), excludedRanks, IS_RESPONSIVE) : rank;
+    for (int rank = 0; rank < Math.min(view.copyCount(), nodes.length); rank++) {
+      if ((excludedRanks & (1 << rank)) == 0
+          && nodes[rank].isResponsive()
+          && !nodes[rank].mayLackDeletes()) {
+        return rank;
+      }
+    }
+    return NO_RANK;
   }
 
-  public LatencyEstimator getReplicaLatency() {
-    return replicaLatency;
+  public HedgeDelay getReplicaHedgeDelay() {
+    return replicaHedgeDelay;
   }
 
   public List<ReplicaState> getReplicas() {
@@ -192,34 +194,17 @@ public final class Router {
     locator.reportError(error);
   }
 
-  /** Returns {@code rank}, or at random another copy's if that node is less congested. */
-  private int avoidCongestion(Peer[] nodes, int rank, int excludedRanks) {
-    double share = nodes[rank].congestion.getDivertedShare();
-    if (share == 0) {
-      return rank;
+  private double computeRankCost(int rank) {
+    int copyCount = view.copyCount();
+    if (rank < copyCount) {
+      return Math.min(rank, 1) * OTHER_COPY_COST;
     }
-    int otherRank = findRank(nodes, view.copyCount(), excludedRanks | (1 << rank), Peer::isWarm);
-    return otherRank != NO_RANK
-            && context.getRandom().nextDouble()
-                < share - nodes[otherRank].congestion.getDivertedShare()
-        ? otherRank
-        : rank;
-  }
-
-  private static int findRank(
-      Peer[] nodes, int rankCount, int excludedRanks, Predicate<Peer> condition) {
-    for (int rank = 0; rank < Math.min(rankCount, nodes.length); rank++) {
-      if ((excludedRanks & (1 << rank)) == 0 && condition.test(nodes[rank])) {
-        return rank;
-      }
-    }
-    return NO_RANK;
+    return (rank < view.getTrackingCount() ? FENCES_ONLY_COST : UNTRACKED_COST)
+        + (rank - copyCount) * OTHER_COPY_COST / 2;
   }
 
   private void changePrimary(Member member) {
-    replacePrimary(
-        new Peer(
-            context, deadlines, new LatencyEstimator(SLOW_PRIMARY_LATENCY), batchDelay, member));
+    replacePrimary(new Peer(context, deadlines, new HedgeDelay(SLOW_PRIMARY_LATENCY), member));
   }
 
   /** Closes the previous primary's connection, which makes its callers retry. */
@@ -232,10 +217,9 @@ public final class Router {
   }
 
   private Peer connectPeer(Member member) {
-    LatencyEstimator latency = member.role() == Role.CACHE ? cacheLatency : replicaLatency;
+    HedgeDelay hedgeDelay = member.role() == Role.CACHE ? cacheHedgeDelay : replicaHedgeDelay;
     return peers.computeIfAbsent(
         member,
-        key ->
-            new Peer(context, deadlines, latency, batchDelay, key).allowEarlyRetries(earlyRetries));
+        key -> new Peer(context, deadlines, hedgeDelay, key).allowEarlyRetries(earlyRetries));
   }
 }

@@ -86,6 +86,9 @@ public final class ViewWatcher implements ConnectionHandler {
   private void checkConnections() {
     long nowNanos = context.getClock().readNanos();
     boolean hasView = knownVersion > ClusterView.EMPTY.version();
+    timer =
+        context.schedule(
+            hasView ? CHECK_INTERVAL_NANOS : CONNECT_INTERVAL_NANOS, this::checkConnections);
     for (Map.Entry<Connection, Long> entry : new ArrayList<>(repliedAtNanos.entrySet())) {
       Connection connection = entry.getKey();
       if (nowNanos - entry.getValue() > SILENCE_TIMEOUT_NANOS
@@ -104,8 +107,5 @@ public final class ViewWatcher implements ConnectionHandler {
       connection.send(new ControlMessage.WatchView(knownVersion));
       connection.send(new ControlMessage.Ping(++lastCallId));
     }
-    timer =
-        context.schedule(
-            hasView ? CHECK_INTERVAL_NANOS : CONNECT_INTERVAL_NANOS, this::checkConnections);
   }
 }

@@ -3,11 +3,11 @@ package dev.fencecache.client.engine.routing;
 import java.time.Duration;
 
 /**
- * Decides when a call to a group of peers is slow, from a running estimate of the 90th percentile
- * of their latency. A fixed threshold would hedge every call on a network slower than it. Confined
- * to the event loop.
+ * The time after which a call to a group of peers is overdue, from a running estimate of the 90th
+ * percentile of their latency. A fixed threshold would hedge every call on a network slower than
+ * it. Confined to the event loop.
  */
-public final class LatencyEstimator {
+public final class HedgeDelay {
   // The estimate is stable where one sample in ten exceeds it.
   private static final double INCREASE_FACTOR = 1.046;
   private static final double DECREASE_FACTOR = 0.995;
@@ -26,7 +26,7 @@ public final class LatencyEstimator {
   private int latencyCount;
   private long countedSinceNanos;
 
-  LatencyEstimator(Duration minSlowLatency) {
+  HedgeDelay(Duration minSlowLatency) {
     minSlowNanos = minSlowLatency.toNanos();
     estimateNanos = (double) minSlowNanos / SLOW_FACTOR;
   }
@@ -42,16 +42,17 @@ public final class LatencyEstimator {
       countedSinceNanos = nowNanos;
     }
     estimateNanos =
-        isInTail(latencyNanos)
+        (double) latencyNanos > estimateNanos
             ? Math.min(MAX_ESTIMATE_NANOS, estimateNanos * INCREASE_FACTOR)
             : Math.max(MIN_ESTIMATE_NANOS, estimateNanos * DECREASE_FACTOR);
   }
 
-  boolean isInTail(long latencyNanos) {
-    return (double) latencyNanos > estimateNanos;
+  /** Returns the latency up to which peers count as equally fast. */
+  long getNormalLatencyNanos() {
+    return (long) ((double) getDelayNanos() / SLOW_FACTOR);
   }
 
-  long getSlowNanos() {
+  long getDelayNanos() {
     return Math.max(minSlowNanos, (long) (estimateNanos * SLOW_FACTOR));
   }
 }

@@ -1,0 +1,62 @@
+package dev.fencecache.client.engine.routing;
+
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.SlotSet;
+import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.runtime.Clock;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a cache node has come since its start, by its own report. A new JVM is slow until it has
+ * compiled its code, so the share of keys for which it counts as warm rises with its uptime. All
+ * clients choose the same keys, which keeps a key's readers on one lease. Confined to the event
+ * loop.
+ */
+final class WarmUp {
+  private static final long DURATION_NANOS = Duration.ofSeconds(90).toNanos();
+  private static final double MIN_SHARE = 1.0 / 32;
+
+  /** By this uptime, a node has fences for the deletes that could not reach it. */
+  private static final long DELETE_REPAIR_NANOS = Duration.ofMillis(2500).toNanos();
+
+  private final Clock clock;
+  private long startedAtNanos;
+
+  // Null once the node serves all of its slots.
+  private @Nullable SlotSet copiedSlots;
+  private boolean finished = true;
+
+  WarmUp(Clock clock) {
+    this.clock = clock;
+  }
+
+  void recordStatus(ControlMessage.CacheStatus status) {
+    startedAtNanos = clock.readNanos() - TimeUnit.MILLISECONDS.toNanos(status.uptimeMillis());
+    copiedSlots = status.copiedSlots();
+    finished = false;
+  }
+
+  boolean isCopying() {
+    return copiedSlots != null;
+  }
+
+  boolean isServing(int slot) {
+    return copiedSlots == null || copiedSlots.contains(slot);
+  }
+
+  boolean mayLackDeletes() {
+    return !finished && (isCopying() || clock.readNanos() - startedAtNanos < DELETE_REPAIR_NANOS);
+  }
+
+  boolean isWarmFor(Key key) {
+    if (finished) {
+      return true;
+    }
+    double share =
+        isCopying() ? 0 : (double) (clock.readNanos() - startedAtNanos) / (double) DURATION_NANOS;
+    finished = share >= 1;
+    return (key.hashCode() >>> 16) < Math.max(MIN_SHARE, share) * (1 << 16);
+  }
+}
