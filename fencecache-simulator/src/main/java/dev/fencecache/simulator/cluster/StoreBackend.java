@@ -58,6 +58,7 @@ final class StoreBackend implements DatabaseBackend {
   private final List<List<Write>> deferredCommits = new ArrayList<>();
   private boolean restored;
   private int restoreCount;
+  private final List<Long> positionsBeforeEntries = new ArrayList<>();
   private StoreState committedState = new StoreState();
   private SimulatedHistory history = new SimulatedHistory(LogPosition.NO_HISTORY);
   private String leaderId = "";
@@ -137,12 +138,7 @@ final class StoreBackend implements DatabaseBackend {
   @Override
   public List<String> startNewHistory() {
     int[] startIndexes =
-        IntStream.range(1, entries.size())
-            .filter(
-                index ->
-                    entries.get(index).decodeHeader().startPosition() != 0
-                        && entries.get(index).decodeHeader().historyId() != LogPosition.NO_HISTORY)
-            .toArray();
+        IntStream.range(1, entries.size()).filter(this::canHaveOverwrittenEntry).toArray();
     List<CommittedWrite> writes =
         history.findWrites(0, Long.MAX_VALUE).stream()
             .filter(write -> !write.key().equals(ClusterView.ROW_KEY))
@@ -170,12 +166,21 @@ final class StoreBackend implements DatabaseBackend {
     return () -> restoreLog(copy);
   }
 
+  /** Returns whether a leader started at {@code index}, and its predecessor committed no more. */
+  private boolean canHaveOverwrittenEntry(int index) {
+    LogEntry.Header header = entries.get(index).decodeHeader();
+    return header.startPosition() != 0
+        && header.historyId() != LogPosition.NO_HISTORY
+        && !commitNanosByVersion.containsKey(positionsBeforeEntries.get(index) + 1);
+  }
+
   /** The members are not told: to them, the copy looks like the log that they had before. */
   private List<String> restoreLog(List<LogEntry> copy) {
     List<String> memberIds = List.copyOf(participants.keySet());
     participants.values().forEach(participant -> participant.isolated = true);
     participants.clear();
     entries.clear();
+    positionsBeforeEntries.clear();
     committedState = new StoreState();
     history = new SimulatedHistory(LogPosition.NO_HISTORY);
     restored = true;
@@ -205,6 +210,7 @@ final class StoreBackend implements DatabaseBackend {
 
   private void applyEntry(LogEntry entry) {
     entries.add(entry);
+    positionsBeforeEntries.add(committedState.getPosition());
     Iterator<LogEntry.EncodedTransaction> transactions = entry.decodeTransactions().iterator();
     committedState.applyEntry(
         entry,
