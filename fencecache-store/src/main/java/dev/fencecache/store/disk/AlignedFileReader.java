@@ -3,6 +3,7 @@ package dev.fencecache.store.disk;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -12,13 +13,15 @@ import java.nio.file.StandardOpenOption;
 final class AlignedFileReader implements Closeable {
   private static final int TRANSFER_BYTES = 2 * 1024 * 1024;
 
-  private final ByteBuffer buffer = IoMode.allocateBuffer(TRANSFER_BYTES).limit(0);
+  private final Arena arena = Arena.ofConfined();
+  private final ByteBuffer buffer;
   private final Path file;
   private final FileChannel channel;
 
   AlignedFileReader(Path file, IoMode mode) throws IOException {
     this.file = file;
     channel = mode.openChannel(file, StandardOpenOption.READ);
+    buffer = IoMode.allocateBuffer(arena, TRANSFER_BYTES).limit(0);
   }
 
   int readInt() throws IOException {
@@ -41,6 +44,7 @@ final class AlignedFileReader implements Closeable {
 
   @Override
   public void close() throws IOException {
+    arena.close();
     channel.close();
   }
 

@@ -2,6 +2,7 @@ package dev.fencecache.store.disk;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -18,12 +19,14 @@ final class AlignedFileWriter implements Closeable {
   /** A direct write still leaves its data in the device's cache. */
   private static final int DIRECT_SYNC_INTERVAL_BYTES = 8 * TRANSFER_BYTES;
 
-  private final ByteBuffer buffer = IoMode.allocateBuffer(TRANSFER_BYTES);
+  private final Arena arena = Arena.ofConfined();
+  private final ByteBuffer buffer;
   private final FileChannel channel;
   private final int syncIntervalBytes;
 
   AlignedFileWriter(Path file, IoMode mode) throws IOException {
     channel = mode.openChannel(Files.write(file, new byte[0]), StandardOpenOption.WRITE);
+    buffer = IoMode.allocateBuffer(arena, TRANSFER_BYTES);
     syncIntervalBytes = mode == IoMode.DIRECT ? DIRECT_SYNC_INTERVAL_BYTES : TRANSFER_BYTES;
   }
 
@@ -59,6 +62,7 @@ final class AlignedFileWriter implements Closeable {
 
   @Override
   public void close() throws IOException {
+    arena.close();
     channel.close();
   }
 

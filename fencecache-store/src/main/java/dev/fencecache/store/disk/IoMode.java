@@ -36,8 +36,9 @@ public enum IoMode {
     return FileChannel.open(file, access);
   }
 
-  static ByteBuffer allocateBuffer(int byteCount) {
-    return Arena.ofAuto().allocate(byteCount, ALIGNMENT_BYTES).asByteBuffer();
+  /** A confined arena is outside the JVM's direct memory limit, which network buffers can reach. */
+  static ByteBuffer allocateBuffer(Arena confinedArena, int byteCount) {
+    return confinedArena.allocate(byteCount, ALIGNMENT_BYTES).asByteBuffer();
   }
 
   /** The option belongs to the optional module {@code jdk.unsupported}. */
