@@ -17,6 +17,8 @@ import dev.fencecache.cli.data.GetCommand;
 import dev.fencecache.cli.data.PutCommand;
 import dev.fencecache.cli.importing.ImportCommand;
 import dev.fencecache.cli.postgres.PostgresCommand;
+import dev.fencecache.cli.store.BackupCommand;
+import dev.fencecache.cli.store.RestoreCommand;
 import dev.fencecache.cli.workload.DemoCommand;
 import dev.fencecache.cli.workload.RunCommand;
 import dev.fencecache.cli.workload.WorkloadCommand;
@@ -54,6 +56,8 @@ import picocli.CommandLine.Command;
       PutCommand.class,
       DeleteCommand.class,
       ImportCommand.class,
+      BackupCommand.class,
+      RestoreCommand.class,
       InitCommand.class,
       ConfigCommand.class,
       MemberCommand.class,

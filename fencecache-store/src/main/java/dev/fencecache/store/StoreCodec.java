@@ -84,8 +84,11 @@ public final class StoreCodec {
             out.writeVarLong(message.callId())
                 .writeLong(message.transferId())
                 .writeInt(message.blockIndex())
-                .writeBoolean(message.allowPrimary()),
-        in -> new BlockRequest(in.readVarLong(), in.readLong(), in.readInt(), in.readBoolean()));
+                .writeBoolean(message.allowPrimary())
+                .writeBoolean(message.includeRequestIds()),
+        in ->
+            new BlockRequest(
+                in.readVarLong(), in.readLong(), in.readInt(), in.readBoolean(), in.readBoolean()));
     codec.registerType(
         FIRST_DATABASE_TYPE_ID + 6,
         BlockReply.class,

@@ -3,6 +3,7 @@ package dev.fencecache.store.disk;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Path;
+import java.util.Objects;
 
 /** Reports a file that is missing, unreadable, truncated or fails its checksum. */
 public final class DamagedDataException extends IOException {
@@ -14,6 +15,7 @@ public final class DamagedDataException extends IOException {
   static IOException classifyReadFailure(Path file, IOException failure) {
     return failure instanceof ClosedChannelException
         ? failure
-        : new DamagedDataException(file, failure.toString());
+        : new DamagedDataException(
+            file, Objects.requireNonNullElse(failure.getMessage(), "it is truncated"));
   }
 }

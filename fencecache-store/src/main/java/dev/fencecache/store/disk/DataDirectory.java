@@ -26,7 +26,7 @@ import org.apache.ratis.util.FileUtils;
  * raft/GROUP_ID/current/      log segments, term and vote
  * raft/GROUP_ID/sm/           the latest snapshot
  * raft/GROUP_ID/tmp/          a snapshot being received
- * damaged/                    the data that last failed verification
+ * damaged/                    the data that was last discarded
  * </pre>
  */
 public final class DataDirectory implements Closeable {
@@ -121,6 +121,22 @@ public final class DataDirectory implements Closeable {
     Path target = root.resolve("damaged");
     FileUtils.deleteFully(target);
     return Files.move(groupDirectory, target);
+  }
+
+  /** Returns the snapshot with which the log begins after {@link #resetData}. */
+  SnapshotFile resolveFirstSnapshot() {
+    return resolveSnapshot(1, 1);
+  }
+
+  /** Renames the member's data, if any, to {@code name}, and starts an empty log in term 1. */
+  void resetData(String name) throws IOException {
+    if (Files.exists(groupDirectory)) {
+      Files.move(groupDirectory, root.resolve(name));
+    }
+    Files.createDirectories(getSnapshotDirectory());
+    Path termFile = Files.createDirectories(getLogDirectory()).resolve(LogVerifier.TERM_FILE_NAME);
+    syncPath(Files.writeString(termFile, "term=1\nvotedFor=\n"));
+    syncLogDirectory();
   }
 
   /** Durably makes the partial snapshot the file {@code snapshot}. */

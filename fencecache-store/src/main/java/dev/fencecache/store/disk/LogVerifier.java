@@ -17,6 +17,8 @@ import org.slf4j.LoggerFactory;
  * left half-written in preallocated space, and its errors do not tell damage from other causes.
  */
 final class LogVerifier {
+  static final String TERM_FILE_NAME = "raft-meta";
+
   private static final Logger LOG = LoggerFactory.getLogger(LogVerifier.class);
 
   /** Ratis writes comments and then the sorted properties, with no checksum. */
@@ -40,7 +42,7 @@ final class LogVerifier {
    */
   static List<VerifiedSegment> verifyLog(Path logDirectory, long snapshotIndex) throws IOException {
     List<LogSegment> segments = DataDirectory.listSegments(logDirectory);
-    Path termFile = logDirectory.resolve("raft-meta");
+    Path termFile = logDirectory.resolve(TERM_FILE_NAME);
     if (snapshotIndex >= 0 || !segments.isEmpty() || Files.exists(termFile)) {
       verifyTermFile(termFile);
     }

@@ -130,10 +130,11 @@ public final class Replica extends StoreInstance {
     boolean allowPrimary = source.isPrimaryAllowed();
     boolean canFetch = bufferedBytes < settings.replicaBufferBytes();
     if (after == null) {
-      source.sendRequest(callId -> new BlockRequest(callId, 0, 0, allowPrimary), false);
+      source.sendRequest(callId -> new BlockRequest(callId, 0, 0, allowPrimary, false), false);
     } else if (current != null && !(canFetch && after.position() < current.sourcePosition)) {
       source.sendRequest(
-          callId -> new BlockRequest(callId, current.transferId, current.blockCount, true), true);
+          callId -> new BlockRequest(callId, current.transferId, current.blockCount, true, false),
+          true);
     } else if (canFetch) {
       boolean copying = current != null;
       source.sendRequest(

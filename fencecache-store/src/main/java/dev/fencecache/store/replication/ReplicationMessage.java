@@ -27,7 +27,8 @@ public sealed interface ReplicationMessage extends Message {
    * Asks for the next block of a snapshot. Index 0 takes a new snapshot and ignores {@code
    * transferId}.
    */
-  record BlockRequest(long callId, long transferId, int blockIndex, boolean allowPrimary)
+  record BlockRequest(
+      long callId, long transferId, int blockIndex, boolean allowPrimary, boolean includeRequestIds)
       implements ReplicationMessage {}
 
   /**

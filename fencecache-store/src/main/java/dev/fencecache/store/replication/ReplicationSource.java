@@ -165,7 +165,7 @@ public final class ReplicationSource implements ConnectionHandler {
       snapshot = transfer.snapshot;
     } else if (request.blockIndex() == 0 && canServe(request.allowPrimary())) {
       closeTransfer(replicaId);
-      snapshot = instance.openSnapshot(false);
+      snapshot = instance.openSnapshot(request.includeRequestIds());
     } else {
       return createFailure(request, ErrorCode.UNAVAILABLE);
     }
