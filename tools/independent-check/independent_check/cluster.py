@@ -16,7 +16,8 @@ from .connections import HOST, Connection, HttpConnection, JavaConnection, RespC
 from .record import UNCACHED_PREFIX
 
 TOOL_DIRECTORY = Path(__file__).resolve().parent.parent
-FENCECACHE = TOOL_DIRECTORY.parent.parent / "fencecache"
+PROJECT_DIRECTORY = TOOL_DIRECTORY.parent.parent
+FENCECACHE = PROJECT_DIRECTORY / "fencecache"
 DRIVER_SOURCE = TOOL_DIRECTORY / "src/main/java/dev/fencecache/independentcheck/ClientDriver.java"
 NEAR_CACHE_BYTES = {"client-1": 32 << 20, "client-2": 0}
 DRIVERS = list(NEAR_CACHE_BYTES)
@@ -47,6 +48,7 @@ class Cluster:
     def __init__(self, directory: Path, settings: dict[str, Any]) -> None:
         self.directory = directory
         self.settings = settings
+        self.checkout = PROJECT_DIRECTORY
         self.accepts_resends = True
         self.data_directory = directory / "cluster"
         self.nodes: dict[str, dict[str, Any]] = {}
@@ -54,7 +56,8 @@ class Cluster:
         self.driver_ports: dict[str, int] = {}
 
     def try_command(self, *arguments: str) -> subprocess.CompletedProcess[bytes]:
-        command = [str(FENCECACHE), *arguments, "--data-dir", str(self.data_directory)]
+        program = str(self.checkout / FENCECACHE.name)
+        command = [program, *arguments, "--data-dir", str(self.data_directory)]
         return subprocess.run(command, capture_output=True, timeout=600, check=False)
 
     def run_command(self, *arguments: str) -> None:
@@ -79,9 +82,10 @@ class Cluster:
         java_home = os.environ.get("CLIENT_JAVA_HOME", os.environ["JAVA_HOME"])
         java = [f"{java_home}/bin/java", "-Xmx256m", "-XX:+UseSerialGC"]
         arguments = [str(self.driver_ports[name]), name, str(NEAR_CACHE_BYTES[name]), *seeds]
+        source = self.checkout / DRIVER_SOURCE.relative_to(PROJECT_DIRECTORY)
         with (self.data_directory / "logs" / f"{name}.log").open("ab") as log:
             self.drivers[name] = subprocess.Popen(
-                [*java, str(DRIVER_SOURCE), *arguments], stdout=log, stderr=log
+                [*java, str(source), *arguments], stdout=log, stderr=log
             )
         wait_until(lambda: self.open_connection("java", name), f"driver={name}")
 

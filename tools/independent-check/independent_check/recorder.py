@@ -8,14 +8,16 @@ from contextlib import ExitStack
 
 from .actors import ALL_ENDPOINTS, ALL_KEYS, ClientActor, create_actors
 from .cluster import DRIVERS, Cluster, wait_until
-from .faults import FaultInjector
+from .faults import FaultInjector, Phases
 from .postgres import Postgres
 from .record import Call, Interval, Record, save_record
 
 RECOVERY_TIMEOUT_S = 60
 
 
-def record_run(cluster: Cluster, part: str, phase_names: list[str] | None) -> Record:
+def record_run(
+    cluster: Cluster, part: str, phase_names: list[str] | None, added_phases: Phases | None = None
+) -> Record:
     record = Record()
     with ExitStack() as stack:
         stack.callback(save_record, record, cluster.directory / "record.json")
@@ -32,7 +34,7 @@ def record_run(cluster: Cluster, part: str, phase_names: list[str] | None) -> Re
         if postgres and part == "promotion":
             phases = injector.list_promotion_phases(postgres)
         else:
-            phases = injector.list_phases(postgres)
+            phases = injector.list_phases(postgres) | (added_phases or {})
         if unknown_names := set(phase_names or []) - set(phases):
             raise RuntimeError(f"phases={unknown_names} are not among {list(phases)}")
 

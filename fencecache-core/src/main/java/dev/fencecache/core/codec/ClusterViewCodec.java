@@ -36,7 +36,7 @@ public final class ClusterViewCodec {
 
   /** Decodes a view, or throws {@link MalformedMessageException}. */
   public static ClusterView decodeView(byte[] bytes) {
-    return WireReader.decodeFully(Unpooled.wrappedBuffer(bytes), ClusterViewCodec::readView);
+    return WireReader.decodeKnownFields(Unpooled.wrappedBuffer(bytes), ClusterViewCodec::readView);
   }
 
   private static ClusterView readView(WireReader in) {

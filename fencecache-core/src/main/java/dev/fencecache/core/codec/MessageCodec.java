@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * with {@link WireReader#readAppended}; an earlier release skips it, so a field whose omission
  * would be unsafe needs a new type instead, as does any other change.
  */
-public final class MessageCodec {
+public class MessageCodec {
   /** The largest encoded message; the largest transaction fits in it. */
   public static final int MAX_MESSAGE_BYTES = 24 * 1024 * 1024;
 
@@ -44,6 +44,7 @@ public final class MessageCodec {
   private final @Nullable MessageType<?>[] typesById = new MessageType<?>[TYPE_ID_COUNT];
 
   /** Creates a codec for the control, origin, stream and cache messages. */
+  @SuppressWarnings("this-escape") // Registration uses only a final method.
   public MessageCodec() {
     HandshakeMessageCodec.registerTypes(this);
     ControlMessageCodec.registerTypes(this);
@@ -52,7 +53,7 @@ public final class MessageCodec {
     CacheMessageCodec.registerTypes(this);
   }
 
-  public <T extends Message> void registerType(
+  public final <T extends Message> void registerType(
       int typeId,
       Class<T> messageClass,
       BiConsumer<WireWriter, T> encoder,

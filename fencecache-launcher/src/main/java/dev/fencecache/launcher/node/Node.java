@@ -50,11 +50,19 @@ final class Node implements AutoCloseable {
       Path dataDirectory,
       InjectedFaults faults,
       Function<NodeEnvironment, RoleServer> serverFactory) {
+    this(deployment, nodeId, dataDirectory, faults, serverFactory, createCodec());
+  }
+
+  Node(
+      Deployment deployment,
+      String nodeId,
+      Path dataDirectory,
+      InjectedFaults faults,
+      Function<NodeEnvironment, RoleServer> serverFactory,
+      MessageCodec codec) {
     this.deployment = deployment;
     member = deployment.config().getMember(nodeId);
     monitor = new ClusterMonitor(deployment.configFile());
-    MessageCodec codec = StoreCodec.createCodec();
-    GatewayMessageCodec.registerTypes(codec);
     runtime =
         new NettyRuntime(nodeId, deployment.createNodeTransportSettings(nodeId).withCodec(codec));
     try {
@@ -66,6 +74,12 @@ final class Node implements AutoCloseable {
       runtime.close();
       throw e;
     }
+  }
+
+  static MessageCodec createCodec() {
+    MessageCodec codec = StoreCodec.createCodec();
+    GatewayMessageCodec.registerTypes(codec);
+    return codec;
   }
 
   void startAdminServer() {
