@@ -7,6 +7,7 @@ import dev.fencecache.cli.bench.BenchPeersCommand;
 import dev.fencecache.cli.bench.BenchRestartCommand;
 import dev.fencecache.cli.bench.BenchSocketsCommand;
 import dev.fencecache.cli.postgres.BenchPostgresCommand;
+import dev.fencecache.cli.postgres.BenchViewsCommand;
 import dev.fencecache.cli.store.BenchStoreCommand;
 import picocli.CommandLine.Command;
 
@@ -22,6 +23,7 @@ import picocli.CommandLine.Command;
       BenchRestartCommand.class,
       BenchStoreCommand.class,
       BenchPostgresCommand.class,
+      BenchViewsCommand.class,
       BenchRelayCommand.class,
       BenchSocketsCommand.class,
     })

@@ -9,11 +9,11 @@ import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.postgres.local.LocalServer;
+import dev.fencecache.postgres.local.Pgbench;
 import dev.fencecache.postgres.schema.Installer;
 import dev.fencecache.postgres.schema.TableOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -25,7 +25,6 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -36,7 +35,6 @@ import java.util.stream.IntStream;
 public final class PostgresBenchmark {
   private static final int SQL_CLIENT_COUNT = 32;
   private static final int API_CALLS_IN_FLIGHT = 256;
-  private static final Pattern TRANSACTION_RATE = Pattern.compile("tps = ([0-9.]+)");
 
   private final int rowCount;
   private final Duration runDuration;
@@ -97,26 +95,13 @@ public final class PostgresBenchmark {
   }
 
   private void compareUpdates(
-      LocalServer primary, String column, int rowsPerTransaction, int clientCount)
-      throws IOException {
+      LocalServer primary, String column, int rowsPerTransaction, int clientCount) {
     var ratesByTable = new LinkedHashMap<String, List<Long>>();
     for (int run = 0; run < runCount; run++) {
       for (String table : List.of("plain", "cached")) {
-        Files.writeString(
-            primary.getDirectory().resolve("script.sql"),
-            createScript(table, column, rowsPerTransaction));
-        String report =
-            primary.runProgram(
-                "pgbench",
-                "--no-vacuum",
-                "--protocol=prepared",
-                "--file=script.sql",
-                "--jobs=4",
-                "--client=" + clientCount,
-                "--time=" + runDuration.toSeconds());
         double rate =
-            Double.parseDouble(
-                TRANSACTION_RATE.matcher(report).results().findFirst().orElseThrow().group(1));
+            Pgbench.measureRate(
+                primary, createScript(table, column, rowsPerTransaction), clientCount, runDuration);
         ratesByTable
             .computeIfAbsent(table, _ -> new ArrayList<>())
             .add(Math.round(rate * rowsPerTransaction));

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** A local PostgreSQL primary and its asynchronous standbys, which end with this process. */
-final class ServerGroup implements AutoCloseable {
+public final class ServerGroup implements AutoCloseable {
   private static final List<String> SETTINGS =
       List.of(
           "shared_buffers = 1GB",
@@ -29,7 +29,7 @@ final class ServerGroup implements AutoCloseable {
   private final PortReservation ports;
   private final List<LocalServer> servers = new CopyOnWriteArrayList<>();
 
-  ServerGroup(int standbyCount) {
+  public ServerGroup(int standbyCount) {
     ports = PortReservation.reserve(1 + standbyCount);
     // Deletes the data directories after Ctrl-C too.
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
@@ -49,7 +49,7 @@ final class ServerGroup implements AutoCloseable {
     return settings;
   }
 
-  synchronized LocalServer startPrimary(int extraConnectionCount) throws IOException {
+  public synchronized LocalServer startPrimary(int extraConnectionCount) throws IOException {
     servers.add(
         LocalServer.createPrimary(
             OwnedProcesses::start,
@@ -77,7 +77,7 @@ final class ServerGroup implements AutoCloseable {
   }
 
   /** Creates, without starting it, a cluster with an origin for each server. */
-  LocalCluster createCluster(
+  public LocalCluster createCluster(
       Path dataDirectory, Topology topology, ClusterConfig.Builder settings) {
     LocalCluster cluster =
         LocalCluster.create(
