@@ -2,10 +2,10 @@ package dev.fencecache.client;
 
 import dev.fencecache.client.engine.ClientEngine;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.engine.read.ReadCallback;
-import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
@@ -33,11 +33,13 @@ public sealed class Session permits FenceCacheClient {
   final ClientEngine engine;
   final EventLoopGuard guard;
   private final SessionState state;
+  private final SessionReader reader;
 
   Session(ClientEngine engine, EventLoopGuard guard, SessionState state) {
     this.engine = engine;
     this.guard = guard;
     this.state = state;
+    this.reader = new SessionReader(engine, state);
   }
 
   /** Reads one row, at most five seconds stale. */
@@ -220,7 +222,7 @@ public sealed class Session permits FenceCacheClient {
   }
 
   private ClientFuture<ReadResult> startRead(Key key, ReadOptions options) {
-    var future = new ReadFuture(guard);
+    var future = new ReadFuture(key, options.requirement);
     engine.read(state, key, options.requirement, future);
     return guard.enforceTimeout(future, options.requirement.timeoutNanos(), null);
   }
@@ -236,13 +238,7 @@ public sealed class Session permits FenceCacheClient {
         state,
         convertedKeys,
         options.requirement,
-        outcomes -> {
-          var results = new ArrayList<KeyResult>(outcomes.size());
-          for (ReadOutcome outcome : outcomes) {
-            results.add(new KeyResult(outcome));
-          }
-          future.complete(results);
-        });
+        outcomes -> reader.completeBatch(convertedKeys, options.requirement, outcomes, future));
     return guard.enforceTimeout(future, options.requirement.timeoutNanos(), null);
   }
 
@@ -258,15 +254,20 @@ public sealed class Session permits FenceCacheClient {
     return guard.enforceTimeout(future, 0, transaction.getRequestId());
   }
 
-  private static final class ReadFuture extends ClientFuture<ReadResult> implements ReadCallback {
+  private final class ReadFuture extends ClientFuture<ReadResult> implements ReadCallback {
 
-    ReadFuture(EventLoopGuard guard) {
+    private final Key key;
+    private final ReadRequirement requirement;
+
+    ReadFuture(Key key, ReadRequirement requirement) {
       super(guard);
+      this.key = key;
+      this.requirement = requirement;
     }
 
     @Override
     public void onAnswer(FreshAnswer answer) {
-      complete(new ReadResult(answer));
+      reader.completeRead(key, requirement, answer, this);
     }
 
     @Override
