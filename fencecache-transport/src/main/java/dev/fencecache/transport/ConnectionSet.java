@@ -1,7 +1,6 @@
 package dev.fencecache.transport;
 
 import dev.fencecache.core.codec.MessageCodec;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -50,8 +49,24 @@ final class ConnectionSet {
       bufferedBytes += connection.measureBufferGrowth();
     }
     while (bufferedBytes > maxBufferedBytes) {
-      Collections.max(connections, Comparator.comparingLong(NettyConnection::getMeasuredBytes))
+      selectConnectionToClose()
           .abort("buffer_limit", "max_buffered_bytes=" + maxBufferedBytes + " is exceeded");
     }
+  }
+
+  /**
+   * Clients cannot displace a link between nodes, unless such links hold over half of the limit.
+   */
+  private NettyConnection selectConnectionToClose() {
+    long clientBytes =
+        connections.stream()
+            .filter(NettyConnection::isFromClient)
+            .mapToLong(NettyConnection::getMeasuredBytes)
+            .sum();
+    boolean fromClient = clientBytes >= bufferedBytes - clientBytes;
+    return connections.stream()
+        .filter(connection -> connection.isFromClient() == fromClient)
+        .max(Comparator.comparingLong(NettyConnection::getMeasuredBytes))
+        .orElseThrow();
   }
 }

@@ -214,6 +214,10 @@ final class NettyConnection implements Connection {
     return measuredBytes;
   }
 
+  boolean isFromClient() {
+    return accepted && !hasPermission(Permission.NODE);
+  }
+
   boolean isStalled() {
     return closed || (accepted && backpressured);
   }

@@ -13,6 +13,8 @@ final class NettyDefaults {
   static void applyDefaults() {
     // Netty's listener in the flight recorder would keep the class loader of a closed client alive.
     System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
+    // The leak detector records a stack trace for every 128th buffer.
+    System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
   }
 
   /**

@@ -2,11 +2,17 @@ package dev.fencecache.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.core.codec.MessageCodec;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage.Ping;
 import dev.fencecache.core.message.ControlMessage.Pong;
 import dev.fencecache.core.message.HandshakeMessage;
 import dev.fencecache.core.message.Message;
+import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.InjectedFaults;
 import io.netty.channel.Channel;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -14,7 +20,9 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -102,5 +110,40 @@ class ConnectionQuotaTest extends TransportFixture {
     assertThat(refused.runtime.getLastHandshakeError().detail()).contains("max_connection_count=1");
     assertThat(new Peer(settings.withCredential(NODE_CREDENTIAL)).exchange(new Ping(1)))
         .isEqualTo(new Pong(1));
+  }
+
+  @Test
+  void closesClientsBeforeANodeWithALargerBuffer() throws Exception {
+    startServer(settings.withLimits(100, MessageCodec.MAX_MESSAGE_BYTES));
+    var node = new Peer(settings.withCredential(NODE_CREDENTIAL));
+    assertThat(node.exchange(new Ping(1))).isEqualTo(new Pong(1));
+    server.setFaults(
+        new InjectedFaults(Set.of(node.runtime.getNodeId()), 0, 0, 0, InjectedFaults.UNTHROTTLED));
+    node.send(new CacheMessage.Get(2, Key.of("large"), 1, 1));
+    Counter closeCounter =
+        server.getMetrics().getCounter("dropped_connections_total", "reason", "buffer_limit");
+    byte[] partialFrame = ByteBuffer.allocate(400_000).putInt(Limits.MAX_VALUE_BYTES).array();
+    var sockets = new ArrayList<Socket>();
+    while (closeCounter.getCount() == 0) {
+      var socket = new Socket(ANY_PORT.getAddress(), port);
+      sockets.add(socket);
+      RawFrames.writeMessage(
+          socket,
+          new HandshakeMessage.Hello(HandshakeMessage.PROTOCOL_VERSION, "slow", CREDENTIAL));
+      RawFrames.writeMessage(socket, settings.codec().getCapabilities());
+      RawFrames.readMessage(socket);
+      try {
+        socket.getOutputStream().write(partialFrame);
+      } catch (IOException e) {
+        // This is the connection that was closed.
+      }
+    }
+
+    server.setFaults(InjectedFaults.NONE);
+
+    assertThat(node.events.take()).isEqualTo(2L);
+    for (Socket socket : sockets) {
+      socket.close();
+    }
   }
 }
