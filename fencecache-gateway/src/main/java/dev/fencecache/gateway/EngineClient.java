@@ -8,6 +8,7 @@ import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
@@ -76,8 +77,8 @@ public final class EngineClient implements ClusterClient, SessionFloors {
   }
 
   @Override
-  public long getHistoryId() {
-    return engine.getHistoryId();
+  public Lineage getLineage() {
+    return engine.getLineage();
   }
 
   @Override

@@ -8,9 +8,11 @@ import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.gateway.EmbeddedGateway.Caller;
 import dev.fencecache.gateway.resp.RedisWriteMode;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +41,33 @@ class PipelineTest {
     client.resume();
 
     assertThat(caller.receiveText()).isEqualTo(joinLines("$1", "2", "$1", "2"));
+  }
+
+  @Test
+  void continuesAcrossForkThatKeepsItsPositions() {
+    caller.sendCommands("GET a", "DB.PUT a 2");
+    client.forks = List.of(new LogPosition(client.historyId++, client.position));
+    client.putRow("a", "3");
+
+    assertThat(caller.sendCommands("GET a", "DB.PUT a 4", "DB.GET a TOKEN 2@4"))
+        .isEqualTo(joinLines("$1", "3", ":4", "*4", "$1", "4", ":4", ":1", "$3", "2@4"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsForkBetweenItsOpeningProbeAndItsWrite(boolean readInFlight) {
+    caller.sendCommands("GET a", "DB.PUT b 2");
+    if (readInFlight) {
+      client.paused = true;
+      caller.sendCommands("GET a");
+    }
+    client.nearCacheKeys.add(Key.of("a"));
+    client.forks = List.of(new LogPosition(client.historyId++, 1));
+    client.resume();
+
+    assertThat(readInFlight ? caller.receiveText() : caller.sendCommands("GET a"))
+        .startsWith("-HISTORYCHANGED");
+    assertThat(caller.sendCommands("GET a")).isEqualTo(joinLines("$1", "1"));
   }
 
   @Test

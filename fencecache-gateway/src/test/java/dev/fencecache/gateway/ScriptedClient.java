@@ -13,6 +13,7 @@ import dev.fencecache.client.exception.InvalidTokenException;
 import dev.fencecache.client.exception.VersionConflictException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
@@ -41,6 +42,7 @@ final class ScriptedClient implements ClusterClient {
   boolean paused;
   boolean delaysProbeReplies;
   long historyId = 1;
+  List<LogPosition> forks = List.of();
   long position;
   long stalenessFloor;
   long ageNanos = 1;
@@ -84,7 +86,7 @@ final class ScriptedClient implements ClusterClient {
           if (errorForKey.apply(key) != null) {
             callback.onFailure(errorForKey.apply(key));
           } else if (requirement.minimum() != null
-              && requirement.minimum().historyId() != historyId) {
+              && !getLineage().containsPosition(requirement.minimum())) {
             callback.onFailure(new HistoryChangedException("minimum is outdated"));
           } else {
             Answer answer = findRow(key);
@@ -99,7 +101,7 @@ final class ScriptedClient implements ClusterClient {
       List<Key> keys, ReadRequirement requirement, Predicate<FreshAnswer> consumer) {
     int count = 0;
     for (Key key : keys) {
-      if (!nearCacheKeys.contains(key) || requirement.minimum().historyId() != historyId) {
+      if (!nearCacheKeys.contains(key) || !getLineage().containsPosition(requirement.minimum())) {
         break;
       }
       if (!consumer.test(UncheckedAnswers.createAnswer(findRow(key), ageNanos))) {
@@ -164,8 +166,8 @@ final class ScriptedClient implements ClusterClient {
   }
 
   @Override
-  public long getHistoryId() {
-    return historyId;
+  public Lineage getLineage() {
+    return new Lineage(historyId, forks);
   }
 
   @Override

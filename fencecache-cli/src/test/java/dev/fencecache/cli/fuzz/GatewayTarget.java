@@ -10,6 +10,7 @@ import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
@@ -163,8 +164,8 @@ record GatewayTarget(BiConsumer<ConnectionRegistry, Channel> initializer, List<S
     }
 
     @Override
-    public long getHistoryId() {
-      return POSITION.historyId();
+    public Lineage getLineage() {
+      return Lineage.of(POSITION.historyId());
     }
 
     @Override

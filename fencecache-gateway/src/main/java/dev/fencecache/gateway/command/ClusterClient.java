@@ -6,6 +6,7 @@ import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
@@ -33,8 +34,8 @@ public interface ClusterClient {
   /** Yields the highest floor of {@code token}, once the primary has confirmed that position. */
   void verifyToken(String token, ResultCallback<LogPosition> callback);
 
-  /** Returns the history of the client's latest probe. */
-  long getHistoryId();
+  /** Returns the history of the client's latest probe, with its ancestors. */
+  Lineage getLineage();
 
   String formatToken(LogPosition floor);
 

@@ -26,14 +26,14 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
     this.client = client;
   }
 
-  /** Returns the requirement of a plain read, or null until the opening probe has succeeded. */
+  /** Returns the requirement of a plain read, or null if it needs a new opening probe. */
   @Nullable ReadRequirement findRequirement() {
-    return requirement;
+    return isOutdated() ? null : requirement;
   }
 
   /**
-   * Yields the requirement from a new opening probe. If the connection has used another history,
-   * its first waiter fails with a {@link HistoryChangedException}.
+   * Yields the requirement from a new opening probe. If the connection is outdated, its first
+   * waiter fails with a {@link HistoryChangedException}.
    */
   void sendOpeningProbe(ResultCallback<ReadRequirement> callback) {
     requirement = null;
@@ -54,9 +54,10 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
     waiters.clear();
   }
 
-  /** Returns whether the connection has used a history that the client has left. */
+  /** Returns whether the connection has observed a position that the client's history lacks. */
   boolean isOutdated() {
-    return historyId != LogPosition.NO_HISTORY && historyId != client.getHistoryId();
+    return historyId != LogPosition.NO_HISTORY
+        && !client.getLineage().containsPosition(getHighestPosition());
   }
 
   void observePosition(long observedHistoryId, long position) {
@@ -64,6 +65,10 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
       historyId = observedHistoryId;
     }
     if (observedHistoryId == historyId) {
+      highestPosition = Math.max(highestPosition, position);
+    } else if (!isOutdated()
+        && client.getLineage().containsPosition(new LogPosition(observedHistoryId, position))) {
+      historyId = client.getLineage().historyId();
       highestPosition = Math.max(highestPosition, position);
     } else {
       requirement = null;
@@ -80,8 +85,7 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
       sendProbe();
       return;
     }
-    boolean changeUnreported =
-        historyId != LogPosition.NO_HISTORY && historyId != probe.historyId();
+    boolean changeUnreported = isOutdated();
     highestPosition = Math.max(changeUnreported ? 0 : highestPosition, probe.position());
     historyId = probe.historyId();
     var opened =

@@ -122,6 +122,8 @@ public final class ReadCommand extends Command {
     if (pendingStepCount > 0) {
       return false;
     }
+    // The opening probe can survive a fork that loses the connection's later positions.
+    historyChanged |= queue.getFloor().isOutdated();
     if (failure == null && (historyChanged || !recheckAnswers())) {
       retryRead();
       return false;
@@ -261,13 +263,14 @@ public final class ReadCommand extends Command {
 
   private void recordPositions() {
     LogPosition minimum = requireNonNull(requirement.minimum());
-    long position = minimum.position();
+    queue.getFloor().observePosition(minimum.historyId(), minimum.position());
     for (KeyRead read : reads) {
       if (read.hasAnswer()) {
-        position = Math.max(position, read.getAnswer().validFrom());
+        queue
+            .getFloor()
+            .observePosition(read.getAnswer().historyId(), read.getAnswer().validFrom());
       }
     }
-    queue.getFloor().observePosition(minimum.historyId(), position);
   }
 
   private void failStep(FenceCacheException error) {

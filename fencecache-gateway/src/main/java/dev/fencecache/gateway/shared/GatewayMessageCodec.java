@@ -11,13 +11,13 @@ import dev.fencecache.gateway.shared.GatewayMessage.KeyFloor;
 import dev.fencecache.gateway.shared.GatewayMessage.LeaseGrant;
 import dev.fencecache.gateway.shared.GatewayMessage.LeaseRequest;
 
-/** The encodings of {@link GatewayMessage}, with type ids 116 to 119. */
+/** The encodings of {@link GatewayMessage}, with type ids 112 to 115. */
 public final class GatewayMessageCodec {
   private GatewayMessageCodec() {}
 
   public static void registerTypes(MessageCodec codec) {
     codec.registerType(
-        116,
+        112,
         LeaseRequest.class,
         (out, request) ->
             out.writeVarLong(request.callId())
@@ -26,12 +26,12 @@ public final class GatewayMessageCodec {
                 .writeVarLong(request.rosterVersion()),
         in -> new LeaseRequest(in.readVarLong(), readGateway(in), in.readLong(), in.readVarLong()));
     codec.registerType(
-        117,
+        113,
         LeaseGrant.class,
         (out, grant) -> out.writeVarLong(grant.callId()).writeVarLong(grant.sequence()),
         in -> new LeaseGrant(in.readVarLong(), in.readVarLong()));
     codec.registerType(
-        118,
+        114,
         FloorUpdate.class,
         (out, update) ->
             out.writeVarLong(update.sequence())
@@ -48,7 +48,7 @@ public final class GatewayMessageCodec {
                     GatewayMessage.MAX_KEY_FLOOR_COUNT,
                     item -> new KeyFloor(item.readLong(), item.readVarLong()))));
     codec.registerType(
-        119,
+        115,
         FloorAcknowledgement.class,
         (out, acknowledgement) -> out.writeVarLong(acknowledgement.sequence()),
         in -> new FloorAcknowledgement(in.readVarLong()));

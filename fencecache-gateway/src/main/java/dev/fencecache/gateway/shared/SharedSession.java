@@ -156,9 +156,10 @@ public final class SharedSession implements ConnectionHandler {
     var completions = new ArrayList<Runnable>();
     for (PendingReply reply : replies) {
       long position = reply.position().position();
-      if (reply.position().historyId() != client.getHistoryId()) {
+      if (!client.getLineage().containsPosition(reply.position())) {
         var error =
-            new HistoryChangedException("the database started history_id=" + client.getHistoryId());
+            new HistoryChangedException(
+                "the database started history_id=" + client.getLineage().historyId());
         completions.add(() -> reply.failureHandler().accept(error));
       } else if (current != null
           && reply.keys().stream()
@@ -202,7 +203,7 @@ public final class SharedSession implements ConnectionHandler {
   private @Nullable Term findMemberTerm(Deadline now) {
     return term != null
             && membership.isMember(now)
-            && term.getRoster().historyId() == client.getHistoryId()
+            && term.getRoster().historyId() == client.getLineage().historyId()
         ? term
         : null;
   }

@@ -7,6 +7,7 @@ import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
@@ -76,8 +77,8 @@ public final class SharedSessionClient implements ClusterClient {
   }
 
   @Override
-  public long getHistoryId() {
-    return local.getHistoryId();
+  public Lineage getLineage() {
+    return local.getLineage();
   }
 
   @Override
