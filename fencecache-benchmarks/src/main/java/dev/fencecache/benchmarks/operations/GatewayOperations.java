@@ -1,5 +1,7 @@
 package dev.fencecache.benchmarks.operations;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.fencecache.benchmarks.harness.BenchmarkCluster;
 import dev.fencecache.benchmarks.harness.Dataset;
 import dev.fencecache.core.cluster.Role;
@@ -26,15 +28,14 @@ import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.Jedis;
 
 /** Blocking reads through a gateway, over one RESP and one HTTP connection. */
-final class GatewayOperations implements AutoCloseable {
+public final class GatewayOperations implements AutoCloseable {
   private final @Nullable SSLSocketFactory tlsFactory;
   private final String credential;
   private final String keysUrl;
   private final Jedis jedis;
 
-  GatewayOperations(BenchmarkCluster cluster) {
-    Deployment deployment = cluster.getDeployment();
-    MemberConfig gateway = cluster.getMember(Role.GATEWAY);
+  public GatewayOperations(Deployment deployment) {
+    MemberConfig gateway = deployment.config().getMembers(Role.GATEWAY).getFirst();
     boolean tls = deployment.config().tls();
     tlsFactory =
         tls
@@ -58,7 +59,7 @@ final class GatewayOperations implements AutoCloseable {
   List<Operation> listReads(Dataset rows) {
     return List.of(
         createRead("resp_get", rows, id -> jedis.get(rows.encodeKey(id))),
-        createRead("http_get", rows, id -> fetchValue(rows.formatKey(id))));
+        createRead("http_get", rows, id -> readOverHttp(rows.formatKey(id))));
   }
 
   @Override
@@ -89,7 +90,11 @@ final class GatewayOperations implements AutoCloseable {
     }
   }
 
-  private byte[] fetchValue(String key) {
+  public byte[] readOverResp(String key) {
+    return jedis.get(key.getBytes(UTF_8));
+  }
+
+  public byte[] readOverHttp(String key) {
     try {
       URLConnection connection = URI.create(keysUrl + key).toURL().openConnection(Proxy.NO_PROXY);
       if (connection instanceof HttpsURLConnection https) {

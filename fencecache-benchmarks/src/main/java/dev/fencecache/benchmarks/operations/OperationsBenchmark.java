@@ -81,7 +81,7 @@ public final class OperationsBenchmark {
     try (FenceCacheClient nearClient =
             BenchmarkCluster.connectClient(
                 cluster.getDeployment(), NearCacheSettings.DEFAULTS.maxBytes());
-        var gateway = new GatewayOperations(cluster)) {
+        var gateway = new GatewayOperations(cluster.getDeployment())) {
       Operation nearGet = new ClientOperations(nearClient, hotRows).createGet("get_near");
       // A new client first has to fill its near cache and subscribe to invalidations.
       nearGet.repeatCalls(settings.duration().multipliedBy(2), Long.MAX_VALUE);

@@ -18,6 +18,7 @@ import java.util.Set;
 public final class ViewBenchmark {
   /** The parts of the benchmark, in the order in which they run. */
   public enum Part {
+    INTERFACES,
     READS,
     EDITS,
     BULK
@@ -38,10 +39,15 @@ public final class ViewBenchmark {
       }
       CatalogSchema.installViews(server);
       server.runSql("CHECKPOINT");
-      try (LocalCluster cluster = createCluster(group, server)) {
+      try (LocalCluster cluster =
+          createCluster(group, server, parts.contains(Part.INTERFACES) ? 1 : 0)) {
         cluster.startAll(Duration.ofMinutes(1));
         try (FenceCacheClient client =
             cluster.getDeployment().createClientBuilder(Permission.READ).build()) {
+          if (parts.contains(Part.INTERFACES)) {
+            new InterfaceLatency(schema, server, cluster.getDeployment(), client, runs)
+                .measureInterfaces();
+          }
           var reads = new ReadComparison(schema, server, cluster, client, runs);
           if (parts.contains(Part.READS)) {
             reads.compareReads();
@@ -57,10 +63,11 @@ public final class ViewBenchmark {
     }
   }
 
-  private static LocalCluster createCluster(ServerGroup group, LocalServer server) {
+  private static LocalCluster createCluster(
+      ServerGroup group, LocalServer server, int gatewayCount) {
     return group.createCluster(
         server.getDirectory().resolve("cluster"),
-        new Topology(1, 0, 1, 2, 0),
+        new Topology(1, 0, 1, 2, gatewayCount),
         ClusterConfig.builder().primaryReadsPerS(1_000_000).cacheMemory(new ByteSize(1L << 30)));
   }
 }

@@ -26,7 +26,7 @@ public final class BenchViewsCommand implements Callable<Integer> {
       names = "--parts",
       paramLabel = "PART",
       split = ",",
-      description = "Any of reads, edits and bulk.")
+      description = "Any of interfaces, reads, edits and bulk.")
   private Set<ViewBenchmark.Part> parts = EnumSet.allOf(ViewBenchmark.Part.class);
 
   @Option(names = "--products", paramLabel = "N", description = "The products in the catalog.")
