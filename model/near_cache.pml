@@ -1,6 +1,6 @@
 /*
- * The client's near cache. An entry that passed the fence is attached to a stream and proven through
- * that stream's position. A write detaches it, frozen at the position proven so far. Application
+ * The client's near cache. An entry that has reached its slot's stream is attached to it and proven
+ * through its position. A write detaches it, frozen at the position proven so far. Application
  * threads read without a lock, so each load and each store of a shared field is a step of its own.
  *
  * Property: a local answer reflects every write at or before its validThrough.
@@ -10,8 +10,8 @@
  */
 #include "include/database.pml"
 
-byte applied_position, fence_floor, recorded_fence;
-byte requested_after, node_fence_floor; /* Arguments of a poll. Zero between steps. */
+byte applied_position;
+byte range_after, node_fence_floor; /* Arguments of a segment. Zero between steps. */
 
 mtype = { UNUSED, IN_TABLE, REMOVED, DETACHED, CURRENT_STREAM, ENDED_STREAM };
 
@@ -30,10 +30,10 @@ byte ended_position;           /* The last appliedPosition of that stream, once 
 inline store_answer() {
   choose_answer();
   entry_state = IN_TABLE; entry_version = version; entry_through = valid_through;
-#ifdef MUTANT_ATTACH_WITHOUT_FENCE
+#ifdef MUTANT_ATTACH_BEHIND_STREAM
   is_attached = true;
 #else
-  is_attached = valid_through >= MAX(recorded_fence, fence_floor);
+  is_attached = valid_through >= applied_position;
 #endif
   entry_stream = (is_attached -> CURRENT_STREAM : DETACHED);
   clear_arguments()
@@ -44,81 +44,76 @@ inline detach_entry() {
   is_attached = false
 }
 
-/* Starts a stream at any position, before or after the old appliedPosition. */
 inline replace_stream() {
   if
   :: entry_stream == CURRENT_STREAM -> entry_stream = ENDED_STREAM; ended_position = applied_position
   :: else
   fi;
-  choose_value(applied_position, 0, LAST_POSITION);
-  fence_floor = applied_position
+  applied_position = valid_through
 }
 
-inline invalidate_key(fence) {
-  recorded_fence = MAX(recorded_fence, fence);
+/*
+ * Chooses any segment of any cache node, at any time: that includes loss, replay, reordering and
+ * two reporters. The node is in any state that has its invariant: no write is in
+ * (MAX(its recorded fence, its fenceFloor), its appliedPosition]. The range is
+ * (range_after, valid_through], and the fence is in position, or 0 if the segment has none.
+ */
+inline choose_segment() {
+  choose_value(node_fence_floor, 0, LAST_POSITION);
+  choose_value(position, 0, LAST_POSITION + 1);
+  choose_value(valid_through, 0, LAST_POSITION);
+  for (version : 1 .. WRITE_COUNT) {
+    if
+    :: MAX(position, node_fence_floor) < write_position[version] &&
+       write_position[version] <= valid_through -> valid_through = write_position[version] - 1
+    :: else
+    fi
+  }
+#ifdef MUTANT_RANGE_IGNORES_FENCE_FLOOR
+  node_fence_floor = 0;
+#endif
+  node_fence_floor = MIN(node_fence_floor, valid_through);
+  choose_value(range_after, node_fence_floor, valid_through);
   if
-  :: entry_state == IN_TABLE && entry_stream == CURRENT_STREAM &&
-     MAX(entry_through, applied_position) < fence -> detach_entry()
+  :: position > range_after
+  :: position <= range_after || range_after == valid_through -> position = 0
+#ifdef MUTANT_FENCE_BEYOND_RANGE_OMITTED
+  :: position > valid_through -> position = 0
+#endif
+  fi;
+  node_fence_floor = 0; version = 0
+}
+
+inline apply_fence() {
+  if
+  :: entry_state == IN_TABLE && is_attached && MAX(entry_through, STREAM_POSITION) < position ->
+     detach_entry()
   :: else
   fi
 }
 
-/*
- * Applies the batch (position, valid_through]. Records that polls have overtaken are each like a
- * poll that does not advance the position.
- */
-inline apply_batch() {
-  atomic { position = applied_position; choose_value(valid_through, position, LAST_POSITION) }
-#ifdef MUTANT_POSITION_PUBLISHED_FIRST
-  applied_position = valid_through;
+inline apply_range() {
+  if
+#ifndef MUTANT_GAP_IGNORED
+  :: range_after > applied_position -> replace_stream()
 #endif
-  for (version : 1 .. WRITE_COUNT) {
-    if
-    :: position < write_position[version] && write_position[version] <= valid_through ->
-       invalidate_key(write_position[version])
-    :: else
-    fi
-  }
-  atomic { applied_position = MAX(applied_position, valid_through); clear_arguments() }
+  :: else -> applied_position = MAX(applied_position, valid_through)
+  fi
 }
 
-/*
- * Applies a cache node's reply to a poll. The node is in any state that has its invariant: no write
- * is in (MAX(its recorded fence, its fenceFloor), its appliedPosition]. Its recorded fence is in
- * position, and can exceed its appliedPosition, which is in valid_through.
- */
-inline apply_polled_fence() {
-  atomic {
-    choose_value(requested_after, 0, applied_position);
-    choose_value(node_fence_floor, 0, LAST_POSITION);
-    choose_value(position, 0, LAST_POSITION + 1);
-    choose_value(valid_through, 0, LAST_POSITION);
-    for (version : 1 .. WRITE_COUNT) {
-      if
-      :: MAX(position, node_fence_floor) < write_position[version] &&
-         write_position[version] <= valid_through -> valid_through = write_position[version] - 1
-      :: else
-      fi
-    }
-    position = (position > requested_after -> position : 0);
-#ifndef MUTANT_POLL_IGNORES_FENCE_FLOOR
-    if
-    :: node_fence_floor > requested_after -> clear_arguments() /* The node declines the slot. */
-    :: else
-    fi;
+inline apply_segment() {
+  atomic { choose_segment() }
+#ifdef MUTANT_POSITION_PUBLISHED_FIRST
+  atomic { apply_range() }
 #endif
-    requested_after = 0; node_fence_floor = 0; version = 0
-  }
-  atomic { invalidate_key(position); position = 0 }
-  atomic { applied_position = MAX(applied_position, valid_through); clear_arguments() }
+  atomic { apply_fence() }
+  atomic { apply_range(); range_after = 0; clear_arguments() }
 }
 
 active proctype event_loop() {
   atomic { choose_history() }
   do
-  :: apply_batch()
-  :: apply_polled_fence()
-  :: atomic { replace_stream() }
+  :: apply_segment()
   :: atomic { entry_state == UNUSED -> store_answer() }
   :: entry_state == IN_TABLE -> /* Eviction or replacement. */
 #ifndef MUTANT_REMOVE_WITHOUT_DETACH

@@ -83,7 +83,7 @@ class FaultInjector:
     def wait_for_busy_clients(self) -> None:
         """Fails unless the load reaches the mechanisms that only a busy client uses."""
         time.sleep(3)
-        self.wait_for_metric([BUSY_GATEWAY], "near_cache_polls_total")
+        self.wait_for_metric([BUSY_GATEWAY], "near_cache_pushed_entries_total")
 
     def wait_for_metric(self, node_ids: list[str], name: str) -> None:
         wait_until(

@@ -4,30 +4,31 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.core.data.OutboxBatch;
-import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Signature;
 import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.FeedMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
-import dev.fencecache.core.message.StreamMessage;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.simulatedruntime.SimulatedProcess;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 
 /** A scriptable node of any role. As a cache node it has no stream, and its entries no fences. */
 final class FakeNode implements ConnectionHandler {
@@ -47,9 +48,9 @@ final class FakeNode implements ConnectionHandler {
   Duration replyDelay = Duration.ZERO;
   long maxPosition = Long.MAX_VALUE;
   boolean ignoresFloors;
-  boolean answersPolls;
-  boolean invalidatesEveryKey;
+  boolean omitsFences;
 
+  final Set<Connection> subscribers = new HashSet<>();
   private final FakeCluster cluster;
   private final FakeDatabase database;
 
@@ -72,10 +73,10 @@ final class FakeNode implements ConnectionHandler {
   public void onMessage(Connection connection, Message message) {
     receivedMessages.add(message);
     connectionsByMessage.put(message, connection);
-    if (message instanceof StreamMessage.Subscribe subscribe) {
-      sendBatches(connection, subscribe.callId(), subscribe.after().position());
-    }
-    if (message instanceof StreamMessage) {
+    if (message instanceof FeedMessage.Subscribe) {
+      if (subscribers.add(connection)) {
+        sendFrames(connection, getPosition());
+      }
       return;
     }
     RequestError refusal = refusalPolicy.apply(message);
@@ -89,24 +90,23 @@ final class FakeNode implements ConnectionHandler {
     }
   }
 
-  private void sendBatches(Connection connection, long callId, long after) {
-    long completeThrough = Math.max(after, getPosition().position());
-    List<OutboxRecord> records =
+  private void sendFrames(Connection connection, LogPosition after) {
+    long through = Math.max(after.position(), getPosition().position());
+    long[] fences =
         database.outbox.stream()
-            .filter(record -> record.position() > after && record.position() <= completeThrough)
-            .toList();
-    boolean everyKey = invalidatesEveryKey && !records.isEmpty();
-    connection.send(
-        new StreamMessage.StreamBatch(
-            callId,
-            new OutboxBatch(
-                database.historyId,
-                after,
-                completeThrough,
-                everyKey,
-                everyKey ? List.of() : records)));
+            .filter(record -> record.position() > after.position() && !omitsFences)
+            .flatMapToLong(record -> LongStream.of(record.key().getHash(), record.position()))
+            .toArray();
+    var range =
+        new FeedMessage.Range(
+            omitsFences ? through : after.position(), through, 0, SlotSet.ALL.toArray());
+    var segment =
+        new FeedMessage.Segment(
+            List.of(range), fences, List.of(), FeedMessage.Demand.NONE, List.of());
+    connection.send(new FeedMessage.Frame(after.historyId(), List.of(segment)));
     process.schedule(
-        Duration.ofMillis(25).toNanos(), () -> sendBatches(connection, callId, completeThrough));
+        FeedMessage.TICK.toNanos(),
+        () -> sendFrames(connection, new LogPosition(after.historyId(), through)));
   }
 
   private Message createReply(Message message) {
@@ -117,6 +117,8 @@ final class FakeNode implements ConnectionHandler {
       return watch.knownVersion() < cluster.view.version()
           ? new ControlMessage.ViewUpdate(cluster.view)
           : null;
+    } else if (message instanceof FeedMessage.HotEntriesRequest) {
+      return new FeedMessage.HotEntries(callId, database.historyId, Key.SLOT_COUNT, List.of());
     } else if (message instanceof CacheMessage cacheMessage) {
       return serveCacheMessage(cacheMessage);
     }
@@ -174,8 +176,6 @@ final class FakeNode implements ConnectionHandler {
       return usable
           ? new CacheMessage.Hit(get.callId(), entry)
           : new CacheMessage.LeaseGrant(get.callId(), get.callId(), get.floor(), get.floor());
-    } else if (message instanceof CacheMessage.RecentFencesRequest request) {
-      return listRecentFences(request);
     } else if (message instanceof CacheMessage.Fill fill) {
       entries.put(fill.key(), fill.answer().answer());
     } else if (message instanceof CacheMessage.Delete delete) {
@@ -184,19 +184,6 @@ final class FakeNode implements ConnectionHandler {
       entries.put(replace.delete().record().key(), replace.answer().answer());
     }
     return null;
-  }
-
-  private Message listRecentFences(CacheMessage.RecentFencesRequest request) {
-    long[] positions = new long[request.slots().length];
-    Arrays.fill(positions, answersPolls ? database.position : CacheMessage.RecentFences.DECLINED);
-    var fences = new ArrayList<CacheMessage.Fence>();
-    for (OutboxRecord record : answersPolls ? database.outbox : List.<OutboxRecord>of()) {
-      int index = Arrays.binarySearch(request.slots(), record.key().getSlot());
-      if (index >= 0 && record.position() > request.afterPositions()[index]) {
-        fences.add(new CacheMessage.Fence(record.key().getHash(), record.position()));
-      }
-    }
-    return new CacheMessage.RecentFences(request.callId(), positions, fences);
   }
 
   private LogPosition getPosition() {

@@ -5,9 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.CacheMessage;
-import dev.fencecache.core.message.StreamMessage;
+import dev.fencecache.core.message.FeedMessage;
 import dev.fencecache.core.metrics.MetricId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,14 +61,15 @@ class NearCacheTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"none", "records", "every key", "stalled"})
+  @ValueSource(strings = {"none", "fences", "gap", "stalled"})
   void showsAnotherWritersCommitWithin250Milliseconds(String stream) {
     if (!stream.equals("none")) {
       startSteadyReads();
     }
-    cluster.getNode("relay-1").invalidatesEveryKey = stream.equals("every key");
-    cluster.getNode("relay-1").maxPosition =
-        stream.equals("stalled") ? firstVersion : Long.MAX_VALUE;
+    for (FakeNode node : cluster.listNodes(Role.CACHE)) {
+      node.omitsFences = stream.equals("gap");
+      node.maxPosition = stream.equals("stalled") ? firstVersion : Long.MAX_VALUE;
+    }
     FenceCacheClient writer = cluster.startClient();
     cluster.readText(client, "a");
     cluster.commitText(writer, "a", "new");
@@ -165,27 +167,6 @@ class NearCacheTest {
   }
 
   @Test
-  void unsubscribesWhenRecordsOutnumberReads() {
-    startSteadyReads();
-    IntStream.range(0, 20_000).forEach(index -> cluster.database.putRow("other", "value"));
-    cluster.advanceMillis(2000);
-
-    assertThat(cluster.listReceived(StreamMessage.Subscribe.class)).hasSize(1);
-    cluster.readText(client, "a");
-    cluster.advanceMillis(200);
-    assertThat(client.getAsync("a")).isNotDone();
-  }
-
-  @Test
-  void staysUnsubscribedWhileWritesOutnumberReads() {
-    startSteadyReads();
-
-    writeOtherKey(5000, 40);
-
-    assertThat(cluster.listReceived(StreamMessage.Subscribe.class)).hasSize(1);
-  }
-
-  @Test
   void sendsFewReadsOfHotKeyWhileItsNodesAreSlow() {
     cluster.readText(client, "a");
     cluster.listNodes(Role.CACHE).forEach(node -> node.replyDelay = Duration.ofMillis(60));
@@ -201,44 +182,6 @@ class NearCacheTest {
   }
 
   @Test
-  void refreshesInvalidatedEntryOncePerUse() {
-    FenceCacheClient writer = startRefreshScenario();
-
-    cluster.commitText(writer, "a", "second");
-    cluster.advanceMillis(300);
-    assertThat(client.getAsync("a").getNow(null).decode(Codec.UTF_8)).isEqualTo("second");
-
-    for (int index = 0; index < 5; index++) {
-      cluster.commitText(writer, "a", "edit " + index);
-      cluster.advanceMillis(300);
-    }
-    assertThat(cluster.listReceived(CacheMessage.Get.class))
-        .filteredOn(CacheMessage.Get::hitOnly)
-        .hasSize(2);
-    assertThat(cluster.readText(client, "a")).isEqualTo("edit 4");
-  }
-
-  @Test
-  void doesNotExtendRefreshThatArrivesAfterNextInvalidation() {
-    FenceCacheClient writer = startRefreshScenario();
-    FakeNode owner = cluster.getOwner("a", 0);
-    owner.refusalPolicy =
-        message -> {
-          boolean refresh = message instanceof CacheMessage.Get get && get.hitOnly();
-          owner.replyDelay = Duration.ofMillis(refresh ? 400 : 0);
-          return null;
-        };
-    cluster.commitText(writer, "a", "second");
-    cluster.advanceMillis(200);
-
-    cluster.commitText(writer, "a", "third");
-    cluster.advanceMillis(5000);
-
-    assertThat(client.getMetrics().getCounter("near_cache_refreshes_total").getCount()).isOne();
-    assertThat(cluster.readText(client, "a")).isEqualTo("third");
-  }
-
-  @Test
   void replacesKeysReadOnceWithoutWaitingForSecondMiss() {
     startSteadyReads();
     // Keys of equal length have equal priority.
@@ -249,28 +192,14 @@ class NearCacheTest {
   }
 
   @Test
-  void reportsSampleOfHitsToTheKeysNode() {
-    startSteadyReads();
-    cluster.readText(client, "a");
-
-    for (int index = 0; index < 100 * CacheMessage.ReadSample.READ_COUNT; index++) {
-      assertThat(client.getAsync("a")).isDone();
-      cluster.network.runFor(Duration.ofNanos(1000));
-    }
-    cluster.advanceMillis(200);
-
-    assertThat(cluster.getOwner("a", 0).listReceived(CacheMessage.ReadSample.class))
-        .filteredOn(sample -> sample.key().toString().equals("a"))
-        .hasSizeBetween(70, 130);
-  }
-
-  @Test
   void keepsServingWhenProbeReplyWasDelayedByFailover() {
     startSteadyReads();
     cluster.readText(client, "a");
-    cluster.listNodes(Role.values()).forEach(node -> node.process.pause());
+    cluster
+        .listNodes(Role.PRIMARY_GROUP, Role.RELAY, Role.REPLICA)
+        .forEach(node -> node.process.pause());
     cluster.advanceMillis(800);
-    cluster.getNode("relay-1").maxPosition = cluster.database.position;
+    cluster.listNodes(Role.CACHE).forEach(node -> node.maxPosition = cluster.database.position);
     cluster.database.putRow("other", "value");
     cluster.listNodes(Role.values()).forEach(node -> node.process.resume());
     cluster.advanceMillis(50);
@@ -331,21 +260,50 @@ class NearCacheTest {
   }
 
   @Test
-  void skipsLargeBacklogWithoutExtendingEntriesAcrossIt() {
+  void doesNotSubscribeForFewReads() {
+    for (int index = 0; index < 100; index++) {
+      cluster.readText(client, "a");
+      cluster.advanceMillis(20);
+    }
+
+    assertThat(cluster.listReceived(FeedMessage.Subscribe.class)).isEmpty();
+  }
+
+  @Test
+  void unsubscribesWhileTheFeedCostsMoreThanItSaves() {
     startSteadyReads();
-    writeOtherKey(1000, 1);
+    var fences = new long[2 * 40_000];
+    var segment =
+        new FeedMessage.Segment(List.of(), fences, List.of(), FeedMessage.Demand.NONE, List.of());
+    FakeNode server =
+        cluster.listNodes(Role.CACHE).stream()
+            .filter(node -> !node.subscribers.isEmpty())
+            .findFirst()
+            .orElseThrow();
+    for (int tick = 0; tick < 400; tick++) {
+      server.subscribers.forEach(
+          connection ->
+              connection.send(new FeedMessage.Frame(cluster.database.historyId, List.of(segment))));
+      cluster.advanceMillis(50);
+    }
+
+    assertThat(client.getMetrics().getCounter("near_cache_subscriptions_total").getCount()).isOne();
     cluster.readText(client, "a");
-    cluster.getNode("relay-1").maxPosition = cluster.database.position;
-    cluster.database.putRow("a", "new");
+    cluster.advanceMillis(200);
+    assertThat(client.getAsync("a")).isNotDone();
+  }
 
-    writeOtherKey(1000, 6);
-    cluster.getNode("relay-1").maxPosition = Long.MAX_VALUE;
-    cluster.advanceMillis(1000);
+  @Test
+  void reportsSampleOfItsReads() {
+    startSteadyReads();
+    cluster.advanceMillis(2000);
 
-    assertThat(cluster.listReceived(StreamMessage.Subscribe.class))
-        .extracting(request -> request.slots().size() > 0)
-        .containsExactly(true, false, true);
-    assertThat(cluster.readText(client, "a")).isEqualTo("new");
+    List<FeedMessage.Subscribe> requests = cluster.listReceived(FeedMessage.Subscribe.class);
+    FeedMessage.ReadSamples samples = requests.get(requests.size() - 1).samples();
+    assertThat(samples.readCount()).isBetween(490, 510);
+    assertThat(samples.keyHashes())
+        .hasSizeBetween(200, 256)
+        .containsOnly(Key.of("steady").getHash());
   }
 
   private void writeOtherKey(int writesPerSecond, int seconds) {
@@ -354,29 +312,6 @@ class NearCacheTest {
           .forEach(index -> cluster.database.putRow("other", "value"));
       cluster.advanceMillis(100);
     }
-  }
-
-  /** Caches and uses "a", keeps messages flowing to its node, and returns another client. */
-  private FenceCacheClient startRefreshScenario() {
-    startSteadyReads();
-    var futures = new ArrayList<CompletableFuture<ReadResult>>();
-    FakeNode owner = cluster.getOwner("a", 0);
-    // The value is too large for the near cache.
-    String remoteKey =
-        IntStream.range(0, 100)
-            .mapToObj(index -> "row:" + index)
-            .filter(key -> cluster.getOwner(key, 0).equals(owner))
-            .findFirst()
-            .orElseThrow();
-    cluster.database.putRow(remoteKey, "v".repeat(MAX_BYTES / 4));
-    cluster
-        .network
-        .findProcess("client-1")
-        .scheduleRepeating(10_000_000, () -> futures.add(client.getAsync(remoteKey)));
-    FenceCacheClient writer = cluster.startClient();
-    cluster.readText(client, "a");
-    cluster.readText(client, "a");
-    return writer;
   }
 
   /** Reads another key often enough for the client to follow the stream. */

@@ -48,7 +48,7 @@ final class PlanGenerator {
                 new NearCacheSettings(
                     choices.chooseInt(0, 4096, 65_536),
                     choices.chooseMillis(0, 150, 5000),
-                    choices.chooseInt(0, 1000, 1_000_000)))
+                    choices.chooseInt(0, 100_000, 100_000_000)))
             .withLimits(choices.chooseInt(32, 65_536), 1 << 20, choices.chooseInt(1, 2, 1024)));
   }
 

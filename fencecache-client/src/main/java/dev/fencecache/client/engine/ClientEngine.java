@@ -57,8 +57,6 @@ public final class ClientEngine {
   private final ViewWatcher viewWatcher;
   private final NearCache nearCache;
   private final NearCacheFeed nearCacheFeed;
-  private final BackgroundQueue nearCacheTasks;
-  // Separate, so that commit replies do not wait for the near cache.
   private final BackgroundQueue commitTasks;
   private final OperationScheduler readScheduler;
   private final OperationScheduler commitScheduler;
@@ -76,19 +74,10 @@ public final class ClientEngine {
     router = new Router(context, deadlines, settings.minHedgeDelay());
     cacheUpdater = new CacheUpdater(clock, router);
     viewWatcher = new ViewWatcher(context, seeds, this::updateView);
-    nearCacheTasks = new BackgroundQueue(context);
     nearCache =
-        new NearCache(context, deadlines, prober, router, nearCacheTasks, settings.nearCache());
+        new NearCache(clock, context.getMetrics(), router::isUncached, settings.nearCache());
     nearCacheFeed =
-        new NearCacheFeed(
-            context,
-            prober,
-            router,
-            nearCache,
-            counters,
-            deadlines,
-            nearCacheTasks,
-            settings.nearCache());
+        new NearCacheFeed(context, prober, router, nearCache, counters, settings.nearCache());
     commitTasks = new BackgroundQueue(context);
     readScheduler =
         new OperationScheduler(
@@ -289,13 +278,11 @@ public final class ClientEngine {
     if (!view.uncachedPrefixes().equals(router.getView().uncachedPrefixes())) {
       nearCache.clear();
     }
-    nearCacheFeed.updateView(view);
     prober.updateView(view);
     router.updateView(view);
   }
 
   private void closeOnEventLoop() {
-    nearCacheTasks.runAllTasks();
     commitTasks.runAllTasks();
 
     readScheduler.failOperations();

@@ -1,18 +1,9 @@
 package dev.fencecache.core.codec;
 
-import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.CacheMessage;
-import java.util.function.BiConsumer;
-import java.util.function.Function;
 
 /** Wire encodings of {@link CacheMessage}, with type ids from 96. */
 final class CacheMessageCodec {
-  // Linked in advance: doing so when a backlog starts would stall every node and client at once.
-  private static final BiConsumer<WireWriter, CacheMessage.Fence> FENCE_ENCODER =
-      CacheMessageCodec::writeFence;
-  private static final Function<WireReader, CacheMessage.Fence> FENCE_DECODER =
-      CacheMessageCodec::readFence;
-
   private CacheMessageCodec() {}
 
   static void registerTypes(MessageCodec codec) {
@@ -58,11 +49,6 @@ final class CacheMessageCodec {
                 .writeObject(message.error(), DataCodec::writeError),
         in -> new CacheMessage.ReleaseLease(in.readKey(), in.readLong(), DataCodec.readError(in)));
     codec.registerType(
-        120,
-        CacheMessage.ReadSample.class,
-        (out, message) -> out.writeKey(message.key()),
-        in -> new CacheMessage.ReadSample(in.readKey()));
-    codec.registerType(
         101,
         CacheMessage.Delete.class,
         CacheMessageCodec::writeDelete,
@@ -75,51 +61,6 @@ final class CacheMessageCodec {
                 .writeObject(message.answer(), DataCodec::writeSignedAnswer),
         in -> new CacheMessage.Replace(readDelete(in), DataCodec.readSignedAnswer(in)));
     registerRefillTypes(codec);
-    registerNearCacheTypes(codec);
-  }
-
-  private static void registerNearCacheTypes(MessageCodec codec) {
-    codec.registerType(
-        125,
-        CacheMessage.RecentFencesRequest.class,
-        CacheMessageCodec::writeRecentFencesRequest,
-        CacheMessageCodec::readRecentFencesRequest);
-    codec.registerType(
-        126,
-        CacheMessage.RecentFences.class,
-        (out, message) ->
-            out.writeLong(message.callId())
-                .writeVarLongs(message.positions())
-                .writeList(message.fences(), FENCE_ENCODER),
-        in ->
-            new CacheMessage.RecentFences(
-                in.readLong(),
-                in.readVarLongs(Key.SLOT_COUNT),
-                in.readList(CacheMessage.RecentFences.MAX_FENCE_COUNT, FENCE_DECODER)));
-  }
-
-  private static void writeRecentFencesRequest(
-      WireWriter out, CacheMessage.RecentFencesRequest request) {
-    out.writeLong(request.callId())
-        .writeLong(request.historyId())
-        .writeLong(request.minPosition())
-        .writeVarLongs(request.afterPositions());
-    for (int slot : request.slots()) {
-      out.writeVarLong(slot);
-    }
-  }
-
-  private static CacheMessage.RecentFencesRequest readRecentFencesRequest(WireReader in) {
-    long callId = in.readLong();
-    long historyId = in.readLong();
-    long minPosition = in.readLong();
-    long[] afterPositions = in.readVarLongs(Key.SLOT_COUNT);
-    int[] slots = new int[afterPositions.length];
-    for (int index = 0; index < slots.length; index++) {
-      slots[index] = (int) in.readVarLong();
-    }
-    return new CacheMessage.RecentFencesRequest(
-        callId, historyId, minPosition, slots, afterPositions);
   }
 
   private static void registerRefillTypes(MessageCodec codec) {
@@ -137,14 +78,15 @@ final class CacheMessageCodec {
                 .writeLong(message.fenceFloor())
                 .writeLong(message.appliedPosition())
                 .writeLong(message.completeSequence())
-                .writeList(message.fences(), FENCE_ENCODER),
+                .writeList(message.fences(), CacheMessageCodec::writeFence),
         in ->
             new CacheMessage.SlotFences(
                 in.readLong(),
                 in.readLong(),
                 in.readLong(),
                 in.readLong(),
-                in.readList(CacheMessage.SlotFences.MAX_FENCE_COUNT, FENCE_DECODER)));
+                in.readList(
+                    CacheMessage.SlotFences.MAX_FENCE_COUNT, CacheMessageCodec::readFence)));
     codec.registerType(
         105,
         CacheMessage.SlotEntriesRequest.class,

@@ -51,6 +51,7 @@ public class MessageCodec {
     OriginMessageCodec.registerTypes(this);
     StreamMessageCodec.registerTypes(this);
     CacheMessageCodec.registerTypes(this);
+    FeedMessageCodec.registerTypes(this);
   }
 
   public final <T extends Message> void registerType(

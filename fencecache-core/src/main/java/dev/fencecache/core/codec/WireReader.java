@@ -3,6 +3,8 @@ package dev.fencecache.core.codec;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.nio.LongBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -74,6 +76,14 @@ public final class WireReader {
   public long[] readVarLongs(int maxCount) {
     long[] values = new long[checkLength(readInt(), maxCount)];
     Arrays.setAll(values, index -> readVarLong());
+    return values;
+  }
+
+  public long[] readLongs(int maxCount) {
+    LongBuffer longs = ByteBuffer.wrap(readBytes(Integer.MAX_VALUE)).asLongBuffer();
+    Limits.checkRange("length", longs.remaining(), 0, maxCount);
+    long[] values = new long[longs.remaining()];
+    longs.get(values);
     return values;
   }
 

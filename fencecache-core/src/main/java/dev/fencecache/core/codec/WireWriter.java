@@ -2,6 +2,7 @@ package dev.fencecache.core.codec;
 
 import dev.fencecache.core.data.Key;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -49,6 +50,12 @@ public final class WireWriter {
       writeVarLong(value);
     }
     return this;
+  }
+
+  public WireWriter writeLongs(long[] values) {
+    var bytes = ByteBuffer.allocate(values.length * Long.BYTES);
+    bytes.asLongBuffer().put(values);
+    return writeBytes(bytes.array());
   }
 
   public WireWriter writeBytes(byte[] bytes) {

@@ -92,12 +92,6 @@ public sealed interface CacheMessage extends Message {
   /** Offers an answer for storage. One-way. */
   record Fill(Key key, long leaseId, SignedAnswer answer) implements CacheMessage, ReaderMessage {}
 
-  /** One of every {@link #READ_COUNT} reads that a client answered itself. One-way. */
-  record ReadSample(Key key) implements CacheMessage, ReaderMessage {
-
-    public static final int READ_COUNT = 1021;
-  }
-
   /** Gives up a lease because the holder's read failed with {@code error}. One-way. */
   record ReleaseLease(Key key, long leaseId, RequestError error)
       implements CacheMessage, ReaderMessage {}
@@ -129,38 +123,6 @@ public sealed interface CacheMessage extends Message {
       long callId, long fenceFloor, long appliedPosition, long completeSequence, List<Fence> fences)
       implements CacheMessage {
     public static final int MAX_FENCE_COUNT = 1 << 18;
-  }
-
-  /**
-   * Asks for {@link RecentFences}, for a near cache whose own stream lags.
-   *
-   * @param minPosition a slot whose stream has not reached this position is declined
-   * @param slots in ascending order
-   * @param afterPositions for each slot, the position through which the reader knows its writes
-   */
-  record RecentFencesRequest(
-      long callId, long historyId, long minPosition, int[] slots, long[] afterPositions)
-      implements Request, ReaderMessage {
-    public RecentFencesRequest {
-      Limits.checkRange("position_count", afterPositions.length, slots.length, slots.length);
-      for (int index = 0; index < slots.length; index++) {
-        Limits.checkRange(
-            "slot", slots[index], index == 0 ? 0 : slots[index - 1] + 1L, Key.SLOT_COUNT - 1);
-      }
-    }
-  }
-
-  /**
-   * The fences above the requested positions, at one instant. Each key that was written between its
-   * slot's requested position and the one here has a fence at or after that write.
-   *
-   * @param positions the applied position of each requested slot, or {@link #DECLINED}
-   */
-  record RecentFences(long callId, long[] positions, List<Fence> fences) implements CacheMessage {
-    /** The slot lags, or has forgotten fences after the requested position. */
-    public static final long DECLINED = -1;
-
-    public static final int MAX_FENCE_COUNT = 1 << 14;
   }
 
   /** The fence of the key whose {@link Key#getHash} is {@code keyHash}. */

@@ -12,6 +12,7 @@ import dev.fencecache.core.link.FailoverProber;
 import dev.fencecache.core.link.HistoryTracker;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.FeedMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
@@ -100,6 +101,10 @@ public final class CacheNode implements ConnectionHandler {
   public void onMessage(Connection connection, Message message) {
     if (message instanceof CacheMessage.Request request) {
       handleRequest(connection, request);
+    } else if (message instanceof FeedMessage request
+        && service != null
+        && request.historyId() == service.getHistoryId()) {
+      service.getFeed().handleMessage(connection, request);
     } else if (message instanceof CacheMessage notification && message.callId() == 0) {
       if (service != null) {
         service.handleNotification(notification);

@@ -16,6 +16,7 @@ import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.signing.Signer;
+import dev.fencecache.server.cache.feed.FeedService;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +40,8 @@ final class CacheService {
   private final LeaseTable leases;
   private final StreamWaiters streamWaiters;
   private final LargeKeySampler largeKeys;
+  private final HotKeySampler clientReads;
+  private final FeedService feed;
   private final HitReader[] readers;
   private final Counter deleteCounter;
 
@@ -59,6 +62,8 @@ final class CacheService {
     leases = new LeaseTable(context, state, settings);
     streamWaiters = new StreamWaiters(context, state, this::handleRequest);
     largeKeys = new LargeKeySampler(state);
+    clientReads = new HotKeySampler(context);
+    feed = new FeedService(context, state, clientReads::recordReads);
     readers = new HitReader[settings.loopCount()];
     Arrays.setAll(readers, _ -> new HitReader(context, state, repairer, refill));
     deleteCounter = context.getMetrics().getCounter("deletes_total", "outcome", "applied");
@@ -72,6 +77,10 @@ final class CacheService {
     return state;
   }
 
+  FeedService getFeed() {
+    return feed;
+  }
+
   StreamFollower getFollower() {
     return follower;
   }
@@ -81,6 +90,10 @@ final class CacheService {
     for (HitReader reader : readers) {
       reader.getSampler().addReadRates(rates);
     }
+    // Subscribed clients sample all of their reads, including those that the readers have counted.
+    var clientRates = new HashMap<Key, Long>();
+    clientReads.addReadRates(clientRates);
+    clientRates.forEach((key, rate) -> rates.merge(key, rate, Math::max));
     return KeyStatistic.selectHighest(rates.keySet(), key -> rates.getOrDefault(key, 0L));
   }
 
@@ -111,6 +124,7 @@ final class CacheService {
     SlotSet trackedSlots = assignment.findSlots(context.getNodeId(), view.getTrackingCount());
     SlotSet storedSlots = assignment.findSlots(context.getNodeId(), view.copyCount());
     follower.trackSlots(view, trackedSlots);
+    feed.applyView(view, assignment);
     if (copyFromPeers) {
       refill.updateSlots(assignment, trackedSlots, storedSlots);
     } else {
@@ -133,8 +147,6 @@ final class CacheService {
     switch (request) {
       case CacheMessage.Get get -> handleGet(connection, get);
       case CacheMessage.SlotFencesRequest fences -> connection.send(exporter.exportFences(fences));
-      case CacheMessage.RecentFencesRequest recent ->
-          connection.send(state.exportRecentFences(recent));
       case CacheMessage.SlotEntriesRequest page -> connection.send(exporter.exportEntries(page));
     }
   }
@@ -161,8 +173,6 @@ final class CacheService {
         handleDelete(delete);
         handleFill(delete.record().key(), CacheMessage.NO_LEASE, answer);
       }
-      case CacheMessage.ReadSample(Key key) ->
-          readers[0].getSampler().recordReads(key, CacheMessage.ReadSample.READ_COUNT);
       case CacheMessage.ReleaseLease release -> leases.handleRelease(release);
       default -> context.getMetrics().getCounter("unexpected_messages_total").increment();
     }
@@ -170,11 +180,13 @@ final class CacheService {
 
   void removeConnection(Connection connection) {
     leases.removeConnection(connection);
+    feed.removeConnection(connection);
     streamWaiters.removeConnection(connection);
   }
 
   /** Stops using the state and fails the deferred requests with {@code error}. */
   void close(RequestError error) {
+    feed.stop();
     follower.close();
     repairer.close();
     refill.close();
@@ -190,8 +202,11 @@ final class CacheService {
       countOutcome("fills_total", "invalid_signature");
     } else {
       byte[] value = answer.value();
-      if (state.fillEntry(key, answer) && value != null) {
-        largeKeys.recordFill(key, value.length);
+      if (state.fillEntry(key, answer)) {
+        feed.recordFill(key);
+        if (value != null) {
+          largeKeys.recordFill(key, value.length);
+        }
       }
       leases.handleFill(key, leaseId, answer);
     }

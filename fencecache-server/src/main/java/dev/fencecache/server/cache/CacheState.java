@@ -8,11 +8,11 @@ import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.PrefixKeys;
 import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.message.CacheMessage;
-import dev.fencecache.core.message.Message;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.server.cache.entries.EntryPrefetcher;
 import dev.fencecache.server.cache.entries.EntryStore;
+import dev.fencecache.server.cache.feed.FeedSource;
 import java.lang.foreign.MemorySegment;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: no write to a key has a position in {@code (fence(key), appliedPosition]}. A slot
  * without a stream still stores entries, which prove only their own {@code validThrough}.
  */
-final class CacheState {
+final class CacheState implements FeedSource {
   /** The applied position of a slot without a stream. */
   static final long NO_STREAM = -1;
 
@@ -57,7 +57,8 @@ final class CacheState {
         "memory_used_bytes", () -> (double) (fenceBytes + entries.getUsedBytes()));
   }
 
-  long getHistoryId() {
+  @Override
+  public long getHistoryId() {
     return historyId;
   }
 
@@ -105,7 +106,8 @@ final class CacheState {
     return fences.getFence(key.getHash());
   }
 
-  long getAppliedPosition(int slot) {
+  @Override
+  public long getAppliedPosition(int slot) {
     SlotStream stream = streams[slot];
     return stream == null ? NO_STREAM : stream.getAppliedPosition();
   }
@@ -123,14 +125,14 @@ final class CacheState {
     return entries.getEntryCount(slot);
   }
 
-  /** Returns the size of the entry for {@code key}, or 0 if there is none. */
-  int getEntryBytes(Key key) {
+  @Override
+  public int getEntryBytes(Key key) {
     long address = entries.findEntry(key);
     return address == EntryStore.NO_ENTRY ? 0 : entries.getEntryBytes(address);
   }
 
-  /** Returns a copy of the entry for {@code key} if it is proven through {@code floor}. */
-  @Nullable Answer readEntry(Key key, long floor) {
+  @Override
+  public @Nullable Answer readEntry(Key key, long floor) {
     BorrowedHit hit = findHit(0, key, floor);
     return hit == null ? null : hit.toMessage().answer();
   }
@@ -229,8 +231,24 @@ final class CacheState {
         fences.listFences(slot));
   }
 
-  Message exportRecentFences(CacheMessage.RecentFencesRequest request) {
-    return RecentFenceExporter.createReply(request, this, fences);
+  @Override
+  public long getFenceFloor(int slot) {
+    return fences.getFenceFloor(slot);
+  }
+
+  @Override
+  public long getRaisedFenceCount() {
+    return fences.getRaisedCount();
+  }
+
+  @Override
+  public boolean visitFencesAfter(long after, FenceVisitor visitor) {
+    return fences.visitFencesAfter(after, visitor);
+  }
+
+  @Override
+  public @Nullable Key findKey(long keyHash) {
+    return entries.findKey(keyHash);
   }
 
   /** Applies a peer's fences of {@code slot} like a stream batch. */

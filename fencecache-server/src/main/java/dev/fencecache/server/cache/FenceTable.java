@@ -4,6 +4,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.server.cache.feed.FeedSource;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -27,12 +28,6 @@ final class FenceTable {
   private static final long NO_FENCE = 0;
   private static final int FENCES_PER_BLOCK = 64;
 
-  /** Receives recorded fences. */
-  interface Visitor {
-    /** Returns whether to continue. */
-    boolean visitFence(long keyHash, long position);
-  }
-
   // A circular queue of (key hash, position, index of the slot's next element). A superseded
   // element has position NO_FENCE, and stays in its slot's list until it is overwritten.
   private final ByteBuffer queue;
@@ -48,6 +43,7 @@ final class FenceTable {
   private final long[] blockPositions;
   private final Counter forgottenCounter;
   private long highestPosition;
+  private long raisedCount;
   private int nextQueueIndex;
   private int fenceCount;
 
@@ -79,6 +75,10 @@ final class FenceTable {
     return fenceCount;
   }
 
+  long getRaisedCount() {
+    return raisedCount;
+  }
+
   long getFence(long keyHash) {
     int queueIndex = getCell(findCell(keyHash));
     long fenceFloor = fenceFloors[Key.computeSlot(keyHash)];
@@ -101,7 +101,7 @@ final class FenceTable {
   }
 
   /** Visits the recorded fences above {@code after}. Returns false if {@code visitor} does. */
-  boolean visitFencesAfter(long after, Visitor visitor) {
+  boolean visitFencesAfter(long after, FeedSource.FenceVisitor visitor) {
     int index = nextQueueIndex;
     for (int count = 0; count < capacity; count++) {
       index = (index == 0 ? capacity : index) - 1;
@@ -110,7 +110,7 @@ final class FenceTable {
       }
       long position = getPosition(index);
       if (position > Math.max(after, NO_FENCE)
-          && !visitor.visitFence(getKeyHash(index), position)) {
+          && !visitor.visitFence(getKeyHash(index), position, raisedCount - count)) {
         return false;
       }
     }
@@ -121,6 +121,7 @@ final class FenceTable {
     if (position <= getFence(keyHash)) {
       return;
     }
+    raisedCount++;
     int queueIndex = nextQueueIndex;
     nextQueueIndex = (queueIndex + 1) % capacity;
     highestPosition = Math.max(highestPosition, position);

@@ -28,17 +28,20 @@ final class HotKeySampler {
   }
 
   void recordRead(Key key) {
-    if (--readsUntilSample > 0) {
-      return;
-    }
-    readsUntilSample = random.nextInt(1, 2 * MEAN_SAMPLE_INTERVAL);
-    recordReads(key, MEAN_SAMPLE_INTERVAL);
+    recordReads(key, 1);
   }
 
-  /** Adds a sample that stands for {@code readCount} reads. */
   void recordReads(Key key, int readCount) {
+    readsUntilSample -= readCount;
+    if (readsUntilSample <= 0 || readCount >= MEAN_SAMPLE_INTERVAL) {
+      readsUntilSample = random.nextInt(1, 2 * MEAN_SAMPLE_INTERVAL);
+      addSamples(key, Math.max(1, Math.round((float) readCount / MEAN_SAMPLE_INTERVAL)));
+    }
+  }
+
+  private void addSamples(Key key, int sampleCount) {
     decaySamples();
-    sampleCounts.merge(key, Math.ceilDiv(readCount, MEAN_SAMPLE_INTERVAL), Integer::sum);
+    sampleCounts.merge(key, sampleCount, Integer::sum);
     if (sampleCounts.size() > CANDIDATE_COUNT) {
       sampleCounts.replaceAll((_, count) -> count - 1);
       sampleCounts.values().removeIf(count -> count <= 0);

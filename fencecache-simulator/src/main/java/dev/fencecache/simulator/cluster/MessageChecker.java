@@ -4,6 +4,7 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.FeedMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.simulator.check.AnswerChecker;
@@ -50,9 +51,16 @@ final class MessageChecker implements UnreliableLinks.Interceptor {
       case CacheMessage.SlotEntries page ->
           page.entries()
               .forEach(entry -> answers.checkAnswer(senderId, entry.key(), entry.answer()));
+      case FeedMessage.Frame frame ->
+          frame.segments().forEach(segment -> checkEntries(senderId, segment.entries()));
+      case FeedMessage.HotEntries page -> checkEntries(senderId, page.entries());
       default -> {}
     }
     return true;
+  }
+
+  private void checkEntries(String senderId, List<FeedMessage.HotEntry> entries) {
+    entries.forEach(entry -> answers.checkAnswer(senderId, entry.key(), entry.answer()));
   }
 
   private void recordRequest(CallId id, List<Key> keys) {

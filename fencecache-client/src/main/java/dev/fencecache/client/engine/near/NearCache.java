@@ -1,108 +1,86 @@
 package dev.fencecache.client.engine.near;
 
-import dev.fencecache.client.engine.freshness.Prober;
-import dev.fencecache.client.engine.loop.BackgroundQueue;
-import dev.fencecache.client.engine.loop.DeadlineQueue;
-import dev.fencecache.client.engine.routing.Router;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.core.data.OutboxBatch;
-import dev.fencecache.core.data.OutboxRecord;
-import dev.fencecache.core.data.PrefixKeys;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Write;
-import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.FeedMessage;
+import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.Clock;
-import dev.fencecache.core.runtime.NodeContext;
-import java.time.Duration;
+import java.util.Arrays;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Answers kept in the client's heap, and the rules that prove them. They pass the same {@link
  * FreshnessRule} as any other answer, so all timing here concerns only how soon a write is visible.
  *
- * <p>Invariant: no write to a key has a position in {@code (fence(key), position]}, where {@code
- * position} is that of its slot in the stream.
+ * <p>Invariant: no write to the key of an attached entry lies between the entry's own {@code
+ * validThrough} and the position of its stream.
  *
  * <p>Any thread may call {@link #findCurrentAnswer}, {@link #findAnswer} and {@link #recordFetch};
  * the rest is confined to the event loop.
  */
 public final class NearCache {
-  private static final int BYTES_PER_FENCE_CELL = 2048;
-  private static final int MAX_FENCE_CELL_COUNT = 16_384;
+
+  /** Learns of each slot whose stream starts, with the rank of the node that reports it. */
+  interface StreamStartListener {
+    void onStreamStart(int slot, int rank);
+  }
+
   private static final int EXTENSIONS_PER_REUSE = 4;
-  private static final int BUCKETS_PER_TASK = 4096;
-  private static final int BUCKETS_PER_UNIT_COST = 32;
+  private static final int STREAM_BYTES = Key.SLOT_COUNT * NearStream.BYTE_COUNT;
 
-  /** A smaller cache does not reserve the poll table, which would leave it few entries. */
-  private static final long MIN_RESERVING_BYTES = 16L * NearStream.POLL_TABLE_BYTES;
+  /** A smaller cache does not reserve the streams, which would leave it few entries. */
+  private static final long MIN_RESERVING_BYTES = 1 << 20;
 
-  /** Beyond this lag the cache nodes, which also get the writers' deletes, are likely fresher. */
-  private static final long MAX_STREAM_LAG_NANOS = Duration.ofMillis(125).toNanos();
+  /** A hot key's new value can follow its fence by one tick. */
+  private static final long MAX_OUTDATED_REUSE_NANOS = FeedMessage.TICK.toNanos() * 5 / 4;
 
   public final NearCachePrefetcher prefetcher;
+  final ReadSampler sampler = new ReadSampler();
 
   private final Clock clock;
-  private final Prober prober;
-  private final BackgroundQueue backgroundQueue;
-  private final NearCacheRefresher refresher;
+  private final Predicate<Key> isUncached;
   private final NearTable table;
   private final NearIndex entries;
   private final long reuseNanos;
-
-  private final NearFences fences;
-  private long fenceFloor;
-  private @Nullable NearStream stream;
+  private final Counter streamStartCounter;
+  private final Counter hotEntryCounter;
+  private final @Nullable NearStream[] streams = new NearStream[Key.SLOT_COUNT];
   private long historyId = LogPosition.NO_HISTORY;
 
   public NearCache(
-      NodeContext context,
-      DeadlineQueue deadlines,
-      Prober prober,
-      Router router,
-      BackgroundQueue backgroundQueue,
-      NearCacheSettings settings) {
-    long maxBytes = settings.maxBytes();
-
-    this.clock = context.getClock();
-    this.prober = prober;
-    this.backgroundQueue = backgroundQueue;
-    this.refresher = new NearCacheRefresher(context, deadlines, prober, router, this, settings);
-    fences =
-        new NearFences(
-            Integer.highestOneBit(
-                (int) Math.min(MAX_FENCE_CELL_COUNT, 1 + maxBytes / BYTES_PER_FENCE_CELL)));
-    long fixedBytes =
-        fences.getByteCount() + (maxBytes < MIN_RESERVING_BYTES ? 0 : NearStream.POLL_TABLE_BYTES);
-    table = new NearTable(maxBytes - fixedBytes);
+      Clock clock, Metrics metrics, Predicate<Key> isUncached, NearCacheSettings settings) {
+    this.clock = clock;
+    this.isUncached = isUncached;
+    long fixedBytes = settings.maxBytes() < MIN_RESERVING_BYTES ? 0 : STREAM_BYTES;
+    table = new NearTable(settings.maxBytes() - fixedBytes);
     entries = table.index;
     prefetcher = new NearCachePrefetcher(entries);
     reuseNanos = settings.reuseDuration().toNanos();
-
-    context.getMetrics().registerGauge("near_cache_entries", table::getEntryCount);
-    context
-        .getMetrics()
-        .registerGauge(
-            "near_cache_bytes",
-            () -> maxBytes == 0 ? 0 : (double) (fixedBytes + table.getUsedBytes()));
+    streamStartCounter = metrics.getCounter("near_cache_stream_starts_total");
+    hotEntryCounter = metrics.getCounter("near_cache_pushed_entries_total");
+    metrics.registerGauge("near_cache_entries", table::getEntryCount);
+    metrics.registerGauge(
+        "near_cache_bytes",
+        () -> settings.maxBytes() == 0 ? 0 : (double) (fixedBytes + table.getUsedBytes()));
   }
 
-  /** Returns the key's answer if it is recent enough to be preferred to a cache node's. */
+  /**
+   * Counts a read, and returns the key's answer if it is recent enough to be preferred to a cache
+   * node's.
+   */
   public @Nullable Answer findCurrentAnswer(Key key, long nowNanos) {
+    sampler.recordRead(key, nowNanos);
     NearEntry entry = entries.findEntry(key);
     if (entry == null) {
       return null;
     }
     entry.recordRead();
-    Answer answer = entry.toAnswer();
-    boolean current =
-        entry.isReusable(nowNanos)
-            || (entry.isTracked()
-                && (prober.getWindow().estimateLagNanos(answer.validThrough(), nowNanos)
-                        < MAX_STREAM_LAG_NANOS
-                    || entry.isPolledSince(nowNanos - MAX_STREAM_LAG_NANOS)));
-    return current ? answer : null;
+    return entry.isCurrent(nowNanos) || entry.isReusable(nowNanos) ? entry.toAnswer() : null;
   }
 
   /**
@@ -137,17 +115,26 @@ public final class NearCache {
     float frequency =
         table.admitKey(key, NearEntry.computeByteCount(key.getBytes(), answer.value()));
     if (frequency != NearTable.NOT_ADMITTED) {
-      NearEntry entry = createEntry(key, answer, null);
-      entry.grantRefreshCredit((int) frequency);
-      table.addEntry(entry, frequency);
+      table.addEntry(createEntry(key, answer, null), frequency);
     }
   }
 
-  /** Replaces the key's entry, if it still has one in the answer's history. */
-  void refreshEntry(Key key, Answer answer) {
+  /** Stores an entry of the hot set, unless its slot's stream has already passed it. */
+  void storeHotEntry(FeedMessage.HotEntry hotEntry) {
+    Key key = hotEntry.key();
+    Answer answer = hotEntry.answer();
+    if (answer.historyId() != historyId
+        || findStream(key, answer) == null
+        || isUncached.test(key)) {
+      return;
+    }
+    hotEntryCounter.increment();
     NearEntry previous = entries.findEntry(key);
-    if (previous != null && answer.historyId() == historyId) {
+    if (previous != null) {
+      table.raisePriority(previous, hotEntry.readShare());
       replaceEntry(key, previous, answer);
+    } else {
+      table.addHotEntry(createEntry(key, answer, null), hotEntry.readShare());
     }
   }
 
@@ -161,118 +148,51 @@ public final class NearCache {
     }
   }
 
-  /** Starts a new stream. The entries of an earlier one keep only what that one proved. */
-  void startStream(LogPosition start) {
-    enterHistory(start.historyId());
-    endStream();
-    fenceFloor = start.position();
-    stream = new NearStream(start.position());
-  }
-
-  /**
-   * Continues the stream at {@code position} without the records before it, as if every key had
-   * been written there. Entries that polls have proven that far stay attached.
-   */
-  void skipRecords(NearStream skippingStream, long position) {
-    fenceFloor = Math.max(fenceFloor, position);
-    for (int index = 0; index < entries.getBucketCount(); index += BUCKETS_PER_TASK) {
-      int firstIndex = index;
-      backgroundQueue.addTask(
-          BUCKETS_PER_TASK / BUCKETS_PER_UNIT_COST, () -> detachEntries(firstIndex, position));
-    }
-    backgroundQueue.addTask(1, () -> skippingStream.advanceAllSlots(position));
-  }
-
-  void endStream() {
-    if (stream != null) {
-      stream.end();
-      stream = null;
-    }
-  }
-
-  @Nullable NearStream getStream() {
-    return stream;
-  }
-
-  long getHistoryId() {
-    return historyId;
-  }
-
-  /** Schedules the application of the batch that continues the stream without a gap. */
-  void addBatch(OutboxBatch batch) {
-    NearStream batchStream = stream;
-    if (batchStream == null || batch.historyId() != historyId) {
-      return;
-    }
-    if (batch.everyKey()
-        || batch.records().stream()
-            .anyMatch(record -> PrefixKeys.findPrefix(record.key()) != null)) {
-      startStream(new LogPosition(historyId, batch.completeThrough()));
+  /** Applies fences before positions, so that no reader sees an outdated entry advance. */
+  void applySegment(
+      long segmentHistoryId, FeedMessage.Segment segment, StreamStartListener listener) {
+    if (segmentHistoryId != historyId) {
       return;
     }
     long nowNanos = clock.readNanos();
-    long lagNanos = prober.getWindow().estimateLagNanos(batch.completeThrough(), nowNanos);
-    long reuseEndNanos = nowNanos + (lagNanos > MAX_STREAM_LAG_NANOS ? 0 : reuseNanos);
-    backgroundQueue.addChunks(
-        batch.records(),
-        records -> {
-          prefetcher.prefetchInvalidations(records, fences);
-          for (OutboxRecord record : records) {
-            invalidateKey(
-                batchStream, record.key().getHash(), record.position(), nowNanos, reuseEndNanos);
-          }
-        });
-    backgroundQueue.addTask(1, () -> batchStream.advanceAllSlots(batch.completeThrough()));
-  }
-
-  /** Applies a node's reply to a request that named positions of {@code polledStream}. */
-  void addFences(
-      NearStream polledStream, int[] slots, CacheMessage.RecentFences reply, long sentAtNanos) {
-    // A poll reports a write later than a healthy stream does.
-    long reuseEndNanos = sentAtNanos + reuseNanos * 2 / 3;
-    backgroundQueue.addChunks(
-        reply.fences(),
-        chunk -> {
-          for (CacheMessage.Fence fence : chunk) {
-            invalidateKey(
-                polledStream, fence.keyHash(), fence.position(), sentAtNanos, reuseEndNanos);
-          }
-        });
-    backgroundQueue.addTask(
-        1 + slots.length / 16,
-        () -> {
-          for (int index = 0; index < slots.length; index++) {
-            if (reply.positions()[index] != CacheMessage.RecentFences.DECLINED) {
-              polledStream.advanceSlot(slots[index], reply.positions()[index], sentAtNanos);
-            }
-          }
-        });
+    long[] fences = segment.fences();
+    for (int index = 0; index < fences.length; index += 2) {
+      invalidateKey(fences[index], fences[index + 1], nowNanos);
+    }
+    for (FeedMessage.Range range : segment.ranges()) {
+      applyRange(range, nowNanos, listener);
+    }
+    for (FeedMessage.HotEntry entry : segment.entries()) {
+      storeHotEntry(entry);
+    }
   }
 
   public void clear() {
     table.clear();
   }
 
-  /** Detaches the entries of one task's buckets that are not proven through {@code position}. */
-  private void detachEntries(int firstIndex, long position) {
-    int endIndex = Math.min(entries.getBucketCount(), firstIndex + BUCKETS_PER_TASK);
-    for (int index = firstIndex; index < endIndex; index++) {
-      for (NearEntry entry = entries.getFirstInBucket(index);
-          entry != null;
-          entry = entry.nextInBucket) {
-        if (entry.computeValidThrough() < position) {
-          entry.detach();
-        }
-      }
+  void enterHistory(long newHistoryId) {
+    if (newHistoryId != historyId) {
+      historyId = newHistoryId;
+      Arrays.fill(streams, null);
+      table.clear();
     }
   }
 
-  private void enterHistory(long newHistoryId) {
-    if (newHistoryId != historyId) {
-      historyId = newHistoryId;
-      endStream();
-      fences.clear();
-      table.clear();
+  private void applyRange(FeedMessage.Range range, long nowNanos, StreamStartListener listener) {
+    for (int slot : range.slots()) {
+      NearStream stream = streams[slot];
+      if (stream != null && range.after() <= stream.getPosition()) {
+        stream.advance(range.after(), range.through(), nowNanos);
+      } else {
+        // After a gap, the slot's entries keep only what their own stream proved.
+        if (stream != null) {
+          stream.end(nowNanos);
+        }
+        streams[slot] = new NearStream(range.through(), nowNanos);
+        streamStartCounter.increment();
+        listener.onStreamStart(slot, range.rank());
+      }
     }
   }
 
@@ -283,29 +203,24 @@ public final class NearCache {
   }
 
   private NearEntry createEntry(Key key, Answer answer, @Nullable NearEntry previous) {
-    boolean passesFence =
-        answer.validThrough() >= Math.max(fenceFloor, fences.getFence(key.getHash()));
     return new NearEntry(
-        key, answer, passesFence ? stream : null, clock.readNanos() + reuseNanos, previous);
+        key, answer, findStream(key, answer), clock.readNanos() + reuseNanos, previous);
   }
 
-  /** Applies a write at or before {@code position}, unless {@code source} has ended. */
-  private void invalidateKey(
-      NearStream source, long keyHash, long position, long nowNanos, long reuseEndNanos) {
-    if (source.hasEnded()) {
-      return;
-    }
-    fences.raiseFence(keyHash, position);
+  /** Returns the slot's stream if every write that {@code answer} lacks is still ahead of it. */
+  private @Nullable NearStream findStream(Key key, Answer answer) {
+    NearStream stream = streams[key.getSlot()];
+    return stream != null && answer.validThrough() >= stream.getPosition() ? stream : null;
+  }
+
+  /** Applies a write at or before {@code position}. */
+  private void invalidateKey(long keyHash, long position, long nowNanos) {
     for (NearEntry entry = entries.findFirstCandidate((int) keyHash);
         entry != null;
         entry = entry.nextInBucket) {
-      if (entry.keyHashCode == (int) keyHash
-          && entry.isTracked()
-          && entry.computeValidThrough() < position) {
-        if (reuseEndNanos != nowNanos) {
-          // A key that is edited often would otherwise be fetched once per edit and client.
-          entry.setReuseEnd(reuseEndNanos);
-          refresher.scheduleRefresh(entry, position, reuseEndNanos);
+      if (entry.keyHashCode == (int) keyHash && entry.computeValidThrough() < position) {
+        if (entry.isCurrent(nowNanos)) {
+          entry.setReuseEnd(nowNanos + Math.min(reuseNanos, MAX_OUTDATED_REUSE_NANOS));
         }
         entry.detach();
       }

@@ -2,7 +2,6 @@ package dev.fencecache.client.engine.near;
 
 import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.core.data.Key;
-import dev.fencecache.core.data.OutboxRecord;
 import java.util.List;
 
 /**
@@ -23,19 +22,6 @@ public final class NearCachePrefetcher {
   /** Overlaps the cache misses of one key's session floor, entry and value. */
   public void prefetchKey(SessionState session, Key key) {
     consumeLoads(session.prefetchFloor(key) + nearIndex.prefetchEntry(key));
-  }
-
-  void prefetchInvalidations(List<OutboxRecord> records, NearFences fences) {
-    long sum = 0;
-    for (OutboxRecord record : records) {
-      sum +=
-          nearIndex.loadBucket(record.key().hashCode()) + fences.loadCell(record.key().getHash());
-    }
-    for (OutboxRecord record : records) {
-      NearEntry entry = nearIndex.findFirstCandidate(record.key().hashCode());
-      sum += entry == null ? 0 : entry.loadFields();
-    }
-    consumeLoads(sum);
   }
 
   public void prefetchKeys(SessionState session, List<Key> keys) {

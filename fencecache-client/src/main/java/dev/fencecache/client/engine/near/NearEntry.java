@@ -1,6 +1,7 @@
 package dev.fencecache.client.engine.near;
 
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Invariants;
 import dev.fencecache.core.data.Key;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -9,17 +10,14 @@ import org.jspecify.annotations.Nullable;
  * An answer in the near cache. While it is attached to a stream, it is proven through that stream's
  * position. It is detached at most once, and then stays frozen at the position proven so far.
  *
- * <p>Any thread may read an entry; only the event loop changes it, apart from its read counts and
+ * <p>Any thread may read an entry; only the event loop changes it, apart from its read count and
  * the end of its reuse, which prove nothing.
  */
 final class NearEntry {
   /** This object, two array headers with padding, and its elements of the eviction arrays. */
   private static final int OVERHEAD_BYTES = 148;
 
-  /** The {@link #evictionIndex} of an entry that has left the table. */
-  static final int REMOVED = -1;
-
-  // The counts saturate, so that the readers of a popular entry do not write to it.
+  // The count saturates, so that the readers of a popular entry do not write to it.
   private static final int MAX_READ_COUNT = 7;
 
   private static final int CACHE_LINE_BYTES = 64;
@@ -30,13 +28,11 @@ final class NearEntry {
   volatile @Nullable NearEntry nextInBucket;
   int evictionIndex;
 
-  // Updated without synchronization: a lost update affects only evictions and refreshes.
+  // Updated without synchronization: a lost update affects only evictions.
   private byte recentReadCount;
-  private byte refreshCredit;
 
   // The answer's fields are inlined to save a cache miss per hit.
   final byte[] keyBytes;
-  private final short slot;
   private final long historyId;
   final byte @Nullable [] value;
   private final long version;
@@ -45,13 +41,16 @@ final class NearEntry {
   private volatile @Nullable NearStream stream;
   private volatile long reuseEndNanos;
 
-  /** {@code stream} must have applied no write to the key after {@code answer.validThrough}. */
   NearEntry(
       Key key,
       Answer answer,
       @Nullable NearStream stream,
       long reuseEndNanos,
       @Nullable NearEntry previous) {
+    if (stream != null) {
+      Invariants.requireAtLeast(
+          "validThrough", answer.validThrough(), "position", stream.getPosition());
+    }
     boolean unchanged =
         previous != null
             && previous.version == answer.version()
@@ -59,7 +58,6 @@ final class NearEntry {
     // Keeping the tenured arrays spares the collector from copying their duplicates.
     this.keyBytes = previous == null ? key.getBytes() : previous.keyBytes;
     this.value = previous != null && unchanged ? previous.value : answer.value();
-    this.slot = (short) key.getSlot();
     this.keyHashCode = key.hashCode();
     this.byteCount = computeByteCount(key.getBytes(), answer.value());
     this.historyId = answer.historyId();
@@ -70,7 +68,6 @@ final class NearEntry {
     this.reuseEndNanos = reuseEndNanos;
     if (previous != null) {
       recentReadCount = previous.recentReadCount;
-      refreshCredit = previous.refreshCredit;
     }
   }
 
@@ -81,10 +78,6 @@ final class NearEntry {
   /** Loads the headers of both arrays into the processor's cache; the result is arbitrary. */
   int loadArrayHeaders() {
     return computeByteCount(keyBytes, value);
-  }
-
-  Key createKey() {
-    return Key.wrap(keyBytes);
   }
 
   boolean hasKey(Key key) {
@@ -119,20 +112,15 @@ final class NearEntry {
 
   long computeValidThrough() {
     NearStream attached = stream;
-    long appliedPosition = attached == null ? 0 : attached.getPosition(slot);
+    long appliedPosition = attached == null ? 0 : attached.getPosition();
     // The position is a proof only if the entry was still attached after the position was read.
     return stream == null ? validThrough : Math.max(validThrough, appliedPosition);
   }
 
-  /** Returns whether a write to the key would detach this entry. */
-  boolean isTracked() {
+  /** Returns whether a write to the key would soon detach this entry. */
+  boolean isCurrent(long nowNanos) {
     NearStream attached = stream;
-    return attached != null && !attached.hasEnded();
-  }
-
-  boolean isPolledSince(long timeNanos) {
-    NearStream attached = stream;
-    return attached != null && attached.isPolledSince(slot, timeNanos);
+    return attached != null && attached.isCurrent(nowNanos);
   }
 
   boolean isReusable(long nowNanos) {
@@ -153,21 +141,6 @@ final class NearEntry {
     if (recentReadCount < MAX_READ_COUNT) {
       recentReadCount++;
     }
-    if (refreshCredit < MAX_READ_COUNT) {
-      refreshCredit++;
-    }
-  }
-
-  boolean trySpendRefreshCredit() {
-    int credit = refreshCredit;
-    if (credit > 0) {
-      refreshCredit = (byte) (credit - 1);
-    }
-    return credit > 0;
-  }
-
-  void grantRefreshCredit(int readCount) {
-    refreshCredit = (byte) Math.min(MAX_READ_COUNT, readCount);
   }
 
   /** Returns the number of reads since the last call. */

@@ -35,10 +35,6 @@ final class NearIndex {
     tags = new byte[bucketCount];
   }
 
-  int getBucketCount() {
-    return tags.length;
-  }
-
   long getByteCount() {
     return (long) Integer.BYTES * references.length + tags.length;
   }

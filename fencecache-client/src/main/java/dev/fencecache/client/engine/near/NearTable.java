@@ -33,6 +33,12 @@ final class NearTable {
   /** A key with this multiple of a victim's priority is always admitted. */
   private static final float DECISIVE_PRIORITY_RATIO = 2;
 
+  /** A frequency decays over about one read for this many bytes of the table. */
+  private static final int BYTES_PER_REMEMBERED_READ = 16;
+
+  /** Bounds how long a key stays after it has left the hot set. */
+  private static final float MAX_HOT_FREQUENCY = 64;
+
   final NearIndex index;
 
   private final FrequencyHistory history;
@@ -114,6 +120,26 @@ final class NearTable {
     index.linkEntry(entry);
   }
 
+  /** Adds an entry of the hot set, which the cache nodes rank from far more reads than this. */
+  void addHotEntry(NearEntry entry, float readShare) {
+    if (entry.byteCount > maxBytes / MIN_ENTRY_COUNT) {
+      return;
+    }
+    while (usedBytes + entry.byteCount > maxBytes && !evictionList.isEmpty()) {
+      tryEvict(selectVictim(/* decay= */ true), Sample.NONE);
+    }
+    addEntry(entry, computeFrequency(readShare));
+  }
+
+  void raisePriority(NearEntry entry, float readShare) {
+    priorities[entry.evictionIndex] =
+        Math.max(priorities[entry.evictionIndex], computeFrequency(readShare) / entry.byteCount);
+  }
+
+  private float computeFrequency(float readShare) {
+    return Math.min(MAX_HOT_FREQUENCY, readShare * (float) maxBytes / BYTES_PER_REMEMBERED_READ);
+  }
+
   void replaceEntry(NearEntry previous, NearEntry entry) {
     entry.evictionIndex = previous.evictionIndex;
     evictionList.set(entry.evictionIndex, entry);
@@ -183,7 +209,6 @@ final class NearTable {
   private void retireEntry(NearEntry entry) {
     // A reader can still hold the entry, which no invalidation will find from now on.
     entry.detach();
-    entry.evictionIndex = NearEntry.REMOVED;
     usedBytes -= entry.byteCount;
   }
 }

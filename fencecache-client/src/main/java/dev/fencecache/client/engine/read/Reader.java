@@ -6,7 +6,6 @@ import dev.fencecache.client.engine.freshness.Prober;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.engine.near.NearCache;
-import dev.fencecache.client.engine.near.NearHitReporter;
 import dev.fencecache.client.engine.operation.ClientCounters;
 import dev.fencecache.client.engine.operation.Operation;
 import dev.fencecache.client.engine.operation.OperationScheduler;
@@ -36,7 +35,6 @@ public final class Reader {
   final BypassReads bypassReads;
   final LargeKeys largeKeys = new LargeKeys();
   private final Clock clock;
-  private final NearHitReporter nearHitReporter;
 
   public Reader(
       NodeContext context,
@@ -57,7 +55,6 @@ public final class Reader {
     clock = context.getClock();
     revalidator = new Revalidator(context, prober, origins, counters);
     bypassReads = new BypassReads(context, origins, counters);
-    nearHitReporter = new NearHitReporter(context, router, counters.nearCacheHits);
   }
 
   public void readKey(
@@ -124,7 +121,7 @@ public final class Reader {
     FreshAnswer fresh =
         rule.accept(session, key, answer, requirement, null, null, nowNanos, nowWallMillis);
     if (fresh != null) {
-      nearHitReporter.recordHit(key, nowNanos);
+      counters.nearCacheHits.increment();
     }
     return fresh;
   }

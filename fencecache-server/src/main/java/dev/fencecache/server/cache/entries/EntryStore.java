@@ -7,6 +7,7 @@ import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
 import java.lang.foreign.MemorySegment;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds entries, their index and the eviction state in one fixed block of memory.
@@ -75,6 +76,20 @@ public final class EntryStore {
       }
     }
     return NO_ENTRY;
+  }
+
+  /** Returns the key of an entry whose {@link Key#getHash} is {@code keyHash}. */
+  public @Nullable Key findKey(long keyHash) {
+    int slot = Key.computeSlot(keyHash);
+    int tag = EntryIndex.computeTag(keyHash);
+    int cellIndex = EntryIndex.NO_CELL;
+    while ((cellIndex = index.findCell(slot, tag, cellIndex)) != EntryIndex.NO_CELL) {
+      Key key = records.readKey(index.getAddress(slot, cellIndex));
+      if (key.getHash() == keyHash) {
+        return key;
+      }
+    }
+    return null;
   }
 
   public EntryPrefetcher createPrefetcher() {

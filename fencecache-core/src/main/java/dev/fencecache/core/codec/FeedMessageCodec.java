@@ -1,0 +1,148 @@
+package dev.fencecache.core.codec;
+
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.message.FeedMessage.Demand;
+import dev.fencecache.core.message.FeedMessage.Frame;
+import dev.fencecache.core.message.FeedMessage.HotEntries;
+import dev.fencecache.core.message.FeedMessage.HotEntriesRequest;
+import dev.fencecache.core.message.FeedMessage.HotEntry;
+import dev.fencecache.core.message.FeedMessage.Range;
+import dev.fencecache.core.message.FeedMessage.ReadSamples;
+import dev.fencecache.core.message.FeedMessage.Scope;
+import dev.fencecache.core.message.FeedMessage.Segment;
+import dev.fencecache.core.message.FeedMessage.Subscribe;
+import java.nio.ByteBuffer;
+
+/** Wire encodings of {@link FeedMessage}, with type ids from 116. */
+final class FeedMessageCodec {
+
+  private static final Scope[] SCOPES = Scope.values();
+
+  private FeedMessageCodec() {}
+
+  static void registerTypes(MessageCodec codec) {
+    codec.registerType(
+        116,
+        Subscribe.class,
+        (out, message) ->
+            out.writeLong(message.historyId())
+                .writeEnum(message.scope())
+                .writeInt(message.replayTickCount())
+                .writeInt(message.demandTickCount())
+                .writeObject(message.demand(), FeedMessageCodec::writeDemand)
+                .writeNullable(message.samples(), FeedMessageCodec::writeSamples),
+        in ->
+            new Subscribe(
+                in.readLong(),
+                in.readEnum(SCOPES),
+                in.readInt(),
+                in.readInt(),
+                readDemand(in),
+                in.readNullable(FeedMessageCodec::readSamples)));
+    codec.registerType(
+        117,
+        Frame.class,
+        (out, message) ->
+            out.writeLong(message.historyId())
+                .writeList(message.segments(), FeedMessageCodec::writeSegment),
+        in ->
+            new Frame(
+                in.readLong(), in.readList(Integer.MAX_VALUE, FeedMessageCodec::readSegment)));
+    codec.registerType(
+        118,
+        HotEntriesRequest.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeLong(message.historyId())
+                .writeObject(message.slots(), DataCodec::writeSlots)
+                .writeObject(message.demand(), FeedMessageCodec::writeDemand),
+        in ->
+            new HotEntriesRequest(
+                in.readLong(), in.readLong(), DataCodec.readSlots(in), readDemand(in)));
+    codec.registerType(
+        119,
+        HotEntries.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeLong(message.historyId())
+                .writeInt(message.endSlot())
+                .writeList(message.entries(), FeedMessageCodec::writeEntry),
+        in ->
+            new HotEntries(
+                in.readLong(),
+                in.readLong(),
+                in.readInt(),
+                in.readList(Integer.MAX_VALUE, FeedMessageCodec::readEntry)));
+  }
+
+  private static void writeSegment(WireWriter out, Segment segment) {
+    out.writeList(segment.ranges(), FeedMessageCodec::writeRange)
+        .writeLongs(segment.fences())
+        .writeList(segment.entries(), FeedMessageCodec::writeEntry)
+        .writeObject(segment.demand(), FeedMessageCodec::writeDemand)
+        .writeList(segment.samples(), FeedMessageCodec::writeSamples);
+  }
+
+  private static Segment readSegment(WireReader in) {
+    return new Segment(
+        in.readList(Key.SLOT_COUNT, FeedMessageCodec::readRange),
+        in.readLongs(Integer.MAX_VALUE),
+        in.readList(Integer.MAX_VALUE, FeedMessageCodec::readEntry),
+        readDemand(in),
+        in.readList(Integer.MAX_VALUE, FeedMessageCodec::readSamples));
+  }
+
+  private static void writeRange(WireWriter out, Range range) {
+    var slots = ByteBuffer.allocate(range.slots().length * Character.BYTES);
+    for (int slot : range.slots()) {
+      slots.putChar((char) slot);
+    }
+    out.writeLong(range.after())
+        .writeLong(range.through())
+        .writeInt(range.rank())
+        .writeBytes(slots.array());
+  }
+
+  private static Range readRange(WireReader in) {
+    return new Range(in.readLong(), in.readLong(), in.readInt(), readSlots(in));
+  }
+
+  private static int[] readSlots(WireReader in) {
+    var bytes = ByteBuffer.wrap(in.readBytes(Key.SLOT_COUNT * Character.BYTES));
+    int[] slots = new int[bytes.remaining() / Character.BYTES];
+    for (int index = 0; index < slots.length; index++) {
+      slots[index] = bytes.getChar();
+      Limits.checkRange("slot", slots[index], 0, Key.SLOT_COUNT - 1);
+    }
+    return slots;
+  }
+
+  private static void writeEntry(WireWriter out, HotEntry entry) {
+    out.writeKey(entry.key())
+        .writeObject(entry.answer(), DataCodec::writeAnswer)
+        .writeInt(Float.floatToRawIntBits(entry.readShare()))
+        .writeObject(entry.minDemand(), FeedMessageCodec::writeDemand);
+  }
+
+  private static HotEntry readEntry(WireReader in) {
+    return new HotEntry(
+        in.readKey(), DataCodec.readAnswer(in), Float.intBitsToFloat(in.readInt()), readDemand(in));
+  }
+
+  private static void writeDemand(WireWriter out, Demand demand) {
+    out.writeVarLong(demand.capacityBytes()).writeVarLong(demand.bytesPerSecond());
+  }
+
+  private static Demand readDemand(WireReader in) {
+    return new Demand(in.readVarLong(), in.readVarLong());
+  }
+
+  private static void writeSamples(WireWriter out, ReadSamples samples) {
+    out.writeInt(samples.readCount()).writeLongs(samples.keyHashes());
+  }
+
+  private static ReadSamples readSamples(WireReader in) {
+    return new ReadSamples(in.readInt(), in.readLongs(ReadSamples.MAX_SAMPLE_COUNT));
+  }
+}

@@ -1,0 +1,126 @@
+package dev.fencecache.core.link;
+
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.message.FeedMessage;
+import dev.fencecache.core.message.FeedMessage.Frame;
+import dev.fencecache.core.message.FeedMessage.Subscribe;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.NodeContext;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One subscription to the feed. When its source fails or is silent, it moves to another, which
+ * replays the ticks in between. Confined to the event loop.
+ */
+public final class FeedLink {
+
+  /** The subscriber. */
+  public interface Listener {
+    /** Returns the nodes that can serve the subscription, in order of preference. */
+    List<Member> listSources();
+
+    Subscribe createRequest(int replayTickCount);
+
+    /** Receives a frame of the requested history, and returns whether it shows progress. */
+    boolean onFrame(Frame frame);
+  }
+
+  private static final int RENEWAL_TICK_COUNT = 10;
+  private static final int MAX_SILENT_TICK_COUNT = 8;
+  // The source may first have to start the feed on every other node.
+  private static final int MAX_STARTING_TICK_COUNT = 40;
+  private static final int MAX_BACKOFF_TICK_COUNT = 10;
+  // Another source can be this far ahead of the previous one.
+  private static final int OVERLAP_TICK_COUNT = 8;
+
+  private final NodeContext context;
+  private final long historyId;
+  private final Listener listener;
+  private final ConnectionHandler handler = new Handler();
+  private @Nullable Connection connection;
+  private @Nullable Member lastSource;
+  private boolean open;
+  private int failureCount;
+  private int replayTickCount;
+  private int ticksUntilRenewal;
+  // Until the connection is given up or, without one, until the next attempt.
+  private int remainingTickCount;
+
+  /** {@code resuming} says whether the link replaces another, whose last ticks it then repeats. */
+  public FeedLink(NodeContext context, long historyId, Listener listener, boolean resuming) {
+    replayTickCount = resuming ? OVERLAP_TICK_COUNT : 0;
+    this.context = context;
+    this.historyId = historyId;
+    this.listener = listener;
+  }
+
+  /** Must be called once per {@link FeedMessage#TICK}, so a pause of this process is no silence. */
+  public void handleTick() {
+    if (replayTickCount > 0) {
+      replayTickCount = Math.min(FeedMessage.RETAINED_TICK_COUNT, replayTickCount + 1);
+    }
+    if (--remainingTickCount >= 0) {
+      if (connection != null && open && --ticksUntilRenewal <= 0) {
+        sendRequest(connection);
+      }
+    } else if (connection != null) {
+      connection.close();
+    } else {
+      connectSource(listener.listSources());
+    }
+  }
+
+  /** Ends the subscription. The caller stops the ticks. */
+  public void close() {
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
+  private void connectSource(List<Member> sources) {
+    if (sources.isEmpty()) {
+      return;
+    }
+    Member source = sources.get(sources.size() > 1 && sources.get(0).equals(lastSource) ? 1 : 0);
+    lastSource = source;
+    connection = context.connect(source, handler);
+    remainingTickCount = MAX_SILENT_TICK_COUNT * (1 + failureCount);
+  }
+
+  private void sendRequest(Connection target) {
+    ticksUntilRenewal = RENEWAL_TICK_COUNT;
+    target.send(listener.createRequest(replayTickCount));
+  }
+
+  private final class Handler implements ConnectionHandler {
+    @Override
+    public void onOpen(Connection source) {
+      open = true;
+      remainingTickCount = MAX_STARTING_TICK_COUNT;
+      sendRequest(source);
+    }
+
+    @Override
+    public void onMessage(Connection source, Message message) {
+      if (message instanceof Frame frame
+          && frame.historyId() == historyId
+          && listener.onFrame(frame)) {
+        remainingTickCount = MAX_SILENT_TICK_COUNT;
+        replayTickCount = OVERLAP_TICK_COUNT;
+        failureCount = 0;
+      }
+    }
+
+    @Override
+    public void onClose(Connection source) {
+      connection = null;
+      open = false;
+      remainingTickCount = failureCount;
+      failureCount = Math.min(MAX_BACKOFF_TICK_COUNT, failureCount + 1);
+      context.getMetrics().getCounter("feed_disconnections_total").increment();
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.fencecache.server.cache.feed;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.SlotAssignment;
+import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.FeedMessage;
+import dev.fencecache.core.message.FeedMessage.HotEntriesRequest;
+import dev.fencecache.core.message.FeedMessage.Subscribe;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
+import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@link FeedMessage}s within one history. The feed starts with the first subscription, and
+ * stops a few seconds after the cluster's last client has left. Confined to the event loop.
+ */
+public final class FeedService {
+
+  private static final RequestError STOPPED_ERROR =
+      RequestError.of(ErrorCode.UNAVAILABLE, "the feed is not running");
+
+  private final NodeContext context;
+  private final FeedSource source;
+  private final ObjIntConsumer<Key> readListener;
+  private @Nullable Supplier<FeedLayout> layout;
+  private @Nullable RunningFeed feed;
+  private @Nullable Timer timer;
+
+  /**
+   * {@code readListener} receives sampled keys, each with the number of reads that it stands for.
+   */
+  public FeedService(NodeContext context, FeedSource source, ObjIntConsumer<Key> readListener) {
+    this.context = context;
+    this.source = source;
+    this.readListener = readListener;
+  }
+
+  public void applyView(ClusterView view, SlotAssignment assignment) {
+    layout = () -> FeedLayout.of(view, assignment, context.getNodeId());
+    if (feed != null) {
+      feed.setLayout(layout.get());
+    }
+  }
+
+  /** Serves a message whose {@code historyId} the caller has checked. */
+  public void handleMessage(Connection connection, FeedMessage message) {
+    if (feed == null
+        && layout != null
+        && message instanceof Subscribe request
+        && request.demandTickCount() > 0) {
+      feed = new RunningFeed(context, source, readListener, layout.get());
+      timer = context.scheduleRepeating(FeedMessage.TICK.toNanos(), this::handleTick);
+    }
+    if (feed != null && message instanceof Subscribe request) {
+      feed.addSubscriber(connection, request);
+    } else if (message instanceof HotEntriesRequest request) {
+      connection.send(
+          feed == null
+              ? new ControlMessage.Failure(request.callId(), STOPPED_ERROR)
+              : feed.listHotEntries(request));
+    }
+  }
+
+  /** Records that the node has stored a new entry for {@code key}. */
+  public void recordFill(Key key) {
+    if (feed != null) {
+      feed.recordFill(key);
+    }
+  }
+
+  public void removeConnection(Connection connection) {
+    if (feed != null) {
+      feed.removeSubscriber(connection);
+    }
+  }
+
+  /** Stops the feed until the next subscription. */
+  public void stop() {
+    if (feed != null && timer != null) {
+      timer.cancel();
+      feed.close();
+      feed = null;
+    }
+  }
+
+  private void handleTick() {
+    if (feed != null && !feed.handleTick()) {
+      stop();
+    }
+  }
+}
