@@ -30,12 +30,16 @@
     <module>fencecache-cli</module>
     <module>packaging/client</module>
     <module>packaging/launcher</module>
+    <module>fencecache-spring-boot-starter</module>
+    <module>examples/catalog</module>
+    <module>tools/example-tests</module>
     <module>tools/independent-check</module>
   </modules>
 
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
+    <netty.version>4.2.21.Final</netty.version>
     <!-- Only the client and its dependencies have Javadoc jars. -->
     <maven.javadoc.skip>true</maven.javadoc.skip>
     <!-- ArrayRecordComponent: records carry values as arrays that are never modified, to avoid copies. -->
@@ -47,7 +51,7 @@
       <dependency>
         <groupId>io.netty</groupId>
         <artifactId>netty-bom</artifactId>
-        <version>4.2.21.Final</version>
+        <version>${netty.version}</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>

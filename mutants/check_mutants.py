@@ -109,8 +109,10 @@ def check_with_test(edits: list[Edit], test: IntegrationTest, directory: Path) -
     """Builds a mutated copy of the project in `directory` and expects `test` to fail there."""
     project_directory = MUTANT_DIRECTORY.parent
     shutil.copy(project_directory / "pom.xml", directory)
-    for module in [project_directory / "tools", *project_directory.glob("fencecache-*")]:
-        shutil.copytree(module, directory / module.name, ignore=shutil.ignore_patterns("target"))
+    ignore_output = shutil.ignore_patterns("target", "node_modules")
+    for pattern in ("examples", "fencecache-*", "packaging", "tools"):
+        for module in project_directory.glob(pattern):
+            shutil.copytree(module, directory / module.name, ignore=ignore_output)
     for edit in edits:
         apply_edit(edit, directory / find_source(edit.class_name).relative_to(project_directory))
     result = subprocess.run(

@@ -1,0 +1,61 @@
+package dev.fencecache.spring;
+
+import org.jspecify.annotations.Nullable;
+import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.core.Ordered;
+import org.springframework.transaction.TransactionExecution;
+import org.springframework.transaction.TransactionExecutionListener;
+import org.springframework.transaction.support.AbstractPlatformTransactionManager;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
+
+/** Records each writing transaction of every transaction manager in the current user's session. */
+final class CommitRecorder implements BeanPostProcessor {
+  private final ObjectProvider<SessionLocator> sessions;
+
+  CommitRecorder(ObjectProvider<SessionLocator> sessions) {
+    this.sessions = sessions;
+  }
+
+  @Override
+  public Object postProcessBeforeInitialization(Object bean, String beanName) {
+    if (bean instanceof AbstractPlatformTransactionManager manager) {
+      manager.addListener(new CommitListener(sessions.getObject()));
+    }
+    return bean;
+  }
+
+  private record CommitListener(SessionLocator sessions)
+      implements TransactionExecutionListener, TransactionSynchronization {
+    /** The application's after-commit callbacks precede the listeners, and may read the cache. */
+    @Override
+    public void beforeCommit(TransactionExecution transaction) {
+      if (isWriting(transaction) && TransactionSynchronizationManager.isSynchronizationActive()) {
+        TransactionSynchronizationManager.registerSynchronization(this);
+      }
+    }
+
+    @Override
+    public int getOrder() {
+      return Ordered.HIGHEST_PRECEDENCE;
+    }
+
+    @Override
+    public void afterCommit() {
+      sessions.getCurrentSession().recordCommit();
+    }
+
+    /** A commit that reports a failure may have happened too. */
+    @Override
+    public void afterCommit(TransactionExecution transaction, @Nullable Throwable commitFailure) {
+      if (isWriting(transaction)) {
+        afterCommit();
+      }
+    }
+
+    private static boolean isWriting(TransactionExecution transaction) {
+      return transaction.isNewTransaction() && !transaction.isReadOnly();
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package dev.fencecache.spring;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.micrometer.FenceCacheMetrics;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import java.io.IOException;
+import java.util.Optional;
+import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.boot.actuate.autoconfigure.health.ConditionalOnEnabledHealthIndicator;
+import org.springframework.boot.actuate.health.Health;
+import org.springframework.boot.actuate.health.HealthIndicator;
+import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnWebApplication;
+import org.springframework.boot.context.properties.EnableConfigurationProperties;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Configuration;
+import org.springframework.web.servlet.HandlerExceptionResolver;
+
+/** Creates the client, a {@link FenceCacheTemplate}, and the parts that follow each user. */
+@AutoConfiguration
+@EnableConfigurationProperties(FenceCacheProperties.class)
+public final class FenceCacheAutoConfiguration {
+  FenceCacheAutoConfiguration() {}
+
+  @Bean
+  static CommitRecorder fenceCacheCommitRecorder(ObjectProvider<SessionLocator> sessions) {
+    return new CommitRecorder(sessions);
+  }
+
+  @Bean
+  @ConditionalOnMissingBean
+  FenceCacheClient fenceCacheClient(FenceCacheProperties properties) throws IOException {
+    return properties.createClientBuilder().build();
+  }
+
+  @Bean
+  @ConditionalOnMissingBean
+  SessionLocator fenceCacheSessionLocator(FenceCacheClient client) {
+    return new SessionLocator(client, Optional::empty);
+  }
+
+  /** The application's own mapper describes its HTTP API, not its columns. */
+  @Bean
+  FenceCacheTemplate fenceCacheTemplate(
+      SessionLocator sessions, ObjectProvider<com.fasterxml.jackson.databind.Module> modules) {
+    ObjectMapper mapper =
+        JsonMapper.builder()
+            .addModules(modules)
+            .findAndAddModules()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .disable(
+                DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
+                DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .enable(
+                DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS,
+                DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .build();
+    return new FenceCacheTemplate(sessions, mapper);
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
+  static final class ServletConfiguration {
+    @Bean
+    SessionCookieFilter fenceCacheSessionCookieFilter(
+        FenceCacheClient client, FenceCacheProperties properties) {
+      return new SessionCookieFilter(client, properties.cookie());
+    }
+
+    @Bean
+    SessionLocator fenceCacheRequestSessionLocator(FenceCacheClient client) {
+      return new SessionLocator(client, SessionCookieFilter::findRequestSession);
+    }
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
+  @ConditionalOnClass(HandlerExceptionResolver.class)
+  static final class MvcConfiguration {
+    @Bean
+    RefusalResolver fenceCacheRefusalResolver() {
+      return new RefusalResolver();
+    }
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(ConditionalOnEnabledHealthIndicator.class)
+  static final class HealthConfiguration {
+    /** Reads fail soon after probes do. */
+    @Bean
+    @ConditionalOnEnabledHealthIndicator("fencecache")
+    HealthIndicator fencecacheHealthIndicator(FenceCacheClient client) {
+      return () -> {
+        try {
+          client.openSession().observeDatabaseCommits();
+          return Health.up().build();
+        } catch (FenceCacheException e) {
+          return Health.down(e).build();
+        }
+      };
+    }
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(MeterBinder.class)
+  static final class MetricsConfiguration {
+    @Bean
+    @ConditionalOnMissingBean
+    FenceCacheMetrics fenceCacheMetrics(FenceCacheClient client) {
+      return new FenceCacheMetrics(client, "fencecache");
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.fencecache.spring;
+
+import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.transport.TlsContexts;
+import dev.fencecache.transport.TransportSettings;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.springframework.boot.context.properties.ConfigurationProperties;
+import org.springframework.boot.context.properties.bind.DefaultValue;
+import org.springframework.util.unit.DataSize;
+
+/**
+ * The {@code fencecache.*} properties. One that is not set has the client's default.
+ *
+ * @param seeds Addresses of some cache nodes, relays or origins, as host:port.
+ * @param credential The cluster's read or commit credential.
+ * @param credentialFile File that holds the credential, such as secrets/read.credential.
+ * @param caFile Certificate of the cluster's authority, secrets/ca.pem. Turns on TLS.
+ * @param timeout Limit on each call.
+ * @param connectTimeout How long start-up waits for the cluster. With 0 it does not wait.
+ * @param nearCacheSize Heap for answers kept in this process. 0 turns the near cache off.
+ * @param cookie The cookies that carry each user's session.
+ */
+@ConfigurationProperties("fencecache")
+public record FenceCacheProperties(
+    @DefaultValue List<String> seeds,
+    @Nullable String credential,
+    @Nullable File credentialFile,
+    @Nullable File caFile,
+    @Nullable Duration timeout,
+    @Nullable Duration connectTimeout,
+    @Nullable DataSize nearCacheSize,
+    @DefaultValue Cookie cookie) {
+
+  /**
+   * The {@code fencecache.cookie.*} properties.
+   *
+   * @param prefix Start of the cookies' names. Applications that share a domain but not a cluster
+   *     need different ones.
+   * @param domain Domain of the cookies. By default, the request's host.
+   */
+  public record Cookie(@DefaultValue("fencecache") String prefix, @Nullable String domain) {}
+
+  /** Omits the credential. */
+  @Override
+  public String toString() {
+    return "FenceCacheProperties[seeds=" + seeds + "]";
+  }
+
+  FenceCacheClient.Builder createClientBuilder() throws IOException {
+    if (seeds.isEmpty()) {
+      throw new IllegalArgumentException(
+          "fencecache.seeds must have at least one host:port address");
+    }
+    if (credential != null && credentialFile != null) {
+      throw new IllegalArgumentException(
+          "set only one of fencecache.credential and fencecache.credential-file");
+    }
+    FenceCacheClient.Builder builder = FenceCacheClient.builder().seeds(seeds);
+    if (caFile != null) {
+      builder.transport(
+          TransportSettings.createDefault().withTls(TlsContexts.loadForClient(caFile.toPath())));
+    }
+    String secret = credentialFile == null ? credential : Files.readString(credentialFile.toPath());
+    if (secret != null) {
+      builder.credential(secret.strip());
+    }
+    if (timeout != null) {
+      builder.timeout(timeout);
+    }
+    if (connectTimeout != null) {
+      builder.connectTimeout(connectTimeout);
+    }
+    if (nearCacheSize != null) {
+      builder.nearCacheBytes(nearCacheSize.toBytes());
+    }
+    return builder;
+  }
+}

@@ -1,0 +1,103 @@
+package dev.fencecache.spring;
+
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.fencecache.client.KeyResult;
+import dev.fencecache.client.ReadOptions;
+import dev.fencecache.client.ReadResult;
+import dev.fencecache.client.Session;
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.InvalidTokenException;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import org.springframework.dao.TypeMismatchDataAccessException;
+
+/**
+ * Reads rows and views as objects, in the session of the current user. A read reflects every
+ * transaction that the user has committed, on any application server.
+ *
+ * <p>An empty result means that there is no such row. A refusal is a {@link FenceCacheException},
+ * and JSON that does not fit the type a {@link TypeMismatchDataAccessException}. Thread-safe.
+ */
+public final class FenceCacheTemplate {
+  private final SessionLocator sessions;
+  private final ObjectMapper mapper;
+
+  FenceCacheTemplate(SessionLocator sessions, ObjectMapper mapper) {
+    this.sessions = sessions;
+    this.mapper = mapper;
+  }
+
+  /** Reads one row or view, at most five seconds stale. */
+  public <T> Optional<T> get(String key, Class<T> type) {
+    return get(key, type, ReadOptions.defaults());
+  }
+
+  /** Reads one row or view, as {@code options} require. */
+  public <T> Optional<T> get(String key, Class<T> type, ReadOptions options) {
+    return decodeValue(
+        key, runRead(session -> session.get(key, options)), mapper.constructType(type));
+  }
+
+  /** Reads a list view. */
+  public <T> List<T> getList(String key, Class<T> elementType) {
+    JavaType type = mapper.getTypeFactory().constructCollectionType(List.class, elementType);
+    return this.<List<T>>decodeValue(key, runRead(session -> session.get(key)), type)
+        .orElse(List.of());
+  }
+
+  /** Reads up to 1,000 keys, and returns those that exist, in order. Fails if any key fails. */
+  public <T> Map<String, T> getAll(Collection<String> keys, Class<T> type) {
+    Iterator<ReadResult> results =
+        runRead(session -> session.getAll(keys).stream().map(KeyResult::getResult).toList())
+            .iterator();
+    var values = new LinkedHashMap<String, T>();
+    for (String key : keys) {
+      this.<T>decodeValue(key, results.next(), mapper.constructType(type))
+          .ifPresent(value -> values.put(key, value));
+    }
+    return values;
+  }
+
+  /** Calls {@code action} with the current user's session, for the rest of the client's API. */
+  public <T> T execute(Function<Session, T> action) {
+    return sessions.getCurrentSession().execute(action);
+  }
+
+  /**
+   * Makes the current user's later reads reflect a write that has committed outside a Spring
+   * transaction, such as a statement in auto-commit mode. Does no I/O.
+   */
+  public void recordDatabaseCommit() {
+    sessions.getCurrentSession().recordCommit();
+  }
+
+  private <T> T runRead(Function<Session, T> read) {
+    try {
+      return execute(read);
+    } catch (InvalidTokenException e) {
+      // The failure has replaced the session.
+      return execute(read);
+    }
+  }
+
+  private <T> Optional<T> decodeValue(String key, ReadResult result, JavaType type) {
+    byte[] value = result.getValue();
+    try {
+      return value == null ? Optional.empty() : Optional.ofNullable(mapper.readValue(value, type));
+    } catch (IOException e) {
+      throw new TypeMismatchDataAccessException(
+          "the value of key="
+              + mapper.getNodeFactory().textNode(key)
+              + " is not JSON of type="
+              + type.toCanonical(),
+          e);
+    }
+  }
+}

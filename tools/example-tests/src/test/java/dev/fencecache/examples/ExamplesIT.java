@@ -1,0 +1,200 @@
+package dev.fencecache.examples;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.fencecache.cli.FenceCacheCommand;
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.launcher.ClusterDirectory;
+import dev.fencecache.launcher.LocalCluster;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.process.OwnedProcesses;
+import dev.fencecache.launcher.process.PortReservation;
+import dev.fencecache.postgres.local.LocalServer;
+import java.io.IOException;
+import java.net.CookieManager;
+import java.net.http.HttpClient;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Runs two servers of the shop, and the recipes, on one PostgreSQL server over TLS. The miss counts
+ * without a cookie or token depend on timing, so they are only printed.
+ */
+class ExamplesIT {
+  private static final int EDIT_COUNT = 100;
+  private static final String PYTHON = "/usr/bin/python3";
+
+  @TempDir static Path directory;
+  private static PortReservation ports;
+  private static LocalServer database;
+  private static Deployment deployment;
+  private static ShopServer editServer;
+  private static ShopServer pageServer;
+
+  @AutoClose
+  private final HttpClient seller =
+      HttpClient.newBuilder().cookieHandler(new CookieManager()).build();
+
+  @AutoClose private final HttpClient userWithoutCookies = HttpClient.newHttpClient();
+
+  @BeforeAll
+  static void startShop() throws IOException {
+    ports = PortReservation.reserve(3);
+    database = LocalServer.createPrimary(OwnedProcesses::start, ports.getPorts().get(0), List.of());
+    database.start();
+    database.runSql(Files.readString(ShopServer.PROJECT_DIRECTORY.resolve("schema.sql")));
+    runCommand(
+        "postgres",
+        "install",
+        "--url=" + database.getUrl(),
+        "--views=" + ShopServer.PROJECT_DIRECTORY.resolve("views.json"));
+    runCommand(
+        "up",
+        "--postgres-url=" + database.getUrl(),
+        "--data-dir=" + directory,
+        "--tls",
+        "--caches=1",
+        "--relays=1",
+        "--gateways=1");
+    deployment = Deployment.load(new ClusterDirectory(directory).getConfigFile());
+    Map<String, String> environment =
+        Map.of(
+            "SPRING_DATASOURCE_URL",
+            database.getUrl(),
+            "FENCECACHE_SEEDS",
+            String.join(",", deployment.listSeeds()),
+            "FENCECACHE_CAFILE",
+            directory + "/secrets/ca.pem",
+            "FENCECACHE_CREDENTIALFILE",
+            directory + "/secrets/read.credential");
+    editServer = ShopServer.launch(ports.getPorts().get(1), environment, directory);
+    pageServer = ShopServer.launch(ports.getPorts().get(2), environment, directory);
+    editServer.waitUntilStarted();
+    pageServer.waitUntilStarted();
+  }
+
+  @AfterAll
+  static void stopShop() {
+    try (var _ = ports;
+        var _ = database;
+        var _ = editServer;
+        var _ = pageServer) {
+      LocalCluster.stopAll(new ClusterDirectory(directory));
+    }
+  }
+
+  @Test
+  void sellerMissesNoOwnJpaEditOnAnotherServer() throws Exception {
+    int missCount = countJpaMisses(seller);
+
+    System.out.printf(
+        "JPA: %d misses with cookies, %d without%n", missCount, countJpaMisses(userWithoutCookies));
+    assertThat(missCount).isZero();
+  }
+
+  @Test
+  void pageSlugAndListingsFollowEditsOfEachKind() throws Exception {
+    assertThat(fetchBody("/p/product-100")).contains("Product 100", "Kitchen", "Flash sale");
+    assertThat(fetchBody("/categories/1/products")).startsWith("[{\"id\":100,");
+    assertThat(fetchBody("/categories/2/products")).startsWith("[{\"id\":99,");
+
+    editServer.sendEdit(seller, "PUT", "/products/100", "{\"title\":\"Lamp\",\"categoryId\":2}");
+    editServer.sendEdit(seller, "PUT", "/variants/100-S", "{\"price\":111.00}");
+    editServer.sendEdit(seller, "POST", "/products/100/images", "{\"url\":\"/side.jpg\"}");
+    editServer.sendEdit(seller, "PUT", "/labels/1", "{\"label\":\"Last day\"}");
+
+    assertThat(fetchBody("/p/product-100"))
+        .isEqualTo(
+            """
+            {"id":100,"slug":"product-100","title":"Lamp","seller":{"name":"Acme"},\
+            "category":{"name":"Lighting"},\
+            "variants":[{"sku":"100-L","price":24.99,"priceLabel":null},\
+            {"sku":"100-S","price":111.00,"priceLabel":{"label":"Last day"}}],\
+            "images":[{"url":"/images/100.jpg"},{"url":"/side.jpg"}]}\
+            """);
+    assertThat(fetchBody("/categories/1/products")).startsWith("[{\"id\":98,");
+    assertThat(fetchBody("/categories/2/products")).startsWith("[{\"id\":100,");
+    editServer.sendEdit(seller, "DELETE", "/products/100", "");
+    assertThat(pageServer.fetchPage(seller, "/p/product-100").statusCode()).isEqualTo(404);
+    assertThat(fetchBody("/categories/2/products")).startsWith("[{\"id\":99,");
+  }
+
+  @Test
+  void reportsHealthAndMetrics() throws Exception {
+    assertThat(fetchBody("/actuator/health")).contains("\"fencecache\":{\"status\":\"UP\"}");
+    assertThat(fetchBody("/actuator/metrics/cache.gets")).contains("fencecache");
+  }
+
+  @Test
+  void pythonRecipeMissesNoOwnEdit() throws Exception {
+    assumeTrue(new ProcessBuilder(PYTHON, "-c", "import psycopg, redis").start().waitFor() == 0);
+
+    assertThat(runRecipe(PYTHON, "src/test/recipes/count_misses.py")).isEqualTo("0");
+  }
+
+  @Test
+  void nodeRecipeMissesNoOwnEdit() throws Exception {
+    assumeTrue(Files.exists(Path.of("src/test/recipes/node_modules")));
+    String script = "src/test/recipes/count-misses.js";
+
+    String missCount = runRecipe("node", script);
+
+    System.out.printf(
+        "Node: %s misses with the token, %s without%n",
+        missCount, runRecipe("node", script, "no-token"));
+    assertThat(missCount).isEqualTo("0");
+  }
+
+  private static int countJpaMisses(HttpClient user) throws Exception {
+    int missCount = 0;
+    for (int count = 0; count < EDIT_COUNT; count++) {
+      String title = UUID.randomUUID().toString();
+      editServer.sendEdit(
+          user, "PUT", "/products/1", "{\"title\":\"" + title + "\",\"categoryId\":2}");
+      HttpResponse<String> page = pageServer.fetchPage(user, "/products/1");
+      assertThat(page.statusCode()).as(page.body()).isEqualTo(200);
+      missCount += page.body().contains(title) ? 0 : 1;
+    }
+    return missCount;
+  }
+
+  private String fetchBody(String path) throws Exception {
+    return pageServer.fetchPage(seller, path).body();
+  }
+
+  private static String runRecipe(String... command) throws IOException {
+    String authorityFile = deployment.secrets().getAuthorityCertificateFile().toString();
+    String cacheUrl =
+        "rediss://:%s@127.0.0.1:%d"
+            .formatted(
+                deployment.secrets().readCredential(Permission.READ),
+                deployment.config().getMember("gateway-1").respPort());
+    var builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.command().addAll(0, List.of("timeout", "120"));
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "CACHE_URL", cacheUrl,
+                "DATABASE_URL", database.getUrl().substring("jdbc:".length()),
+                "PYTHONPATH", "../../examples/recipes",
+                "SSL_CERT_FILE", authorityFile,
+                "NODE_EXTRA_CA_CERTS", authorityFile));
+    return new String(builder.start().getInputStream().readAllBytes(), UTF_8).strip();
+  }
+
+  private static void runCommand(String... arguments) {
+    assertThat(FenceCacheCommand.createCommandLine().execute(arguments)).as(arguments[0]).isZero();
+  }
+}
