@@ -19,6 +19,7 @@ import dev.fencecache.cli.importing.ImportCommand;
 import dev.fencecache.cli.postgres.PostgresCommand;
 import dev.fencecache.cli.store.BackupCommand;
 import dev.fencecache.cli.store.RestoreCommand;
+import dev.fencecache.cli.warming.WarmCommand;
 import dev.fencecache.cli.workload.DemoCommand;
 import dev.fencecache.cli.workload.RunCommand;
 import dev.fencecache.cli.workload.WorkloadCommand;
@@ -62,6 +63,7 @@ import picocli.CommandLine.Command;
       ConfigCommand.class,
       MemberCommand.class,
       PostgresCommand.class,
+      WarmCommand.class,
       BenchCommand.class,
       CanaryCommand.class,
       DemoCommand.class,

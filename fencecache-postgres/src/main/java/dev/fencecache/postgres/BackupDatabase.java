@@ -3,6 +3,7 @@ package dev.fencecache.postgres;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
@@ -95,7 +96,7 @@ final class BackupDatabase implements ManagedDatabase, ConnectionHandler {
     } else if (guard.isReachable(primaryId)) {
       return;
     }
-    // A server that is down is left to its own origin, which can keep the history after a restart.
+    // A server that is down is left to its own origin.
     unansweredTime = Duration.ZERO;
     if (isActive) {
       LOGGER.info("Stepping down, because node_id={} answers", primaryId);
@@ -112,6 +113,11 @@ final class BackupDatabase implements ManagedDatabase, ConnectionHandler {
   @Override
   public DatabaseState getState() {
     return isActive ? database.getState() : passiveState;
+  }
+
+  @Override
+  public Lineage getLineage() {
+    return isActive ? database.getLineage() : Lineage.of(passiveState.historyId());
   }
 
   @Override

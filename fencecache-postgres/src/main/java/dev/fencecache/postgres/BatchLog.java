@@ -3,6 +3,7 @@ package dev.fencecache.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.PrefixKeys;
 import dev.fencecache.core.data.SlotCounts;
@@ -67,14 +68,20 @@ final class BatchLog {
   record SequencedWrite(long position, long slotSequence, boolean isLast) {}
 
   private final LinkedHashMap<Long, SequencedWrite> writesByNumber = new LinkedHashMap<>();
+  private final Lineage lineage;
   private final Outbox outbox;
   private LogPosition head;
   private Cursor cursor;
 
-  BatchLog(LogPosition checkpoint, long[] slotCounts) {
-    this.head = checkpoint;
-    this.cursor = new Cursor(checkpoint.position(), "");
-    this.outbox = new Outbox(checkpoint.position(), Arrays.copyOf(slotCounts, Key.SLOT_COUNT));
+  BatchLog(Lineage lineage, long checkpointPosition, long[] slotCounts) {
+    this.lineage = lineage;
+    this.head = new LogPosition(lineage.historyId(), checkpointPosition);
+    this.cursor = new Cursor(checkpointPosition, "");
+    this.outbox = new Outbox(checkpointPosition, Arrays.copyOf(slotCounts, Key.SLOT_COUNT));
+  }
+
+  Lineage getLineage() {
+    return lineage;
   }
 
   /** Returns the position of the last durable batch. */

@@ -155,7 +155,7 @@ final class CommitQueue {
       groupStartNanos = context.getClock().readNanos();
     }
     group.forEach(commit -> keysInFlight.addAll(commit.getKeys()));
-    List<Transaction> transactions = group.stream().map(PendingCommit::getTransaction).toList();
+    List<Transaction> transactions = group.stream().map(PendingCommit::startAttempt).toList();
     boolean isRetry = retryQueue == null;
     CommitQueue nextQueue = retryQueue == null ? this : retryQueue;
     executor.submitTask(

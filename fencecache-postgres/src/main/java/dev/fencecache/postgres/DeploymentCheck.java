@@ -29,6 +29,7 @@ public final class DeploymentCheck {
              current_setting('fsync')::boolean AS has_fsync,
              current_setting('autovacuum')::boolean AS has_autovacuum,
              current_setting('hot_standby_feedback')::boolean AS has_feedback,
+             quote_ident(current_user) AS role_name,
              pg_has_role('pg_read_all_stats', 'USAGE')
                OR current_setting('max_wal_senders') = '0' AS sees_acknowledgements,
              EXISTS (SELECT FROM pg_stat_wal_receiver) AS is_streaming,
@@ -59,9 +60,12 @@ public final class DeploymentCheck {
 
   private final List<Finding> findings = new ArrayList<>();
   private final Set<String> listedStandbyStartTimes = new HashSet<>();
+  private final boolean hasWriterEndpoint;
   private long connectedStandbyCount;
 
-  private DeploymentCheck() {}
+  private DeploymentCheck(boolean hasWriterEndpoint) {
+    this.hasWriterEndpoint = hasWriterEndpoint;
+  }
 
   /**
    * Checks the primary, its standbys and the tables.
@@ -70,17 +74,15 @@ public final class DeploymentCheck {
    */
   public static List<Finding> checkDeployment(
       JdbcUrl primaryUrl, List<Instance> standbys, List<String> tableNames) {
-    var check = new DeploymentCheck();
-    try (Connection connection = primaryUrl.openConnection(SOCKET_TIMEOUT)) {
-      if (ServerStatus.fetch(connection).isStandby()) {
-        check.addFinding(Severity.ERROR, "primary=" + primaryUrl + " is a standby");
-      } else {
-        check.checkPrimary(connection, standbys, tableNames);
-      }
-    } catch (SQLException e) {
-      check.addFinding(Severity.ERROR, "primary=" + primaryUrl + ": " + Sql.describeFailure(e));
-    }
-    return check.findings;
+    return new DeploymentCheck(/* hasWriterEndpoint= */ false)
+        .runChecks(primaryUrl, standbys, tableNames);
+  }
+
+  /** Like {@link #checkDeployment}, for a primary of the kind {@code WRITER_ENDPOINT}. */
+  public static List<Finding> checkWriterEndpoint(
+      JdbcUrl primaryUrl, List<Instance> standbys, List<String> tableNames) {
+    return new DeploymentCheck(/* hasWriterEndpoint= */ true)
+        .runChecks(primaryUrl, standbys, tableNames);
   }
 
   /** Throws {@link IllegalArgumentException} unless {@code url} leads to a standby. */
@@ -93,6 +95,20 @@ public final class DeploymentCheck {
       throw new IllegalArgumentException(
           "standby=" + url + " is unreachable: " + Sql.describeFailure(e), e);
     }
+  }
+
+  private List<Finding> runChecks(
+      JdbcUrl primaryUrl, List<Instance> standbys, List<String> tableNames) {
+    try (Connection connection = primaryUrl.openConnection(SOCKET_TIMEOUT)) {
+      if (ServerStatus.fetch(connection).isStandby()) {
+        addFinding(Severity.ERROR, "primary=" + primaryUrl + " is a standby");
+      } else {
+        checkPrimary(connection, standbys, tableNames);
+      }
+    } catch (SQLException e) {
+      addFinding(Severity.ERROR, "primary=" + primaryUrl + ": " + Sql.describeFailure(e));
+    }
+    return findings;
   }
 
   private void checkPrimary(Connection connection, List<Instance> standbys, List<String> tableNames)
@@ -124,20 +140,31 @@ public final class DeploymentCheck {
       addFinding(
           Severity.WARNING, "autovacuum=off: the space of deleted outbox rows is not reused");
     }
+    connectedStandbyCount = server.getLong("standby_count");
+    standbys.forEach(standby -> checkStandby(standby, server.getString("database")));
+    if (hasWriterEndpoint) {
+      addFinding(
+          Severity.OK,
+          "writer endpoint: the platform must stop the old primary before another server accepts"
+              + " a write, and its replication decides whether a failover can lose acknowledged commits");
+    } else {
+      checkFailover(connection, server, standbys);
+    }
+  }
+
+  private void checkFailover(Connection connection, Row server, List<Instance> standbys)
+      throws SQLException {
     if (!server.isTrue("sees_acknowledgements")) {
       addFinding(
           Severity.WARNING,
-          "the role lacks pg_read_all_stats: if a standby without a replication slot is attached"
-              + " later and not listed, its promotion behind a network partition goes unnoticed"
-              + " for up to wal_sender_timeout");
+          "the role lacks pg_read_all_stats: attaching a standby can stop reads until an administrator runs GRANT pg_read_all_stats TO "
+              + server.getString("role_name"));
     }
-    connectedStandbyCount = server.getLong("standby_count");
-    standbys.forEach(standby -> checkStandby(standby, server.getString("database")));
     long unlistedCount = Math.max(0, connectedStandbyCount - listedStandbyStartTimes.size());
     findings.add(
         DurabilityCheck.checkDurability(
             connection,
-            standbys.stream().filter(Instance::promotable).count() + unlistedCount,
+            standbys.stream().filter(Instance::isPromotable).count() + unlistedCount,
             standbys.size() + unlistedCount));
     if (connectedStandbyCount > listedStandbyStartTimes.size()) {
       addFinding(
@@ -188,7 +215,8 @@ public final class DeploymentCheck {
         return;
       } else if (!status.isStandby()) {
         addFinding(
-            Severity.ERROR, label + " accepts writes: it is the primary or has been promoted");
+            hasWriterEndpoint ? Severity.WARNING : Severity.ERROR,
+            label + " accepts writes: it is the primary or has been promoted");
         return;
       }
       connectedStandbyCount += server.getLong("standby_count");
@@ -196,9 +224,13 @@ public final class DeploymentCheck {
         addFinding(Severity.WARNING, label + " is not streaming");
       } else {
         listedStandbyStartTimes.add(status.startTime());
-        addFinding(Severity.OK, label + " is streaming and is watched for promotion");
+        addFinding(
+            Severity.OK,
+            label
+                + " is streaming"
+                + (standby.isPromotable() ? " and is watched for promotion" : ""));
       }
-      if (standby.promotable() && DataDirectory.find(connection) == null) {
+      if (standby.isPromotable() && DataDirectory.find(connection) == null) {
         addFinding(
             Severity.WARNING,
             label
@@ -212,7 +244,7 @@ public final class DeploymentCheck {
       }
     } catch (SQLException e) {
       addFinding(
-          standby.promotable() ? Severity.ERROR : Severity.WARNING,
+          standby.isPromotable() ? Severity.ERROR : Severity.WARNING,
           label + " is unreachable: " + Sql.describeFailure(e));
     }
   }

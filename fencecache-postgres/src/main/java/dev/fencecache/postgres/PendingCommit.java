@@ -31,7 +31,7 @@ final class PendingCommit {
   private final List<Key> keys;
   private final Callback<Receipt> callback;
   private final Sequencer sequencer;
-  private final long historyId;
+  private long historyId;
   private int failureCount;
   private boolean mayHaveCommitted;
 
@@ -40,10 +40,11 @@ final class PendingCommit {
     this.keys = transaction.writes().stream().map(Write::key).toList();
     this.callback = callback;
     this.sequencer = sequencer;
-    this.historyId = sequencer.getLog().getHead().historyId();
   }
 
-  Transaction getTransaction() {
+  /** Returns the transaction. The attempt gets a receipt only in the history in which it starts. */
+  Transaction startAttempt() {
+    historyId = sequencer.getLog().getHead().historyId();
     return transaction;
   }
 

@@ -3,6 +3,7 @@ package dev.fencecache.postgres;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
@@ -14,6 +15,7 @@ import dev.fencecache.core.outbox.Outbox;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
 import dev.fencecache.postgres.failover.Exclusion;
+import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.failover.PromotionGuard;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -58,6 +60,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private final PostgresSettings settings;
   private final String instanceId;
   private final JdbcUrl url;
+  private final Instance.Kind kind;
   private final SqlExecutor executor;
   private final CatalogCache catalogCache = new CatalogCache();
   private final Sequencer sequencer;
@@ -91,7 +94,8 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     this.verifiedUntilNanos = context.getClock().readNanos();
     this.instanceId = instanceId;
     url = settings.getInstance(instanceId).url();
-    executor = new SqlExecutor(url, SOCKET_TIMEOUT, context::execute);
+    kind = settings.getInstance(instanceId).kind();
+    executor = new SqlExecutor(url, SOCKET_TIMEOUT, context);
     sequencer = new Sequencer(context, executor, instanceId, new RoundListener());
     reader = new RowReader(context, executor, sequencer, catalogCache);
     commitQueue = CommitQueue.create(context, executor, catalogCache, settings.requestRetention());
@@ -119,6 +123,13 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   @Override
   public void close() {
     executor.close();
+  }
+
+  @Override
+  public Lineage getLineage() {
+    Lineage lineage = sequencer.getLog().getLineage();
+    long historyId = getState().historyId();
+    return lineage.historyId() == historyId ? lineage : Lineage.of(historyId);
   }
 
   @Override
@@ -278,8 +289,14 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   }
 
   private void applyStatus(InstanceStatus status) {
-    isPolling = false;
-    timeline = status.timeline();
+    timeline = kind == Instance.Kind.READ_ONLY ? 0 : status.timeline();
+    if (timeline == 0 && kind == Instance.Kind.WRITER_ENDPOINT) {
+      // Only a new connection finds the server to which the endpoint has moved.
+      executor.abortConnectionsOpenedBefore(context.getClock().readNanos());
+      context.schedule(RECONNECT_DELAY.toNanos(), () -> isPolling = false);
+    } else {
+      isPolling = false;
+    }
     if (timeline == 0) {
       loggedProblem = null;
       head = status.head();
@@ -302,7 +319,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     String primaryId = guard.findSuccessorId(instanceId, timeline);
     logProblem(
         Sql.describeFailure(exception)
-            + (primaryId == null
+            + (primaryId == null || kind != Instance.Kind.PROMOTABLE
                 ? ""
                 : " (to go on without this server, run \"fencecache postgres exclude "
                     + instanceId
@@ -324,6 +341,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   }
 
   private void runMaintenance() {
+    executor.abortConnectionsOpenedBefore(guard.getReplacedServerNanos(instanceId));
     if (timeline == 0) {
       guard.loadExclusions(instanceId);
     } else if (isPrimary()) {

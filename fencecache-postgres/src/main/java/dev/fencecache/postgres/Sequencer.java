@@ -1,5 +1,6 @@
 package dev.fencecache.postgres;
 
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.BatchLog.Cursor;
@@ -13,9 +14,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,31 +31,20 @@ final class Sequencer {
   /** Bounds the rounds' share of the primary's CPU under a high commit rate. */
   private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(2);
 
-  private static final LogPosition NO_HEAD = new LogPosition(LogPosition.NO_HISTORY, 0);
-
   // This and CHECKPOINT_SQL read the exclusions last, after every write that they return.
   private static final String ROUND_SQL =
       Sql.wrapInTransaction(
           """
-          SELECT history_id, position FROM fencecache.append_batch(?, ?, ?)
-           WHERE extract(epoch FROM pg_postmaster_start_time())::text = ?;
+          SELECT history_id, position FROM fencecache.append_batch(?, ?, ?);
           SELECT * FROM fencecache.read_pages(?, ?);
           %s
           """
               .formatted(Exclusion.QUERY),
           "lock_timeout=1s");
-  private static final String START_TIME_SQL =
-      Sql.wrapInTransaction(
-          """
-          SELECT extract(epoch FROM pg_postmaster_start_time())::text AS current,
-                 extract(epoch FROM server_started_at)::text AS recorded
-            FROM fencecache.history
-          """,
-          "lock_timeout=1s");
   private static final String CHECKPOINT_SQL =
       Sql.wrapInTransaction(
           """
-          SELECT id, checkpoint_position, slot_counts FROM fencecache.history FOR SHARE;
+          SELECT * FROM fencecache.history FOR SHARE;
           SELECT * FROM fencecache.read_pages((SELECT checkpoint_position FROM fencecache.history), '');
           SELECT max(position) AS position FROM fencecache.batch;
           %s
@@ -85,16 +75,10 @@ final class Sequencer {
   private final String instanceId;
   private final Listener listener;
   private List<Waiter> waiters = new ArrayList<>();
-  private BatchLog log = new BatchLog(NO_HEAD, new long[0]);
+  private BatchLog log = new BatchLog(Lineage.NONE, 0, new long[0]);
   private boolean isRoundPending;
   private long roundNumber;
   private long roundStartNanos;
-
-  /** The start time of the server process to which rounds were last sent. */
-  private String serverStartTime = "";
-
-  /** The head of {@link #log}, or {@link #NO_HEAD} once it is no evidence of an intact history. */
-  private LogPosition knownHead = NO_HEAD;
 
   Sequencer(NodeContext context, SqlExecutor executor, String instanceId, Listener listener) {
     this.instanceId = instanceId;
@@ -147,41 +131,14 @@ final class Sequencer {
   private void startRound() {
     roundNumber++;
     roundStartNanos = context.getClock().readNanos();
-    sendRound();
-  }
-
-  private void sendRound() {
-    LogPosition head = knownHead;
+    LogPosition knownHead = log.getHead();
     Cursor cursor = log.getCursor();
-    String startTime = serverStartTime;
     executor.submitTask(
-        connection -> runRound(connection, head, cursor, startTime),
-        round -> round.ifPresentOrElse(this::finishRound, this::handleRestart),
-        this::failRound);
+        connection -> runRound(connection, knownHead, cursor), this::finishRound, this::failRound);
   }
 
-  /**
-   * The history survives a restart only if {@link #knownHead} is passed to the first round. Only
-   * the instance's own origin passes it, and so knows each server process that served the history.
-   * It does so only if the database has the record of the last one, which an older copy would lack.
-   */
-  private void handleRestart() {
-    executor.submitTask(
-        connection -> Sql.queryRow(connection, START_TIME_SQL),
-        startTimes -> {
-          if (!instanceId.equals(context.getNodeId())
-              || !serverStartTime.equals(startTimes.findString("recorded"))) {
-            knownHead = NO_HEAD;
-          }
-          serverStartTime = startTimes.getString("current");
-          sendRound();
-        },
-        this::failRound);
-  }
-
-  /** Runs on a JDBC thread. Does nothing unless the server was started at {@code startTime}. */
-  private Optional<Round> runRound(
-      Connection connection, LogPosition knownHead, Cursor cursor, String startTime)
+  /** Runs on a JDBC thread. */
+  private Round runRound(Connection connection, LogPosition knownHead, Cursor cursor)
       throws SQLException {
     List<List<Row>> results =
         Sql.runStatements(
@@ -190,12 +147,8 @@ final class Sequencer {
             instanceId,
             knownHead.historyId(),
             knownHead.position(),
-            startTime,
             cursor.position(),
             cursor.lastWrite());
-    if (results.get(1).isEmpty()) {
-      return Optional.empty();
-    }
     Row head = results.get(1).getFirst();
     BatchLog newLog = null;
     if (head.getLong("history_id") != knownHead.historyId()
@@ -204,16 +157,26 @@ final class Sequencer {
       Row history = results.get(1).getFirst();
       newLog =
           new BatchLog(
-              new LogPosition(history.getLong("id"), history.getLong("checkpoint_position")),
+              decodeLineage(history),
+              history.getLong("checkpoint_position"),
               history.getLongs("slot_counts"));
       head = results.get(3).getFirst();
     }
-    return Optional.of(
-        new Round(
-            newLog,
-            head.getLong("position"),
-            results.get(2).stream().map(Page::decodeRow).toList(),
-            Exclusion.decodeRows(results.getLast())));
+    return new Round(
+        newLog,
+        head.getLong("position"),
+        results.get(2).stream().map(Page::decodeRow).toList(),
+        Exclusion.decodeRows(results.getLast()));
+  }
+
+  private static Lineage decodeLineage(Row history) {
+    long[] ancestorIds = history.getLongs("ancestor_ids");
+    long[] forkPositions = history.getLongs("fork_positions");
+    return new Lineage(
+        history.getLong("id"),
+        IntStream.range(0, ancestorIds.length)
+            .mapToObj(index -> new LogPosition(ancestorIds[index], forkPositions[index]))
+            .toList());
   }
 
   private void reportPrefixes(Page page) {
@@ -240,7 +203,6 @@ final class Sequencer {
       reportPrefixes(page);
     }
     log.advanceHead(round.headPosition);
-    knownHead = log.getHead();
     listener.onRoundSuccess(round.exclusions);
     for (Waiter waiter : takeWaiters()) {
       if (waiter.roundNumber <= roundNumber || waiter.isSequenced.getAsBoolean()) {

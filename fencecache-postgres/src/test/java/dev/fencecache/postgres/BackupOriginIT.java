@@ -49,14 +49,14 @@ class BackupOriginIT extends PostgresFixture {
   }
 
   @Test
-  void keepsHistoryAcrossCleanRestartOfServer() throws IOException {
+  void keepsLogAcrossCleanRestartOfServer() throws IOException {
     startOrigins();
 
     server.stop();
     server.start();
 
     TestOrigin.waitUntil(origin::canProbe);
-    assertThat(origin.probe().historyId()).isEqualTo(start.historyId());
+    assertThat(origin.getLineage().containsPosition(start)).isTrue();
   }
 
   @Test
@@ -65,12 +65,13 @@ class BackupOriginIT extends PostgresFixture {
     instances = List.of(instances.getFirst(), createInstance("replica-1", standby));
     startOrigins();
     TestOrigin observer = startStandbyOrigin(standby);
-    TestOrigin.waitUntil(() -> observer.getState().historyId() == start.historyId());
+    TestOrigin.waitUntil(() -> observer.getState().position() >= start.position());
 
     standby.runSql("SELECT pg_promote()", "UPDATE product SET price = 12");
 
     TestOrigin.waitUntil(backup::canProbe);
     assertThat(backup.probe().historyId()).isNotEqualTo(start.historyId());
+    assertThat(backup.getLineage().containsPosition(start)).isTrue();
     assertThat(backup.readText("product:1")).contains("12");
   }
 

@@ -25,14 +25,15 @@ class RecoveryIT extends PostgresFixture {
   }
 
   @Test
-  void keepsHistoryAcrossCleanRestart() throws IOException {
+  void keepsLogAcrossCleanRestart() throws IOException {
     server.stop();
     assertThat(origin.canProbe()).isFalse();
     server.start();
     server.runSql("DELETE FROM product WHERE id = 1");
 
     TestOrigin.waitUntil(origin::canProbe);
-    assertThat(origin.listInvalidations(start)).containsExactly("product:1");
+    assertThat(origin.listInvalidations(origin.getLineage().translatePosition(start)))
+        .containsExactly("product:1");
   }
 
   @Test
@@ -65,6 +66,7 @@ class RecoveryIT extends PostgresFixture {
     server.start();
     TestOrigin.waitUntil(origin::canProbe);
     origin.commit(TestOrigin.createWrite("product:1", null));
+    LogPosition lost = origin.probe();
     if (restartsOrigin) {
       closeResource(origin);
     }
@@ -76,6 +78,7 @@ class RecoveryIT extends PostgresFixture {
 
     TestOrigin.waitUntil(current::canProbe);
     assertThat(current.probe().historyId()).isNotEqualTo(start.historyId());
+    assertThat(current.getLineage().containsPosition(lost)).isFalse();
   }
 
   @Test
@@ -87,7 +90,7 @@ class RecoveryIT extends PostgresFixture {
     runSql("DROP TABLE product; DROP SCHEMA fencecache CASCADE");
     server.runProgram("psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file=dump.sql");
 
-    assertThat(startPrimaryOrigin().probe().historyId()).isNotEqualTo(start.historyId());
+    assertThat(startPrimaryOrigin().getLineage().containsPosition(start)).isFalse();
     assertThat(startStandbyOrigin(startStandby()).readText("product:1")).contains("11");
   }
 }

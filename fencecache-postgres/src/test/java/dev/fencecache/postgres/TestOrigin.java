@@ -7,6 +7,7 @@ import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
@@ -120,6 +121,10 @@ final class TestOrigin implements AutoCloseable {
 
   DatabaseState getState() {
     return runtime.call(database::getState);
+  }
+
+  Lineage getLineage() {
+    return runtime.call(database::getLineage);
   }
 
   /** Blocks the event loop while {@code action} runs. */

@@ -41,7 +41,7 @@ class UnlistedStandbyIT extends PostgresFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, false", "false, true", "false, false"})
+  @CsvSource({"true, false", "false, true"})
   void servesUntilStandbyIsPromoted(boolean readsStatistics, boolean hasSlot) throws Exception {
     TestOrigin origin = startShopOrigin(readsStatistics);
     LocalServer standby = hasSlot ? startStandby() : startStandbyWithoutSlot(server);
@@ -75,6 +75,23 @@ class UnlistedStandbyIT extends PostgresFixture {
     } finally {
       runShell("kill -CONT " + receiverPid);
     }
+
+    assertThat(origin.canProbe()).isTrue();
+  }
+
+  @Test
+  void refusesProbesUntilRoleMayReadAcknowledgements() throws Exception {
+    TestOrigin origin = startShopOrigin(false);
+    assertThat(
+            DeploymentCheck.checkDeployment(
+                    createShopInstance(PRIMARY_ID, server).url(), List.of(), List.of())
+                .toString())
+        .contains("GRANT pg_read_all_stats TO shop");
+    startStandbyWithoutSlot(server);
+    waitForCandidate(origin);
+    assertThatThrownBy(origin::probe).hasMessageContaining("GRANT pg_read_all_stats");
+
+    runSql("GRANT pg_read_all_stats TO shop");
 
     assertThat(origin.canProbe()).isTrue();
   }

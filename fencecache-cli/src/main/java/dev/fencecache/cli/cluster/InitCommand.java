@@ -120,7 +120,7 @@ public final class InitCommand implements Runnable {
         clusterOptions.overrideSettings(ClusterConfig.builder()).members(members).build();
     config.checkPrimaryGroup();
     checkReachability(members);
-    clusterOptions.getPostgresOptions().saveUrls(configFile);
+    clusterOptions.getPostgresOptions().saveUrls(configFile, console);
     Deployment deployment = Deployment.save(configFile, config);
     console.printLine(
         "Wrote %s with %d members, and its secrets to %s",

@@ -76,7 +76,7 @@ public final class UpCommand implements Runnable {
     ClusterConfig.Builder settings =
         clusterOptions.overrideSettings(
             configFile == null ? ClusterConfig.builder() : ConfigFile.readBuilder(configFile));
-    clusterOptions.getPostgresOptions().saveUrls(directory.getConfigFile());
+    clusterOptions.getPostgresOptions().saveUrls(directory.getConfigFile(), console);
     if (configFile == null || !settings.hasMembers()) {
       return LocalCluster.create(
           directory.root(),

@@ -3,7 +3,6 @@ package dev.fencecache.cli.postgres;
 import dev.fencecache.cli.ConfigOptions;
 import dev.fencecache.cli.Console;
 import dev.fencecache.cli.FenceCacheCommand;
-import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.postgres.DeploymentCheck.Finding;
 import dev.fencecache.postgres.DeploymentCheck.Severity;
@@ -229,13 +228,7 @@ public final class PostgresCommand {
   }
 
   private static FailoverCandidates loadCandidates(ConfigOptions options) {
-    Deployment deployment = options.loadDeployment();
-    PostgresConfig postgres = deployment.config().postgres();
-    if (postgres == null) {
-      throw new IllegalArgumentException(
-          "the cluster of config=" + deployment.configFile() + " does not use PostgreSQL");
-    }
-    return new FailoverCandidates(postgres.loadInstances(deployment));
+    return new FailoverCandidates(PostgresConfig.loadInstances(options.loadDeployment()));
   }
 
   private void runScript(

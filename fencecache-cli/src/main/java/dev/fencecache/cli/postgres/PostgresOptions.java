@@ -8,7 +8,6 @@ import dev.fencecache.launcher.config.Secrets;
 import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.postgres.DeploymentCheck.Finding;
 import dev.fencecache.postgres.DeploymentCheck.Severity;
-import dev.fencecache.postgres.failover.Instance;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,22 +56,23 @@ public final class PostgresOptions {
 
   public void overrideSettings(ClusterConfig.Builder builder) {
     if (!listUrls().isEmpty()) {
-      builder.postgres(
-          new PostgresConfig(
-              standbys.listInstances().stream()
-                  .filter(instance -> !instance.promotable())
-                  .map(Instance::nodeId)
-                  .toList()));
+      builder.postgres(standbys.createConfig());
     }
   }
 
   /** Checks the deployment, and stores the URLs beside the configuration file of a new cluster. */
-  public void saveUrls(Path configFile) {
+  public void saveUrls(Path configFile, Console console) {
     if (primaryUrl == null) {
       return;
     }
+    List<Finding> findings = standbys.checkDeployment(primaryUrl, tableNames);
+    for (Finding finding : findings) {
+      if (finding.severity() == Severity.WARNING) {
+        console.getErr().println("warning: " + Console.escapeControlCharacters(finding.message()));
+      }
+    }
     List<String> errors =
-        standbys.checkDeployment(primaryUrl, tableNames).stream()
+        findings.stream()
             .filter(finding -> finding.severity() == Severity.ERROR)
             .map(Finding::message)
             .map(Console::escapeControlCharacters)
@@ -94,8 +94,12 @@ public final class PostgresOptions {
   }
 
   private List<String> listUrls() {
-    if (primaryUrl == null && !(standbys.listUrls().isEmpty() && tableNames.isEmpty())) {
-      throw new IllegalArgumentException("--table and replica URLs require --postgres-url");
+    if (primaryUrl == null
+        && (!standbys.listUrls().isEmpty()
+            || !tableNames.isEmpty()
+            || standbys.createConfig().writerEndpoint())) {
+      throw new IllegalArgumentException(
+          "--table, --postgres-writer-endpoint and replica URLs require --postgres-url");
     }
     return Stream.concat(Stream.ofNullable(primaryUrl), standbys.listUrls().stream()).toList();
   }

@@ -28,6 +28,21 @@ final class StandbyOptions {
       description = "A standby that is never made the primary. Repeatable.")
   private List<String> unpromotableUrls = new ArrayList<>();
 
+  @Option(
+      names = {"--postgres-writer-endpoint", "--writer-endpoint"},
+      description =
+          "Declare that the primary's URL follows failovers, and that its platform stops the old primary before another server accepts a write. No standby can then stop reads.")
+  private boolean hasWriterEndpoint;
+
+  PostgresConfig createConfig() {
+    return new PostgresConfig(
+        listInstances().stream()
+            .filter(instance -> instance.kind() == Instance.Kind.UNPROMOTABLE)
+            .map(Instance::nodeId)
+            .toList(),
+        hasWriterEndpoint);
+  }
+
   List<String> listUrls() {
     return Stream.concat(promotableUrls.stream(), unpromotableUrls.stream()).toList();
   }
@@ -36,16 +51,19 @@ final class StandbyOptions {
     var instances = new ArrayList<Instance>();
     for (String url : listUrls()) {
       int number = instances.size() + 1;
+      String nodeId = PostgresConfig.formatNodeId(number);
       instances.add(
-          new Instance(
-              PostgresConfig.formatNodeId(number),
-              new JdbcUrl(url),
-              number <= promotableUrls.size()));
+          hasWriterEndpoint
+              ? new Instance(nodeId, new JdbcUrl(url), Instance.Kind.READ_ONLY)
+              : new Instance(nodeId, new JdbcUrl(url), number <= promotableUrls.size()));
     }
     return instances;
   }
 
   List<Finding> checkDeployment(String primaryUrl, List<String> tableNames) {
-    return DeploymentCheck.checkDeployment(new JdbcUrl(primaryUrl), listInstances(), tableNames);
+    var url = new JdbcUrl(primaryUrl);
+    return hasWriterEndpoint
+        ? DeploymentCheck.checkWriterEndpoint(url, listInstances(), tableNames)
+        : DeploymentCheck.checkDeployment(url, listInstances(), tableNames);
   }
 }

@@ -6,6 +6,7 @@ import dev.fencecache.postgres.DeploymentCheck;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -14,15 +15,23 @@ import java.util.stream.Stream;
  * origin, which has no URL of its own.
  *
  * @param unpromotableReplicas the ids of the replicas whose standby is never made the primary
+ * @param writerEndpoint whether the primary's URL is a {@link Instance.Kind#WRITER_ENDPOINT}; by
+ *     default it is not
  */
-public record PostgresConfig(List<String> unpromotableReplicas) {
+public record PostgresConfig(List<String> unpromotableReplicas, Boolean writerEndpoint) {
   /** The primary's origin and the backup origin. */
   public static final int PRIMARY_GROUP_SIZE = 2;
 
   static final String SECRET_PREFIX = "postgres.";
 
   public PostgresConfig {
-    unpromotableReplicas = List.copyOf(unpromotableReplicas);
+    unpromotableReplicas = List.copyOf(Objects.requireNonNullElse(unpromotableReplicas, List.of()));
+    writerEndpoint = Objects.requireNonNullElse(writerEndpoint, false);
+  }
+
+  /** Creates the section of a deployment without a writer endpoint. */
+  public PostgresConfig(List<String> unpromotableReplicas) {
+    this(unpromotableReplicas, false);
   }
 
   /** Stores the URLs of the primary and then of the replicas, under their conventional ids. */
@@ -62,15 +71,31 @@ public record PostgresConfig(List<String> unpromotableReplicas) {
         .toList();
   }
 
-  public List<Instance> loadInstances(Deployment deployment) {
-    return listOriginIds(deployment.config()).stream()
+  /** Throws {@link IllegalArgumentException} unless the cluster uses PostgreSQL. */
+  public static List<Instance> loadInstances(Deployment deployment) {
+    PostgresConfig config = deployment.config().postgres();
+    if (config == null) {
+      throw new IllegalArgumentException(
+          "the cluster of config=" + deployment.configFile() + " does not use PostgreSQL");
+    }
+    List<String> ids = listOriginIds(deployment.config());
+    return ids.stream()
         .map(
             id ->
                 new Instance(
                     id,
                     new JdbcUrl(readUrl(deployment.secrets(), id)),
-                    !unpromotableReplicas.contains(id)))
+                    config.getKind(id, ids.getFirst())))
         .toList();
+  }
+
+  private Instance.Kind getKind(String nodeId, String primaryId) {
+    if (writerEndpoint) {
+      return nodeId.equals(primaryId) ? Instance.Kind.WRITER_ENDPOINT : Instance.Kind.READ_ONLY;
+    }
+    return unpromotableReplicas.contains(nodeId)
+        ? Instance.Kind.UNPROMOTABLE
+        : Instance.Kind.PROMOTABLE;
   }
 
   void checkMembers(List<MemberConfig> members) {

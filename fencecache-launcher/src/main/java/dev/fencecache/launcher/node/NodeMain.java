@@ -9,6 +9,7 @@ import dev.fencecache.launcher.process.JavaCommand;
 import dev.fencecache.server.admin.Json;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -38,6 +39,8 @@ public final class NodeMain {
 
   /** Runs the node until SIGTERM or SIGINT, and then exits with 0. */
   public static void main(String[] arguments) {
+    // A failover can move a database's host name. The JVM's default is 30 s.
+    Security.setProperty("networkaddress.cache.ttl", "1");
     try {
       Deployment deployment = ParallelStartup.loadDeployment(Path.of(arguments[0]), arguments[1]);
       var node =

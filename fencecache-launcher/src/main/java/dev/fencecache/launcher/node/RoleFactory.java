@@ -25,18 +25,16 @@ final class RoleFactory {
   }
 
   private static OriginServer.Instance openDatabase(NodeEnvironment environment) {
-    PostgresConfig postgres = environment.getConfig().postgres();
-    if (postgres != null) {
-      return openPostgres(environment, postgres);
+    if (environment.getConfig().postgres() != null) {
+      return openPostgres(environment);
     }
     return adaptStore(environment.runtime().call(() -> startStore(environment)));
   }
 
-  private static OriginServer.Instance openPostgres(
-      NodeEnvironment environment, PostgresConfig config) {
+  private static OriginServer.Instance openPostgres(NodeEnvironment environment) {
     var settings =
         PostgresSettings.withDefaults(
-            config.loadInstances(environment.deployment()),
+            PostgresConfig.loadInstances(environment.deployment()),
             environment.getConfig().getReadCapacity(environment.member().role()));
     var adapter =
         environment

@@ -76,9 +76,13 @@ final class AcknowledgementCheck {
       }
       for (String senderId : standby.senderIds()) {
         long sentLsn = Objects.requireNonNull(initialSenders.get(senderId)).sentLsn();
-        // If the role may read no position, the open connection is all the evidence there is.
-        if (sentLsn == ReplicationStatus.HIDDEN_LSN
-            || Objects.requireNonNull(senders.get(senderId)).acknowledgedLsn() > sentLsn) {
+        if (sentLsn == ReplicationStatus.HIDDEN_LSN) {
+          reportProblem(
+              standby,
+              "its acknowledgements are hidden; GRANT pg_read_all_stats to the origin's role");
+          return;
+        }
+        if (Objects.requireNonNull(senders.get(senderId)).acknowledgedLsn() > sentLsn) {
           continue;
         }
         if (elapsedNanos > TIMEOUT.toNanos()) {
@@ -115,7 +119,7 @@ final class AcknowledgementCheck {
 
   private void reportProblem(UnlistedStandby standby, String cause) {
     handler.accept(
-        ("the unlisted PostgreSQL standby=%1$s may have been promoted (%2$s); start it, or if it is"
+        ("the unlisted PostgreSQL standby=%1$s may have been promoted (%2$s); correct that, or if it is"
                 + " not the primary run \"fencecache postgres exclude %1$s\"")
             .formatted(standby.id(), cause));
   }

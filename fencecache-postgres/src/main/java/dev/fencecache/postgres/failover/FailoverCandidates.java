@@ -42,6 +42,10 @@ public final class FailoverCandidates {
     primary = newest;
   }
 
+  public Instance getPrimary() {
+    return primary;
+  }
+
   /**
    * Declares that the instance has not been promoted, and will not be before it is restarted.
    *

@@ -3,9 +3,33 @@ package dev.fencecache.postgres.failover;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 
 /**
- * One PostgreSQL server.
+ * One PostgreSQL server, or a writer endpoint.
  *
  * @param nodeId the id of the origin in front of it
- * @param promotable whether the deployment may ever make it the primary
  */
-public record Instance(String nodeId, JdbcUrl url, boolean promotable) {}
+public record Instance(String nodeId, JdbcUrl url, Kind kind) {
+  /** What the operator has stated about an instance. */
+  public enum Kind {
+    /** The deployment may make it the primary. */
+    PROMOTABLE,
+    /** A standby that is never made the primary. */
+    UNPROMOTABLE,
+    /**
+     * An address that follows the primary. Its platform stops the old primary before another server
+     * accepts a write. All other instances are {@link #READ_ONLY}.
+     */
+    WRITER_ENDPOINT,
+    /** Serves only reads, even while the writer endpoint leads to its server. */
+    READ_ONLY
+  }
+
+  /** Creates an instance of a deployment without a writer endpoint. */
+  public Instance(String nodeId, JdbcUrl url, boolean promotable) {
+    this(nodeId, url, promotable ? Kind.PROMOTABLE : Kind.UNPROMOTABLE);
+  }
+
+  /** Returns whether the primary needs evidence that this instance has not replaced it. */
+  public boolean isPromotable() {
+    return kind == Kind.PROMOTABLE;
+  }
+}

@@ -43,6 +43,7 @@ final class InstanceMonitor implements AutoCloseable {
 
   private @Nullable String queryFailure;
   private long completedQueryStartNanos;
+  private long replacedServerNanos;
   private boolean isQuerying;
   private boolean isQuerySlow;
   private boolean isReadingDirectory;
@@ -53,9 +54,10 @@ final class InstanceMonitor implements AutoCloseable {
   InstanceMonitor(NodeContext context, Instance instance, Member origin) {
     this.context = context;
     this.instance = instance;
-    this.executor = new SqlExecutor(instance.url(), SOCKET_TIMEOUT, context::execute);
+    this.executor = new SqlExecutor(instance.url(), SOCKET_TIMEOUT, context);
     this.directoryReader = new DirectoryReader(context, origin);
     this.completedQueryStartNanos = context.getClock().readNanos() - MAX_QUERY_AGE.toNanos();
+    this.replacedServerNanos = context.getClock().readNanos();
   }
 
   Instance getInstance() {
@@ -73,6 +75,13 @@ final class InstanceMonitor implements AutoCloseable {
   /** Returns the timeline on which the server last accepted writes, or 0. */
   long getWritableTimeline() {
     return lastReply == null ? 0 : lastReply.status.getWritableTimeline();
+  }
+
+  /**
+   * Returns a time until which the URL led to a server that has since restarted or been replaced.
+   */
+  long getReplacedServerNanos() {
+    return replacedServerNanos;
   }
 
   /** Returns why the last query failed, or null if it succeeded. */
@@ -96,7 +105,7 @@ final class InstanceMonitor implements AutoCloseable {
 
   /** An exclusion may have ended while this process was paused or not yet running. */
   boolean isCandidate() {
-    return instance.promotable()
+    return instance.isPromotable()
         && (exclusion == null
             || hasExclusionEnded
             || context.getClock().readNanos() - completedQueryStartNanos
@@ -131,6 +140,13 @@ final class InstanceMonitor implements AutoCloseable {
     executor.submitTask(
         connection -> queryServer(connection, previous),
         reply -> {
+          if (previous != null && !previous.status.startTime().equals(reply.status.startTime())) {
+            replacedServerNanos = completedQueryStartNanos;
+          }
+          if (instance.kind() == Instance.Kind.WRITER_ENDPOINT && reply.status.isStandby()) {
+            // Only a new connection finds the server to which the endpoint has moved.
+            executor.abortConnectionsOpenedBefore(context.getClock().readNanos());
+          }
           lastReply = reply;
           queryFailure = null;
           directoryReader.setDirectory(reply.directory);

@@ -75,6 +75,13 @@ public final class PromotionGuard implements AutoCloseable {
     return findWritableId(streamOtherMonitors(nodeId), Math.max(1, timeline));
   }
 
+  /**
+   * Connections to the instance that were opened before this time lead to a server that is gone.
+   */
+  public long getReplacedServerNanos(String nodeId) {
+    return getMonitor(nodeId).getReplacedServerNanos();
+  }
+
   public boolean isReachable(String nodeId) {
     return getMonitor(nodeId).getQueryFailure() == null;
   }
@@ -92,6 +99,10 @@ public final class PromotionGuard implements AutoCloseable {
    * @param handler receives null on success, and otherwise the reason
    */
   public void verifyPrimary(String nodeId, long timeline, Consumer<@Nullable String> handler) {
+    if (isWriterEndpoint(nodeId)) {
+      handler.accept(null);
+      return;
+    }
     var verification = new Verification(handler);
     for (InstanceMonitor monitor :
         streamOtherMonitors(nodeId).filter(InstanceMonitor::isCandidate).toList()) {
@@ -107,7 +118,9 @@ public final class PromotionGuard implements AutoCloseable {
    * Looks for standbys that are not listed. The origin that serves {@code primaryId} calls this.
    */
   public void pollUnlistedStandbys(String primaryId) {
-    getUnlistedMonitor(primaryId).pollPrimary();
+    if (!isWriterEndpoint(primaryId)) {
+      getUnlistedMonitor(primaryId).pollPrimary();
+    }
   }
 
   /** Reads the data directory of this node's own instance for another origin. */
@@ -172,6 +185,10 @@ public final class PromotionGuard implements AutoCloseable {
     return Objects.requireNonNull(monitors.get(nodeId));
   }
 
+  private boolean isWriterEndpoint(String nodeId) {
+    return getMonitor(nodeId).getInstance().kind() == Instance.Kind.WRITER_ENDPOINT;
+  }
+
   private UnlistedStandbyMonitor getUnlistedMonitor(String primaryId) {
     return unlistedMonitors.computeIfAbsent(
         primaryId,
@@ -190,6 +207,7 @@ public final class PromotionGuard implements AutoCloseable {
   private static @Nullable String findWritableId(
       Stream<InstanceMonitor> candidates, long minTimeline) {
     return candidates
+        .filter(monitor -> monitor.getInstance().kind() != Instance.Kind.READ_ONLY)
         .filter(monitor -> monitor.getWritableTimeline() >= minTimeline)
         .max(Comparator.comparingLong(InstanceMonitor::getWritableTimeline))
         .map(monitor -> monitor.getInstance().nodeId())

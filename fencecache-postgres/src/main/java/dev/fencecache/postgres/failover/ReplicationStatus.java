@@ -22,8 +22,8 @@ record ReplicationStatus(long timeline, List<Sender> senders, @Nullable Receiver
    * @param id unique across servers and their restarts
    * @param name the client's name for operators, which stays the same when it reconnects
    * @param slotName empty without a permanent replication slot
-   * @param sentLsn at least {@code acknowledgedLsn}; both are {@link #HIDDEN_LSN} if the role may
-   *     not read them
+   * @param sentLsn no later WAL has been sent; {@link #HIDDEN_LSN} if the role may not read {@code
+   *     acknowledgedLsn}
    */
   record Sender(
       String id,
@@ -54,7 +54,11 @@ record ReplicationStatus(long timeline, List<Sender> senders, @Nullable Receiver
       BEGIN ISOLATION LEVEL READ COMMITTED;
       SELECT s.pid, a.application_name, coalesce(slot_name, '') AS slot_name,
              coalesce(slot_name, concat_ws('@', a.application_name, host(a.client_addr))) AS name,
-             coalesce(coalesce(s.sent_lsn, restart_lsn) - '0/0', -1) AS sent_lsn,
+             coalesce(CASE WHEN s.state IS NOT NULL OR slot_name IS NOT NULL THEN coalesce(
+               s.sent_lsn,
+               CASE WHEN pg_is_in_recovery()
+                    THEN greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn())
+                    ELSE pg_current_wal_flush_lsn() END) END - '0/0', -1) AS sent_lsn,
              coalesce(coalesce(s.write_lsn, restart_lsn) - '0/0', -1) AS acknowledged_lsn,
              CASE WHEN s.replay_lsn IS NOT NULL OR a.application_name = 'walreceiver' THEN 'STANDBY'
                   WHEN a.application_name IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal')

@@ -27,6 +27,13 @@ public final class Sql {
           "max_parallel_workers_per_gather=0",
           "plan_cache_mode=force_generic_plan");
 
+  /**
+   * A backend that waits for a synchronous standby does not notice that its client has gone.
+   * Without a cancellation before the socket timeout, such backends would use up {@code
+   * max_connections}.
+   */
+  private static final int REPLICATION_TIMEOUT_SECONDS = 10;
+
   private Sql() {}
 
   /** Runs one or more statements in one round trip and returns their result sets. */
@@ -44,6 +51,7 @@ public final class Sql {
   public static List<List<Row>> runReplicatedStatements(
       Connection connection, String sql, Object... parameters) throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      statement.setQueryTimeout(REPLICATION_TIMEOUT_SECONDS);
       List<List<Row>> resultSets = executeStatement(statement, parameters);
       for (SQLWarning warning = statement.getWarnings();
           warning != null;

@@ -1,10 +1,12 @@
 package dev.fencecache.postgres.jdbc;
 
+import dev.fencecache.core.runtime.NodeContext;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -33,7 +35,8 @@ public final class SqlExecutor implements AutoCloseable {
 
   private final JdbcUrl url;
   private final Duration socketTimeout;
-  private final Executor eventLoop;
+  private final NodeContext context;
+  private final Map<Connection, Long> openedAtNanosByConnection = new ConcurrentHashMap<>();
   private final ConcurrentLinkedDeque<IdleConnection> idleConnections =
       new ConcurrentLinkedDeque<>();
   private final ExecutorService threads =
@@ -48,10 +51,10 @@ public final class SqlExecutor implements AutoCloseable {
 
   private volatile boolean isPooling = true;
 
-  public SqlExecutor(JdbcUrl url, Duration socketTimeout, Executor eventLoop) {
+  public SqlExecutor(JdbcUrl url, Duration socketTimeout, NodeContext context) {
     this.url = url;
     this.socketTimeout = socketTimeout;
-    this.eventLoop = eventLoop;
+    this.context = context;
   }
 
   /** Runs {@code task}, then one of the handlers on the event loop, unless closed by then. */
@@ -70,7 +73,26 @@ public final class SqlExecutor implements AutoCloseable {
             completion = () -> failureHandler.accept(new SQLException(e.getMessage(), e));
           }
           if (!threads.isShutdown()) {
-            eventLoop.execute(completion);
+            context.execute(completion);
+          }
+        });
+  }
+
+  /**
+   * Closes those connections without waiting for their server, whose host may be gone. Their tasks
+   * fail as after a socket timeout.
+   */
+  public void abortConnectionsOpenedBefore(long limitNanos) {
+    openedAtNanosByConnection.forEach(
+        (connection, openedAtNanos) -> {
+          if (openedAtNanos - limitNanos < 0) {
+            idleConnections.removeIf(idle -> idle.connection.equals(connection));
+            openedAtNanosByConnection.remove(connection);
+            try {
+              connection.abort(threads);
+            } catch (SQLException e) {
+              LOGGER.debug("Aborting a connection to instance={} failed", url, e);
+            }
           }
         });
   }
@@ -114,7 +136,9 @@ public final class SqlExecutor implements AutoCloseable {
       }
       closeConnection(idle.connection);
     }
-    return url.openConnection(socketTimeout);
+    Connection connection = url.openConnection(socketTimeout);
+    openedAtNanosByConnection.put(connection, context.getClock().readNanos());
+    return connection;
   }
 
   private static boolean tryRollback(Connection connection) {
@@ -133,6 +157,7 @@ public final class SqlExecutor implements AutoCloseable {
   }
 
   private void closeConnection(Connection connection) {
+    openedAtNanosByConnection.remove(connection);
     try {
       connection.close();
     } catch (SQLException e) {

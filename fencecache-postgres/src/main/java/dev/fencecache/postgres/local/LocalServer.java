@@ -84,6 +84,10 @@ public final class LocalServer implements AutoCloseable {
 
   /** Creates an asynchronous standby of this running server. The standby is not started. */
   public LocalServer createStandby(int standbyPort) throws IOException {
+    // An earlier standby can have had this port.
+    runSql(
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = 'standby_%d'"
+            .formatted(standbyPort));
     return createStandby(
         starter,
         InetSocketAddress.createUnresolved("127.0.0.1", port),

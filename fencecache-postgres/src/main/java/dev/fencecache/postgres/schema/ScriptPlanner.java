@@ -80,7 +80,10 @@ final class ScriptPlanner {
             .toList();
     for (TableName table :
         listTables(Stream.of(requested, stored, replaced).flatMap(List::stream))) {
-      planTrigger(table);
+      // A round reads the reserved rows under the log's lock, so they are dropped after taking it.
+      if (!definitions.isEmpty() || !table.equals(CachedTable.RESERVED.table())) {
+        planTrigger(table);
+      }
     }
     // The lock timeout bounds how long the user's statements queue behind the script.
     var parts =
@@ -98,6 +101,9 @@ final class ScriptPlanner {
       parts.add("SELECT fencecache.lock_log();\nDROP SCHEMA fencecache CASCADE;\n");
     } else {
       parts.addAll(planUpgrade());
+      if (!requested.isEmpty()) {
+        parts.add("SELECT fencecache.grant_statistics_access();\n");
+      }
       parts.addAll(triggerStatements);
       parts.addAll(planDefinitions(stored, replaced));
       requested.forEach(

@@ -152,9 +152,9 @@ BEGIN
   IF NOT fencecache.lock_row(cached, write.primary_key) THEN
     RETURN write.expected_version = 0;
   END IF;
-  RETURN write.expected_version = cached.version_offset + coalesce(
+  RETURN write.expected_version = fencecache.compute_version(cached, coalesce(
     (SELECT write_number FROM fencecache.key_version
-      WHERE key = write.key_prefix || write.primary_key), 0);
+      WHERE key = write.key_prefix || write.primary_key), 0));
 END $$;
 
 -- Records a write that changed nothing, since its receipt needs a version and a position.
@@ -261,6 +261,20 @@ BEGIN
   RETURN inexact_indexes;
 END $$;
 
+-- Returns the versions of a committed request, whose writes are among writes. A fork can have raised
+-- them. After a rise of the whole table's versions they stay, since the values may have changed.
+CREATE OR REPLACE FUNCTION fencecache.list_repeated_versions(
+  request fencecache.request, writes fencecache.api_write[]) RETURNS bigint[] LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN ARRAY(
+    SELECT CASE WHEN version < t.version_offset THEN version
+                ELSE fencecache.compute_version(t, write_number) END
+      FROM unnest(request.write_numbers, request.versions,
+                  ARRAY(SELECT key_prefix FROM unnest(writes) WHERE request_id = request.id))
+           WITH ORDINALITY w (write_number, version, key_prefix)
+      JOIN fencecache.cached_table t USING (key_prefix) ORDER BY ordinality);
+END $$;
+
 -- Applies API transactions with distinct request ids. Only the outcome APPLIED changes anything, so
 -- they need no savepoints. The results describe the rows as they will commit. has_same_values is
 -- whether reads will yield exactly what the transaction wrote.
@@ -268,7 +282,6 @@ CREATE OR REPLACE FUNCTION fencecache.apply_transactions(writes fencecache.api_w
 RETURNS TABLE (index integer, outcome text, write_numbers bigint[], versions bigint[],
                has_same_values boolean) LANGUAGE plpgsql AS $$
 DECLARE
-  version_base CONSTANT bigint := (SELECT h.version_base FROM fencecache.history h);
   stage_writes fencecache.api_write[];
   conflict_indexes integer[];
   skipped_indexes integer[];
@@ -276,6 +289,10 @@ DECLARE
   applied_writes fencecache.api_write[];
   applied_numbers bigint[];
 BEGIN
+  -- Until a round has raised the versions, a condition from a lost commit could match a new write.
+  IF NOT fencecache.has_current_history() THEN
+    RAISE serialization_failure USING MESSAGE = 'the restarted or promoted server has no history yet';
+  END IF;
   FOR current_stage IN 0 .. (SELECT max(stage) FROM unnest(writes)) LOOP
     stage_writes := ARRAY(SELECT w FROM unnest(writes) w WHERE stage = current_stage);
     conflict_indexes := ARRAY(
@@ -288,7 +305,9 @@ BEGIN
       SELECT w.transaction_index,
              CASE WHEN r.id IS NULL THEN 'CONFLICT'
                   WHEN r.digest = w.request_digest THEN 'REPEATED' ELSE 'REUSED_ID' END,
-             coalesce(r.write_numbers, '{}'), ARRAY(SELECT unnest(r.versions) + version_base)
+             coalesce(r.write_numbers, '{}'),
+             CASE WHEN r.digest = w.request_digest
+                  THEN fencecache.list_repeated_versions(r, stage_writes) ELSE '{}' END
         FROM (SELECT DISTINCT transaction_index, request_id, request_digest
                 FROM unnest(stage_writes)) w
         LEFT JOIN LATERAL (SELECT * FROM fencecache.request WHERE id = w.request_id
@@ -322,14 +341,15 @@ BEGIN
     WITH applied AS (
       SELECT w.transaction_index, w.request_id, w.request_digest, w.request_retention,
              array_agg(applied_numbers[ordinality] ORDER BY ordinality) AS write_numbers,
-             array_agg(applied_numbers[ordinality] + t.version_offset ORDER BY ordinality) AS versions
+             array_agg(fencecache.compute_version(t, applied_numbers[ordinality])
+                       ORDER BY ordinality) AS versions
         FROM unnest(applied_writes) WITH ORDINALITY w
         JOIN fencecache.cached_table t USING (key_prefix)
        GROUP BY 1, 2, 3, 4),
     inserted AS (
       INSERT INTO fencecache.request
       SELECT a.request_id, clock_timestamp() + a.request_retention, a.request_digest,
-             a.write_numbers, ARRAY(SELECT unnest(a.versions) - version_base) FROM applied a
+             a.write_numbers, a.versions FROM applied a
       ON CONFLICT DO NOTHING RETURNING id)
     SELECT a.transaction_index,
            CASE WHEN (SELECT count(*) FROM inserted) = count(*) OVER () THEN 'APPLIED' END,

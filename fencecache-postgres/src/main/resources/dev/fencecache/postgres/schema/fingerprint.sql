@@ -184,9 +184,9 @@ BEGIN
     -- Each API commit that used the old offset is in the caller's snapshot, or will abort.
     PERFORM pg_advisory_xact_lock('fencecache.cached_table'::regclass::integer, 0);
     -- The new offset puts every version of the prefix above every earlier one.
-    UPDATE fencecache.cached_table
-       SET fingerprint = new_facts, sweep_after_key = '',
-           version_offset = version_offset + nextval('fencecache.write_number')
+    UPDATE fencecache.cached_table t
+       SET fingerprint = new_facts, sweep_after_key = '', fork_numbers = '{}', fork_offsets = '{}',
+           version_offset = fencecache.compute_version(t, nextval('fencecache.write_number'))
      WHERE key_prefix = prefix;
     RETURN NEXT;
   END LOOP;

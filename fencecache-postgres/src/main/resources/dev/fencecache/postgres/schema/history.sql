@@ -1,3 +1,42 @@
+-- Whether the current history began on this run of this server. A restored copy of a cleanly stopped
+-- server looks like a restart, so every restart ends a history.
+CREATE OR REPLACE FUNCTION fencecache.has_current_history() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN EXISTS (SELECT FROM fencecache.history JOIN fencecache.crash_marker ON history_id = id
+                  WHERE server_started_at = pg_postmaster_start_time());
+END $$;
+
+-- Raises the versions of the writes that follow head, and of no other: caches keep the earlier ones.
+CREATE OR REPLACE FUNCTION fencecache.fork_history(
+  head fencecache.batch, current_snapshot pg_snapshot, version_increase bigint)
+RETURNS void LANGUAGE sql AS $$
+  UPDATE fencecache.cached_table
+     SET fork_numbers = fork_numbers || head.next_write_number,
+         fork_offsets =
+           fork_offsets || (coalesce(fork_offsets[cardinality(fork_offsets)], 0) + version_increase);
+  -- Of two transactions that were open at head, the one that survived can give a view's key the
+  -- highest number and the count that the lost one gave it.
+  INSERT INTO fencecache.outbox
+  SELECT DISTINCT pg_current_xact_id(), head.next_write_number + 1, key, true
+    FROM fencecache.list_writes(head.snapshot, current_snapshot)
+   WHERE is_view AND write_number < head.next_write_number;
+  UPDATE fencecache.history
+     SET ancestor_ids = (id || ancestor_ids)[:64], fork_positions = (head.position || fork_positions)[:64];
+$$;
+
+-- Starts a log that shares nothing with the previous one, and raises every version.
+CREATE OR REPLACE FUNCTION fencecache.reset_history(first_position bigint, version_increase bigint)
+RETURNS void LANGUAGE sql AS $$
+  UPDATE fencecache.cached_table t
+     SET version_offset =
+           fencecache.compute_version(t, nextval('fencecache.write_number')) + version_increase,
+         fork_numbers = '{}', fork_offsets = '{}';
+  UPDATE fencecache.history
+     SET ancestor_ids = '{}', fork_positions = '{}',
+         checkpoint_position = first_position, checkpoint_at = now(), slot_counts = '{}';
+  DELETE FROM fencecache.outbox WHERE transaction_id >= pg_snapshot_xmax(pg_current_snapshot());
+$$;
+
 -- Returns the batch appended with its history: that of head, or a new one if commits may have been
 -- lost. known_history_id and known_position are the last batch that the calling origin has seen.
 -- The caller holds the log's lock.
@@ -6,41 +45,39 @@ CREATE OR REPLACE FUNCTION fencecache.assign_history(
   node_id text, known_history_id bigint, known_position bigint)
 LANGUAGE plpgsql AS $$
 DECLARE
+  max_fork_count CONSTANT integer := 1000;
   history record;
   version_increase bigint;
   current_identity CONSTANT text :=
     (pg_control_system()).system_identifier || ':' || 'fencecache.batch'::regclass::oid;
 BEGIN
-  -- A restored copy of a cleanly stopped server looks like a restart. Only an origin that saw the
-  -- log before the restart can tell them apart.
-  SELECT id, database_identity, version_base,
-         server_started_at = pg_postmaster_start_time() AS is_same_start,
-         id IN (SELECT history_id FROM fencecache.crash_marker) AS has_marker
+  -- Only a physical copy has a prefix of the log, with the same transaction ids.
+  SELECT id, server_started_at, database_identity = current_identity AS is_same_database
     INTO history FROM fencecache.history;
-  IF (history.has_marker AND history.id = head.history_id
-      AND history.database_identity = current_identity
-      AND CASE WHEN known_history_id = history.id THEN known_position <= head.position
-               ELSE history.is_same_start END) IS NOT TRUE THEN
-    appended.history_id := (uuid_hash_extended(gen_random_uuid(), 0) & ~(1::bigint << 63)) | 1;
-    appended.is_every_key := true;
-    -- No version may equal one of a lost commit, or a conditional write could match another value.
-    -- The elapsed microseconds separate two histories that start from the same copy.
-    SELECT CASE WHEN history.id = 0 THEN 0 ELSE greatest(
-             1::bigint << 32,
-             extract(epoch FROM now() - installed_at) * 1e6 + (1::bigint << 32) - history.version_base)
-           END INTO version_increase FROM fencecache.installation;
-    UPDATE fencecache.cached_table SET version_offset = version_offset + version_increase;
-    UPDATE fencecache.history
-       SET id = appended.history_id, database_identity = current_identity,
-           server_started_at = pg_postmaster_start_time(), primary_id = node_id,
-           version_base = version_base + version_increase,
-           former_primary_ids =
-             array_remove(array_remove(former_primary_ids || primary_id, node_id), NULL),
-           checkpoint_position = appended.position, checkpoint_at = now(), slot_counts = '{}';
-    DELETE FROM fencecache.crash_marker;
-    INSERT INTO fencecache.crash_marker VALUES (appended.history_id);
-    DELETE FROM fencecache.outbox WHERE transaction_id >= pg_snapshot_xmax(pg_current_snapshot());
-  ELSIF NOT history.is_same_start THEN
-    UPDATE fencecache.history SET server_started_at = pg_postmaster_start_time();
+  IF history.is_same_database AND history.id = head.history_id AND fencecache.has_current_history()
+     AND (known_history_id <> history.id OR known_position <= head.position) THEN
+    RETURN;
   END IF;
+
+  appended.history_id := (uuid_hash_extended(gen_random_uuid(), 0) & ~(1::bigint << 63)) | 1;
+  -- No version may equal one of a lost commit, or a conditional write could match another value.
+  -- The elapsed microseconds separate two histories that start from the same copy.
+  version_increase := CASE WHEN history.id = 0 THEN 0 ELSE
+    (1::bigint << 32) + abs(extract(epoch FROM now() - history.server_started_at) * 1e6) END;
+  IF history.is_same_database AND history.id = head.history_id AND head.next_write_number IS NOT NULL
+     AND (SELECT max(cardinality(fork_numbers)) FROM fencecache.cached_table) < max_fork_count THEN
+    PERFORM fencecache.fork_history(head, appended.snapshot, version_increase);
+  ELSE
+    PERFORM fencecache.reset_history(appended.position, version_increase);
+    appended.is_every_key := true;
+  END IF;
+  UPDATE fencecache.history
+     SET id = appended.history_id, database_identity = current_identity,
+         server_started_at = pg_postmaster_start_time(), primary_id = node_id,
+         version_base = version_base + version_increase,
+         former_primary_ids =
+           array_remove(array_remove(former_primary_ids || primary_id, node_id), NULL);
+  DELETE FROM fencecache.crash_marker;
+  INSERT INTO fencecache.crash_marker VALUES (appended.history_id);
+  DELETE FROM fencecache.unlisted_standby WHERE NOT history.is_same_database;
 END $$;

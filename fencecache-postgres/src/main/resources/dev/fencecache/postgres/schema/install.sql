@@ -48,3 +48,13 @@ BEGIN
     RAISE invalid_column_definition USING MESSAGE = problem || '; leave it out of the cached columns';
   END IF;
 END $$;
+
+-- Origins need this role to see the acknowledgements of an unlisted standby.
+CREATE OR REPLACE FUNCTION fencecache.grant_statistics_access() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT pg_has_role('pg_read_all_stats', 'USAGE') THEN
+    GRANT pg_read_all_stats TO CURRENT_USER;
+  END IF;
+EXCEPTION WHEN insufficient_privilege THEN
+  NULL;  -- "postgres check" names the statement for an administrator.
+END $$;

@@ -72,6 +72,7 @@ BEGIN
       RETURN head;
     END IF;
   END IF;
+  appended.next_write_number := nextval('fencecache.write_number');
   INSERT INTO fencecache.batch VALUES (appended.*);
   RETURN appended;
 END $$;

@@ -33,8 +33,8 @@ public final class SqlWriter implements TransactionWriter {
   // For the checker only. It has no row between a crash or promotion and the new history's start.
   private static final String VERSION_QUERY =
       """
-      SELECT history_id, version_offset + write_number AS version
-        FROM fencecache.crash_marker, fencecache.cached_table, fencecache.key_version
+      SELECT history_id, fencecache.compute_version(t, write_number) AS version
+        FROM fencecache.crash_marker, fencecache.cached_table t, fencecache.key_version
        WHERE table_name = 'item' AND key = ?
       """;
 

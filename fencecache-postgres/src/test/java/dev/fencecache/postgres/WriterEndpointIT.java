@@ -1,0 +1,88 @@
+package dev.fencecache.postgres;
+
+import static dev.fencecache.postgres.TestOrigin.createWrite;
+import static dev.fencecache.postgres.TestOrigin.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.postgres.DeploymentCheck.Severity;
+import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.local.LocalServer;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The primary's URL follows failovers, and the platform stops the old primary first. */
+class WriterEndpointIT extends PostgresFixture {
+  private static final String STANDBY_ID = "replica-1";
+
+  private LocalServer standby;
+
+  @BeforeEach
+  void installAndStartStandby() throws Exception {
+    installTable("product");
+    closeResource(startPrimaryOrigin());
+    standby = startStandby();
+  }
+
+  @Test
+  void servesWithoutEvidenceAboutAnyStandby() throws Exception {
+    var endpoint = registerResource(new EndpointProxy(server, true));
+    waitUntil(() -> queryLong(connection, "SELECT count(*) FROM pg_stat_replication") == 1);
+    assertThat(DeploymentCheck.checkWriterEndpoint(endpoint.getUrl(), List.of(), List.of()))
+        .noneMatch(finding -> finding.severity() == Severity.ERROR);
+    runSql("INSERT INTO fencecache.unlisted_standby VALUES ('silent', 'silent', '{}')");
+    standby.crash();
+
+    TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
+
+    assertThat(origin.commit(createWrite("product:1", null)).historyId())
+        .isEqualTo(origin.probe().historyId());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void followsEndpointToPromotedStandby(boolean forwardsClose) throws Exception {
+    var endpoint = registerResource(new EndpointProxy(server, forwardsClose));
+    TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
+    TestOrigin replica = startEndpointOrigin(STANDBY_ID, Mode.REPLICA, endpoint);
+    LogPosition start = origin.probe();
+    waitUntil(() -> replica.getState().position() >= start.position());
+
+    server.crash();
+    standby.runSql("SELECT pg_promote()", "UPDATE product SET price = 12 WHERE id = 1");
+    endpoint.setTarget(standby);
+
+    waitUntil(origin::canProbe);
+    assertThat(origin.listInvalidations(origin.getLineage().translatePosition(start)))
+        .containsExactly("product:1");
+    long historyId = origin.commit(createWrite("product:2", null)).historyId();
+    waitUntil(() -> replica.getState().historyId() == historyId);
+    assertThat(replica.getState().mode()).isEqualTo(Mode.REPLICA);
+    assertThat(replica.readText("product:2")).isNull();
+  }
+
+  @Test
+  void reconnectsWhileEndpointLeadsToStandby() throws Exception {
+    var endpoint = registerResource(new EndpointProxy(standby, true));
+    TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.REPLICA, endpoint);
+
+    endpoint.setTarget(server);
+
+    origin.waitForMode(Mode.PRIMARY);
+    assertThat(origin.canProbe()).isTrue();
+  }
+
+  private TestOrigin startEndpointOrigin(String nodeId, Mode expectedMode, EndpointProxy endpoint) {
+    return startOrigin(
+        nodeId,
+        expectedMode,
+        List.of(
+            new Instance(PRIMARY_ID, endpoint.getUrl(), Instance.Kind.WRITER_ENDPOINT),
+            new Instance(STANDBY_ID, new JdbcUrl(standby.getUrl()), Instance.Kind.READ_ONLY)));
+  }
+}
