@@ -26,7 +26,7 @@ class ViewInstallIT extends ViewFixture {
       textBlock =
           """
           does not exist          | "table": "absent"
-          invalid name syntax     | "table": "a b"
+          view=v:                 | "table": "a b"
           no column=cost          | "table": "product", "columns": ["cost"]
           no column=rank down     | "table": "product", "list": true, "order_by": ["rank down"]
           ordering operator       | "table": "product", "list": true, "order_by": ["details"]

@@ -86,6 +86,14 @@ final class TableInspector {
     return columns.stream().map(column -> column.getString("attname")).toList();
   }
 
+  /** Returns the columns other than virtual ones. */
+  List<String> listStoredColumnNames() {
+    return columns.stream()
+        .filter(column -> !column.isTrue("is_virtual"))
+        .map(column -> column.getString("attname"))
+        .toList();
+  }
+
   /** Returns the columns of the primary key in its order, or none. */
   List<String> findPrimaryKey() {
     return columns.stream()

@@ -28,7 +28,8 @@ public final class ViewSuggester {
   /** The columns are in the order of the referenced table's primary key, if they are that key. */
   private static final String FOREIGN_KEY_QUERY =
       """
-      SELECT DISTINCT f.conrelid::regclass::text AS child, f.confrelid::regclass::text AS parent,
+      SELECT DISTINCT coalesce(pg_partition_root(f.conrelid), f.conrelid)::regclass::text AS child,
+             f.confrelid::regclass::text AS parent,
              array_agg(c.attname::text ORDER BY array_position(k.conkey, p.attnum), p.attnum) AS columns,
              array_agg(p.attname::text ORDER BY array_position(k.conkey, p.attnum), p.attnum) AS key
         FROM pg_constraint f CROSS JOIN unnest(f.conkey, f.confkey) pair (child, parent)
@@ -36,7 +37,8 @@ public final class ViewSuggester {
         JOIN pg_attribute p ON p.attrelid = f.confrelid AND p.attnum = pair.parent
         LEFT JOIN pg_constraint k ON k.conrelid = f.confrelid AND k.contype = 'p'
        WHERE f.contype = 'f' AND f.conparentid = 0
-         AND CASE ?::text WHEN 'child' THEN f.conrelid ELSE f.confrelid END = to_regclass(?)
+         AND CASE ?::text WHEN 'child' THEN coalesce(pg_partition_root(f.conrelid), f.conrelid)
+                          ELSE f.confrelid END = to_regclass(?)
        GROUP BY f.oid, 1, 2 ORDER BY 1, 3
       """;
 
@@ -82,7 +84,7 @@ public final class ViewSuggester {
   private void addViews() throws SQLException {
     root.defineKey(root.getPrimaryKey());
     String pageName = reserveViewName(root.getTable().name() + "_page");
-    ObjectNode page = createRows(rootTable, root.listColumnNames());
+    ObjectNode page = createRows(rootTable, root.listStoredColumnNames());
     views.set(pageName, page);
     var fieldNames = new HashSet<>(root.listColumnNames());
     addReferences(page, fieldNames, List.of());
@@ -114,7 +116,7 @@ public final class ViewSuggester {
       embed.set(
           "columns",
           createArray(
-              child.listColumnNames().stream().filter(name -> !on.contains(name)).toList()));
+              child.listStoredColumnNames().stream().filter(name -> !on.contains(name)).toList()));
       addReferences(embed, new HashSet<>(child.listColumnNames()), on);
       page.withObjectProperty("embed").set(reserveName(fieldNames, child.getTable().name()), embed);
     }
@@ -146,7 +148,7 @@ public final class ViewSuggester {
       return null;
     }
     var parent = new TableInspector(connection, parentName);
-    view.set("columns", createArray(parent.listColumnNames()));
+    view.set("columns", createArray(parent.listStoredColumnNames()));
     if (key.equals(parent.findPrimaryKey())) {
       view.remove("key");
     }
