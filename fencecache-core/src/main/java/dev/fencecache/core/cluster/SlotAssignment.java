@@ -1,26 +1,45 @@
 package dev.fencecache.core.cluster;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.SlotSet;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 
 /**
- * Each slot's preference list of cache nodes, by rendezvous hashing on node ids. Lists are computed
- * on first use. Not thread-safe.
+ * Each slot's preference list of cache nodes, as a function of the view. It is rendezvous hashing
+ * with bounded loads: nodes keep and own nearly equal numbers of slots, and a change of the member
+ * list moves few copies. Immutable; construction takes milliseconds.
  */
 public final class SlotAssignment {
   public static final int MAX_PREFERENCE_COUNT = 8;
-  private static final Hasher64 HASHER = Hashing.komihash5_0();
+
+  /** A tighter bound on a node's copies would move more of them when a node joins or leaves. */
+  private static final double MAX_LOAD_RATIO = 1.03;
+
+  private static final int OWNER_PASS_COUNT = 4;
+
+  private record Copy(int slot, long score) {}
+
   private final List<Member> cacheNodes;
-  private final long[] idHashes;
   private final int[][] preferenceLists = new int[Key.SLOT_COUNT][];
 
   public SlotAssignment(ClusterView view) {
     cacheNodes = view.getMembers(Role.CACHE);
-    idHashes = cacheNodes.stream().mapToLong(node -> HASHER.hashCharsToLong(node.id())).toArray();
+    Arrays.setAll(
+        preferenceLists, slot -> new int[Math.min(MAX_PREFERENCE_COUNT, cacheNodes.size())]);
+    if (!cacheNodes.isEmpty()) {
+      int copyCount = Math.min(view.copyCount(), cacheNodes.size());
+      var order = new RendezvousOrder(cacheNodes);
+      BitSet[] storedSlots = assignCopies(order, copyCount);
+      for (int slot = 0; slot < Key.SLOT_COUNT; slot++) {
+        fillPreferenceList(slot, order, storedSlots, copyCount);
+      }
+      balanceOwners(copyCount);
+    }
   }
 
   public List<Member> getCacheNodes() {
@@ -32,50 +51,92 @@ public final class SlotAssignment {
    * modified.
    */
   public int[] getPreferenceList(int slot) {
-    if (preferenceLists[slot] == null) {
-      preferenceLists[slot] = computePreferenceList(slot);
-    }
     return preferenceLists[slot];
   }
 
   /** Returns the slots that have {@code nodeId} among their first {@code rankCount} nodes. */
   public SlotSet findSlots(String nodeId, int rankCount) {
-    if (cacheNodes.stream().noneMatch(node -> node.id().equals(nodeId))) {
-      return SlotSet.of();
-    }
-    long ownIdHash = HASHER.hashCharsToLong(nodeId);
+    int nodeIndex = cacheNodes.stream().map(Member::id).toList().indexOf(nodeId);
     return SlotSet.select(
         slot -> {
-          long ownScore = computeScore(ownIdHash, slot);
-          int rank = 0;
-          for (int index = 0; index < idHashes.length && rank < rankCount; index++) {
-            if (computeScore(idHashes[index], slot) > ownScore) {
-              rank++;
+          int[] nodes = preferenceLists[slot];
+          for (int rank = 0; rank < Math.min(rankCount, nodes.length); rank++) {
+            if (nodes[rank] == nodeIndex) {
+              return true;
             }
           }
-          return rank < rankCount;
+          return false;
         });
   }
 
-  private int[] computePreferenceList(int slot) {
-    int length = Math.min(MAX_PREFERENCE_COUNT, idHashes.length);
-    // Insertion sort of the highest scores; the extra element receives the discarded candidate.
-    int[] indexes = new int[length + 1];
-    long[] scores = new long[length + 1];
-    for (int index = 0; index < idHashes.length; index++) {
-      long score = computeScore(idHashes[index], slot);
-      int rank = Math.min(index, length);
-      for (; rank > 0 && scores[rank - 1] < score; rank--) {
-        scores[rank] = scores[rank - 1];
-        indexes[rank] = indexes[rank - 1];
-      }
-      scores[rank] = score;
-      indexes[rank] = index;
+  /**
+   * Returns each node's slots by deferred acceptance (Gale and Shapley): a slot asks the nodes in
+   * order of score, and a full node rejects its slot with the lowest. The result does not depend on
+   * the order of members or requests.
+   */
+  private BitSet[] assignCopies(RendezvousOrder order, int copyCount) {
+    int nodeCount = cacheNodes.size();
+    int capacity = (int) Math.ceil(MAX_LOAD_RATIO * copyCount * Key.SLOT_COUNT / nodeCount);
+    var copies = new ArrayList<PriorityQueue<Copy>>();
+    var storedSlots = new BitSet[nodeCount];
+    for (int node = 0; node < nodeCount; node++) {
+      copies.add(new PriorityQueue<>(Comparator.comparingLong(Copy::score)));
+      storedSlots[node] = new BitSet();
     }
-    return Arrays.copyOf(indexes, length);
+    int[] nextRanks = new int[Key.SLOT_COUNT];
+    for (int index = 0; index < copyCount * Key.SLOT_COUNT; index++) {
+      for (int slot = index / copyCount; nextRanks[slot] < nodeCount; ) {
+        int node = order.findNode(slot, nextRanks[slot]++);
+        copies.get(node).add(new Copy(slot, order.computeScore(node, slot)));
+        storedSlots[node].set(slot);
+        if (copies.get(node).size() <= capacity) {
+          break;
+        }
+        slot = copies.get(node).remove().slot();
+        storedSlots[node].clear(slot);
+      }
+    }
+    return storedSlots;
   }
 
-  private static long computeScore(long idHash, int slot) {
-    return HASHER.hashLongLongToLong(idHash, slot);
+  /** Lists the nodes that accepted the slot and then the others, each in order of score. */
+  private void fillPreferenceList(
+      int slot, RendezvousOrder order, BitSet[] storedSlots, int copyCount) {
+    int[] nodes = preferenceLists[slot];
+    int length = 0;
+    for (int rank = 0; rank < cacheNodes.size() && length < copyCount; rank++) {
+      int node = order.findNode(slot, rank);
+      if (storedSlots[node].get(slot)) {
+        nodes[length++] = node;
+      }
+    }
+    for (int rank = 0; length < nodes.length; rank++) {
+      int node = order.findNode(slot, rank);
+      if (!storedSlots[node].get(slot)) {
+        nodes[length++] = node;
+      }
+    }
+  }
+
+  /** Swaps an owner that has too many slots with another copy, which moves no data. */
+  private void balanceOwners(int copyCount) {
+    int capacity = (int) Math.ceil(MAX_LOAD_RATIO * Key.SLOT_COUNT / cacheNodes.size());
+    int[] ownedCounts = new int[cacheNodes.size()];
+    for (int[] nodes : preferenceLists) {
+      ownedCounts[nodes[0]]++;
+    }
+    for (int pass = 0; pass < OWNER_PASS_COUNT; pass++) {
+      for (int[] nodes : preferenceLists) {
+        for (int rank = 1; rank < copyCount; rank++) {
+          int owner = nodes[0];
+          if (ownedCounts[owner] > Math.max(capacity, ownedCounts[nodes[rank]] + 1)) {
+            nodes[0] = nodes[rank];
+            nodes[rank] = owner;
+            ownedCounts[owner]--;
+            ownedCounts[nodes[0]]++;
+          }
+        }
+      }
+    }
   }
 }
