@@ -81,6 +81,16 @@ final class ControlMessageCodec {
         (out, message) -> {},
         in -> new HandshakeMessage.Wakeup());
     codec.registerType(
+        21,
+        ControlMessage.WatchStarts.class,
+        (out, message) -> {},
+        in -> new ControlMessage.WatchStarts());
+    codec.registerType(
+        22,
+        ControlMessage.NodeStarted.class,
+        (out, message) -> out.writeString(message.nodeId()).writeInt(message.spreadMillis()),
+        in -> new ControlMessage.NodeStarted(in.readString(), in.readInt()));
+    codec.registerType(
         12,
         ControlMessage.CacheStatus.class,
         (out, message) ->

@@ -2,11 +2,11 @@ package dev.fencecache.core.link;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
-import dev.fencecache.core.flow.TokenBucket;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +18,14 @@ import org.jspecify.annotations.Nullable;
 public final class PeerLink {
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(20).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(500).toNanos();
-  private static final long EARLY_RETRY_NANOS = Duration.ofMillis(150).toNanos();
   private final NodeContext context;
   private final Member member;
   private final ConnectionHandler handler;
   private final ConnectionHandler listener = new Listener();
   private final Runnable reconnectTask = this::openConnection;
-  private @Nullable TokenBucket earlyRetries;
+  private long maxBackoffNanos = MAX_BACKOFF_NANOS;
+  private @Nullable Timer retryTimer;
+  private long retryAtNanos;
   private Connection connection;
   private long backoffNanos = MIN_BACKOFF_NANOS;
   private boolean open;
@@ -38,12 +39,17 @@ public final class PeerLink {
     this.connection = context.connect(member, listener);
   }
 
-  /**
-   * Shortens each backoff for which {@code budget} has a token. Links that share it find one
-   * restarted node sooner, at a bounded cost when many are down.
-   */
-  public void allowEarlyRetries(TokenBucket budget) {
-    earlyRetries = budget;
+  /** Sets the limit up to which the backoff doubles. */
+  public void setMaxBackoff(long nanos) {
+    maxBackoffNanos = nanos;
+  }
+
+  /** Ends the current backoff, if any, at a random time within {@code maxDelayNanos}, or sooner. */
+  public void shortenBackoff(long maxDelayNanos) {
+    if (retryTimer != null && retryAtNanos - context.getClock().readNanos() > maxDelayNanos) {
+      retryTimer.cancel();
+      scheduleRetry(context.getRandom().nextLong(maxDelayNanos));
+    }
   }
 
   public Member getMember() {
@@ -85,7 +91,13 @@ public final class PeerLink {
     connection.close();
   }
 
+  private void scheduleRetry(long delayNanos) {
+    retryAtNanos = context.getClock().readNanos() + delayNanos;
+    retryTimer = context.schedule(delayNanos, reconnectTask);
+  }
+
   private void openConnection() {
+    retryTimer = null;
     if (!closed) {
       connection = context.connect(member, listener);
     }
@@ -116,12 +128,8 @@ public final class PeerLink {
       if (closed) {
         return;
       }
-      boolean early =
-          backoffNanos > EARLY_RETRY_NANOS && earlyRetries != null && earlyRetries.tryAcquire(1);
-      long maxDelayNanos = early ? EARLY_RETRY_NANOS : backoffNanos;
-      context.schedule(
-          context.getRandom().nextLong(maxDelayNanos / 2, maxDelayNanos), reconnectTask);
-      backoffNanos = Math.min(MAX_BACKOFF_NANOS, backoffNanos * 2);
+      scheduleRetry(context.getRandom().nextLong(backoffNanos / 2, backoffNanos));
+      backoffNanos = Math.min(maxBackoffNanos, backoffNanos * 2);
       handler.onClose(source);
     }
   }

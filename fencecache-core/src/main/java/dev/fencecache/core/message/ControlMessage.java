@@ -1,6 +1,7 @@
 package dev.fencecache.core.message;
 
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
@@ -61,4 +62,19 @@ public sealed interface ControlMessage extends Message {
 
   /** The node's current view. */
   record ViewUpdate(ClusterView view) implements ControlMessage {}
+
+  /** Asks a relay for a {@link NodeStarted} about each cache node that subscribes from now on. */
+  record WatchStarts() implements ControlMessage, ReaderMessage {}
+
+  /**
+   * A hint that a cache node is running. A client that is not connected to it tries again at a
+   * random time within {@code spreadMillis}.
+   */
+  record NodeStarted(String nodeId, int spreadMillis) implements ControlMessage {
+    public static final int MAX_SPREAD_MILLIS = 4000;
+
+    public NodeStarted {
+      Limits.checkRange("spread_ms", spreadMillis, 1, MAX_SPREAD_MILLIS);
+    }
+  }
 }

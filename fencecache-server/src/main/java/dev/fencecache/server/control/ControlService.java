@@ -26,6 +26,7 @@ public final class ControlService {
   private final ProbeSource probeSource;
   private final Supplier<Lineage> lineageSupplier;
   private final Counter probeRequestCounter;
+  private final StartAnnouncer announcer = new StartAnnouncer();
   // The view version that each watcher is known to have.
   private final Map<Connection, Long> watcherVersions = new LinkedHashMap<>();
   private Consumer<ClusterView> viewListener = _ -> {};
@@ -76,9 +77,12 @@ public final class ControlService {
       case ControlMessage.Ping _ -> connection.send(new ControlMessage.Pong(callId));
       case ControlMessage.ProbeRequest request -> serveProbe(connection, request, probeSource);
       case ControlMessage.WatchView(long knownVersion) -> {
-        watcherVersions.put(connection, knownVersion);
+        if (watcherVersions.put(connection, knownVersion) == null) {
+          announcer.announcePeer(connection, view);
+        }
         sendViewIfNewer(connection, knownVersion);
       }
+      case ControlMessage.WatchStarts _ -> announcer.addWatcher(connection);
       default -> {
         if (callId != 0) {
           String detail = "this node does not serve message=" + message.getClass().getSimpleName();
@@ -106,6 +110,7 @@ public final class ControlService {
   /** Releases the state of a closed connection. */
   public void removeConnection(Connection connection) {
     watcherVersions.remove(connection);
+    announcer.removeWatcher(connection);
   }
 
   private @Nullable Lineage selectLineage(

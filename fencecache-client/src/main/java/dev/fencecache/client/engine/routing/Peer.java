@@ -3,7 +3,6 @@ package dev.fencecache.client.engine.routing;
 import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.data.Key;
-import dev.fencecache.core.flow.TokenBucket;
 import dev.fencecache.core.link.PeerLink;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
@@ -37,6 +36,7 @@ public final class Peer implements ConnectionHandler {
   private final DeadlineQueue deadlines;
   private final HedgeDelay hedgeDelay;
   private final HedgeDelay largeHedgeDelay;
+  private final Reconnector reconnector;
   private final PeerLink link;
   private final LargeValueLink largeLink;
   private final PeerHealth health;
@@ -50,7 +50,13 @@ public final class Peer implements ConnectionHandler {
   // True during the first connection attempt too, which buffers what is sent.
   private boolean connected = true;
 
-  Peer(NodeContext context, DeadlineQueue deadlines, HedgeDelay hedgeDelay, Member member) {
+  Peer(
+      NodeContext context,
+      DeadlineQueue deadlines,
+      HedgeDelay hedgeDelay,
+      Reconnector reconnector,
+      Member member) {
+    this.reconnector = reconnector;
     this.member = member;
     this.hedgeDelay = hedgeDelay;
     this.largeHedgeDelay = new HedgeDelay(Duration.ofNanos(hedgeDelay.getDelayNanos()));
@@ -63,11 +69,6 @@ public final class Peer implements ConnectionHandler {
     this.link = new PeerLink(context, member, this);
     this.largeLink = new LargeValueLink(context, this, link);
     this.deferredMessages = new DeferredMessages(deadlines, link);
-  }
-
-  Peer allowEarlyRetries(TokenBucket budget) {
-    link.allowEarlyRetries(budget);
-    return this;
   }
 
   /** Returns whether a call can be sent. */
@@ -222,6 +223,7 @@ public final class Peer implements ConnectionHandler {
   @Override
   public void onOpen(Connection connection) {
     connected = true;
+    reconnector.recordOpen(link);
     health.sendPing();
   }
 
@@ -268,6 +270,7 @@ public final class Peer implements ConnectionHandler {
   public void onClose(Connection connection) {
     connected = false;
     health.recordDisconnection();
+    reconnector.recordClose(link);
     largeLink.close();
     String reason = connection.getCloseReason();
     abandonCalls(call -> true, "is disconnected" + (reason == null ? "" : ": " + reason));

@@ -7,7 +7,6 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
-import dev.fencecache.core.flow.TokenBucket;
 import dev.fencecache.core.link.PrimaryLocator;
 import dev.fencecache.core.runtime.NodeContext;
 import java.nio.charset.StandardCharsets;
@@ -23,7 +22,6 @@ public final class Router {
 
   public static final int NO_RANK = -1;
 
-  private static final int EARLY_RETRIES_PER_SECOND = 10;
   private static final Duration SLOW_PRIMARY_LATENCY = Duration.ofMillis(100);
 
   // Added to a peer's cost. The first keeps a key's readers on one lease. The second exceeds the
@@ -36,7 +34,7 @@ public final class Router {
   private final DeadlineQueue deadlines;
   private final HedgeDelay cacheHedgeDelay;
   private final HedgeDelay replicaHedgeDelay;
-  private final TokenBucket earlyRetries;
+  private final Reconnector reconnector;
   private final PrimaryLocator locator;
   private final HedgeBudget hedgeBudget;
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
@@ -56,7 +54,7 @@ public final class Router {
     this.cacheHedgeDelay = new HedgeDelay(minHedgeDelay);
     this.replicaHedgeDelay = new HedgeDelay(minHedgeDelay);
 
-    this.earlyRetries = new TokenBucket(context.getClock(), EARLY_RETRIES_PER_SECOND, 2);
+    this.reconnector = new Reconnector(context);
     this.locator = new PrimaryLocator(context, ClusterView.EMPTY, this::changePrimary);
   }
 
@@ -83,6 +81,7 @@ public final class Router {
             .map(prefix -> prefix.getBytes(StandardCharsets.UTF_8))
             .toArray(byte[][]::new);
     locator.updateView(newView);
+    reconnector.updateView(newView);
 
     var members = new HashSet<>(newView.members());
     if (primary == null || !members.contains(primary.member)) {
@@ -204,7 +203,8 @@ public final class Router {
   }
 
   private void changePrimary(Member member) {
-    replacePrimary(new Peer(context, deadlines, new HedgeDelay(SLOW_PRIMARY_LATENCY), member));
+    replacePrimary(
+        new Peer(context, deadlines, new HedgeDelay(SLOW_PRIMARY_LATENCY), reconnector, member));
   }
 
   /** Closes the previous primary's connection, which makes its callers retry. */
@@ -219,7 +219,6 @@ public final class Router {
   private Peer connectPeer(Member member) {
     HedgeDelay hedgeDelay = member.role() == Role.CACHE ? cacheHedgeDelay : replicaHedgeDelay;
     return peers.computeIfAbsent(
-        member,
-        key -> new Peer(context, deadlines, hedgeDelay, key).allowEarlyRetries(earlyRetries));
+        member, key -> new Peer(context, deadlines, hedgeDelay, reconnector, key));
   }
 }
