@@ -30,7 +30,9 @@ def list_sessions(call: Call) -> list[tuple[str, float, float]]:
 class Checker:
     def __init__(self, record: Record) -> None:
         self.record = record
-        self.call_histories, self.violations = assign_histories(record)
+        assignment, self.violations = assign_histories(record)
+        self.call_histories = assignment.histories
+        self.continued_calls = assignment.continued_calls
         self.check_counts: Counter[str] = Counter()
         # For each read of a replaced state, a lower bound on the time since it was replaced.
         self.staleness_s: dict[Call, float] = {}
@@ -39,8 +41,13 @@ class Checker:
         histories: list[History] = []
         for index in range(len(self.record.history_changes) + 1):
             calls = [call for call, possible in self.call_histories.items() if possible == {index}]
-            calls.sort(key=lambda call: call.end)
             histories.append(self.create_history(histories))
+            calls += [
+                call
+                for call in self.continued_calls[index]
+                if self.check_survival(histories[-1], call)
+            ]
+            calls.sort(key=lambda call: call.end)
             self.apply_replies(histories[-1], calls)
             self.check_writes(histories[-1])
             self.check_sessions(histories[-1], calls)
@@ -71,6 +78,16 @@ class Checker:
             if not is_refused(attempts):
                 history.add_transaction([call for call in attempts if call.error not in REFUSALS])
         return history
+
+    def check_survival(self, history: History, call: Call) -> bool:
+        """Returns whether `history` can have all that a call of an earlier one wrote and read."""
+        holds = all(
+            (call.transaction_id, write.key) in history.states for write in call.writes
+        ) and all(history.find_states(answer.key, answer.body, call.end) for answer in call.answers)
+        self.check_promise(
+            "history_change_reported", holds, call, "was lost, and its session got no error"
+        )
+        return holds
 
     def apply_replies(self, history: History, calls: list[Call]) -> None:
         """Sets commit times and versions. A write with two versions has committed twice."""

@@ -2,8 +2,19 @@
 
 import math
 from collections import defaultdict
+from dataclasses import dataclass, field
 
 from .record import Call, HistoryChange, Record, Violation
+
+
+@dataclass
+class Assignment:
+    """The possible histories of each successful call."""
+
+    histories: dict[Call, set[int]]
+    # By history, the earlier calls of the sessions that entered it with no HISTORYCHANGED. All that
+    # they wrote and read must be part of that history too.
+    continued_calls: dict[int, list[Call]] = field(default_factory=lambda: defaultdict(list))
 
 
 def find_possible_histories(call: Call, changes: list[HistoryChange]) -> set[int]:
@@ -17,8 +28,8 @@ def find_possible_histories(call: Call, changes: list[HistoryChange]) -> set[int
     }
 
 
-def assign_histories(record: Record) -> tuple[dict[Call, set[int]], list[Violation]]:
-    """Returns each successful call's possible histories. Sessions must fail once per change."""
+def assign_histories(record: Record) -> tuple[Assignment, list[Violation]]:
+    """A session fails at most once per change, and not after it has entered the new history."""
     changes = record.history_changes
     histories = {
         call: find_possible_histories(call, changes)
@@ -29,12 +40,13 @@ def assign_histories(record: Record) -> tuple[dict[Call, set[int]], list[Violati
     for call in record.calls:
         if call.history_scope:
             scopes[call.history_scope].append(call)
+    assignment = Assignment(histories)
     violations = [
         violation
         for calls in scopes.values()
-        for violation in narrow_histories(calls, changes, histories)
+        for violation in narrow_histories(calls, changes, assignment)
     ]
-    return histories, remove_connection_reports(violations, record)
+    return assignment, remove_connection_reports(violations, record)
 
 
 def remove_connection_reports(violations: list[Violation], record: Record) -> list[Violation]:
@@ -68,26 +80,41 @@ def connection_predates(call: Call, change: HistoryChange, record: Record) -> bo
 
 
 def narrow_histories(
-    calls: list[Call], changes: list[HistoryChange], histories: dict[Call, set[int]]
+    calls: list[Call], changes: list[HistoryChange], assignment: Assignment
 ) -> list[Violation]:
-    """The calls between two HISTORYCHANGED errors share one history, later than the previous."""
+    """A session's history never falls, and each HISTORYCHANGED error raises it."""
+    histories = assignment.histories
     violations = []
-    # The calls since the last error all refer to this set, so narrowing it applies to each.
-    possible = set(range(len(changes) + 1))
+    min_index = 0
+    calls_since_error: list[Call] = []
     for call in calls:
         if call.error == "HISTORYCHANGED":
             started_count = sum(change.start <= call.end for change in changes)
-            if min(possible) >= started_count:
-                detail = f"no history follows history={min(possible)}"
+            if min_index >= started_count:
+                detail = f"no history follows history={min_index}"
                 violations.append(Violation("history_change_reported_once", call, detail))
-            else:
-                possible = set(range(min(possible) + 1, len(changes) + 1))
+                continue
+            limit_histories(calls_since_error, started_count - 1, histories)
+            min_index += 1
+            calls_since_error = []
         elif call in histories:
-            if possible & histories[call]:
-                possible &= histories[call]
-            else:
-                detail = f"moved from history={possible} to history={histories[call]} with no error"
+            possible = {index for index in histories[call] if index >= min_index}
+            if not possible:
+                detail = f"returned from history={min_index} to history={histories[call]}"
                 violations.append(Violation("history_change_reported", call, detail))
-                possible = histories[call]
+                continue
             histories[call] = possible
+            limit_histories(calls_since_error, max(possible), histories)
+            for index in range(min_index + 1, min(possible) + 1):
+                assignment.continued_calls[index].extend(calls_since_error)
+            min_index = min(possible)
+            calls_since_error.append(call)
     return violations
+
+
+def limit_histories(calls: list[Call], max_index: int, histories: dict[Call, set[int]]) -> None:
+    """Removes the histories after `max_index` from the consecutive calls of one session."""
+    for call in reversed(calls):
+        if max(histories[call]) <= max_index:
+            break
+        histories[call] = {index for index in histories[call] if index <= max_index}

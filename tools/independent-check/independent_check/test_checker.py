@@ -176,6 +176,24 @@ class CheckerTest(unittest.TestCase):
         self.add_read(30, "old", history_scope="session")
         self.assert_violations("history_change_reported")
 
+    def test_session_continues_only_with_surviving_states(self) -> None:
+        self.record.history_changes.append(HistoryChange(20, 21, retained_before=5, lost_after=15))
+        self.add_read(11, "new", actor="reader", history_scope="session")
+        self.add_read(30, "new", actor="reader", history_scope="session")
+        self.assert_violations()
+        self.record.calls.pop()
+        self.add_read(30, "old", actor="reader", history_scope="session")
+        self.assert_violations(
+            "monotonic_reads", "bounded_staleness", "bounded_staleness_at_return"
+        )
+
+    def test_continued_session_sees_changed_version(self) -> None:
+        self.add_history_change(retained_before=15)
+        for start, version in [(11, 2), (30, 3)]:
+            answers = [Answer(KEY, "new", version)]
+            self.add_call(start, keys=[KEY], answers=answers, history_scope="session")
+        self.assert_violations("version_matches_value")
+
     def test_session_fails_twice(self) -> None:
         self.add_history_change(retained_before=5)
         self.add_read(22, "new", actor="reader", history_scope="session")
