@@ -1,5 +1,6 @@
 package dev.fencecache.core.codec;
 
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.CacheMessage;
 
 /** Wire encodings of {@link CacheMessage}, with type ids from 96. */
@@ -98,6 +99,15 @@ final class CacheMessageCodec {
         in ->
             new CacheMessage.SlotEntriesRequest(
                 in.readLong(), in.readLong(), in.readInt(), in.readInt()));
+    codec.registerType(
+        107,
+        CacheMessage.SharedRecords.class,
+        (out, message) ->
+            out.writeLong(message.historyId())
+                .writeList(message.results(), DataCodec::writeSlotRecords),
+        in ->
+            new CacheMessage.SharedRecords(
+                in.readLong(), in.readList(Key.SLOT_COUNT, DataCodec::readSlotRecords)));
     codec.registerType(
         106,
         CacheMessage.SlotEntries.class,

@@ -11,6 +11,7 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Signature;
 import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.data.SlotRecords;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
@@ -80,6 +81,15 @@ public final class DataCodec {
 
   public static OutboxRecord readRecord(WireReader in) {
     return new OutboxRecord(in.readLong(), in.readKey(), in.readVarLong());
+  }
+
+  public static void writeSlotRecords(WireWriter out, SlotRecords records) {
+    out.writeVarLong(records.afterSequence()).writeList(records.records(), DataCodec::writeRecord);
+  }
+
+  public static SlotRecords readSlotRecords(WireReader in) {
+    return new SlotRecords(
+        in.readVarLong(), in.readList(SlotRecords.MAX_WRITE_COUNT, DataCodec::readRecord));
   }
 
   public static void writeSlots(WireWriter out, SlotSet slots) {

@@ -1,5 +1,6 @@
 package dev.fencecache.core.codec;
 
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.SignedAnswer;
@@ -67,20 +68,38 @@ final class OriginMessageCodec {
         (out, message) ->
             out.writeLong(message.callId())
                 .writeLong(message.historyId())
-                .writeInt(message.slot())
-                .writeLong(message.afterSequence())
-                .writeLong(message.throughSequence()),
+                .writeList(
+                    message.gaps(),
+                    (writer, gap) ->
+                        writer
+                            .writeInt(gap.slot())
+                            .writeVarLong(gap.afterSequence())
+                            .writeVarLong(gap.throughSequence())
+                            .writeBoolean(gap.urgent())),
         in ->
             new OriginMessage.SlotRecordsRequest(
-                in.readLong(), in.readLong(), in.readInt(), in.readLong(), in.readLong()));
+                in.readLong(),
+                in.readLong(),
+                in.readList(
+                    OriginMessage.SlotRecordsRequest.MAX_GAP_COUNT,
+                    reader ->
+                        new OriginMessage.Gap(
+                            reader.readInt(),
+                            reader.readVarLong(),
+                            reader.readVarLong(),
+                            reader.readBoolean()))));
     codec.registerType(
         37,
         OriginMessage.SlotRecordsReply.class,
         (out, message) ->
-            out.writeLong(message.callId()).writeList(message.records(), DataCodec::writeRecord),
+            out.writeLong(message.callId())
+                .writeList(message.results(), DataCodec::writeSlotRecords)
+                .writeObject(message.truncatedSlots(), DataCodec::writeSlots),
         in ->
             new OriginMessage.SlotRecordsReply(
-                in.readLong(), in.readList(Integer.MAX_VALUE, DataCodec::readRecord)));
+                in.readLong(),
+                in.readList(Key.SLOT_COUNT, DataCodec::readSlotRecords),
+                DataCodec.readSlots(in)));
     codec.registerType(
         42,
         OriginMessage.StandbyStatusRequest.class,

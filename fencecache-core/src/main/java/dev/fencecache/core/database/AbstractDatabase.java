@@ -7,6 +7,7 @@ import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.core.data.SlotRecords;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.core.flow.TokenBucket;
@@ -118,7 +119,7 @@ public abstract class AbstractDatabase implements Database {
     } else if (throughSequence > getOutbox().getSlotCount(slot)) {
       callback.onFailure(
           createError(ErrorCode.BEHIND, "through_sequence=" + throughSequence + " is not reached"));
-    } else if (chargeReads(throughSequence - afterSequence, callback)) {
+    } else {
       var records = getOutbox().readSlotRecords(slot, afterSequence, throughSequence);
       if (records == null) {
         callback.onFailure(
@@ -126,7 +127,10 @@ public abstract class AbstractDatabase implements Database {
                 ErrorCode.TRUNCATED,
                 "the outbox is truncated past after_sequence=" + afterSequence));
       } else {
-        callback.onSuccess(records);
+        List<OutboxRecord> lastWrites = SlotRecords.selectLastWrites(records);
+        if (chargeReads(lastWrites.size(), callback)) {
+          callback.onSuccess(lastWrites);
+        }
       }
     }
   }

@@ -82,9 +82,9 @@ public interface Database {
   void readSlotCounts(Callback<SlotCounts> callback);
 
   /**
-   * Yields the records of {@code slot} whose sequence is in {@code (afterSequence,
-   * throughSequence]}, at a cost of one read each. Fails like {@link #readOutbox} and {@link
-   * #readSlotCounts}.
+   * Yields the last record of each key among those of {@code slot} whose sequence is in {@code
+   * (afterSequence, throughSequence]}, at a cost of one read each. Fails like {@link #readOutbox}
+   * and {@link #readSlotCounts}.
    */
   void readSlotRecords(
       long historyId,

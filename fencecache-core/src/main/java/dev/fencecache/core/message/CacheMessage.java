@@ -7,6 +7,7 @@ import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Signature;
 import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.data.SlotRecords;
 import java.time.Duration;
 import java.util.List;
 
@@ -105,6 +106,9 @@ public sealed interface CacheMessage extends Message {
    * exact receipt. One-way.
    */
   record Replace(Delete delete, SignedAnswer answer) implements CacheMessage, WriterMessage {}
+
+  /** Records that another cache node has read from the primary. One-way. */
+  record SharedRecords(long historyId, List<SlotRecords> results) implements CacheMessage {}
 
   /** Asks another cache node for a {@link SlotFences}. */
   record SlotFencesRequest(long callId, long historyId, int slot) implements SlotRequest {

@@ -1,11 +1,13 @@
 package dev.fencecache.core.message;
 
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Signature;
 import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.data.SlotRecords;
+import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.data.Transaction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -68,15 +70,34 @@ public sealed interface OriginMessage extends Message {
       implements OriginMessage {}
 
   /**
-   * Reads one slot's records in {@code (afterSequence, throughSequence]}, at one database read
-   * each.
+   * The writes to {@code slot} in {@code (afterSequence, throughSequence]}, which a cache node
+   * lacks.
+   *
+   * @param urgent whether the slot's proof will soon be too old for readers
    */
-  record SlotRecordsRequest(
-      long callId, long historyId, int slot, long afterSequence, long throughSequence)
-      implements OriginMessage {}
+  record Gap(int slot, long afterSequence, long throughSequence, boolean urgent) {
+    public Gap {
+      Limits.checkRange("slot", slot, 0, Key.SLOT_COUNT - 1);
+      Limits.checkRange("through_sequence", throughSequence, 1, Long.MAX_VALUE);
+      Limits.checkRange("after_sequence", afterSequence, 0, throughSequence - 1);
+    }
+  }
 
-  /** Every record that the {@link SlotRecordsRequest} named, in sequence order. */
-  record SlotRecordsReply(long callId, List<OutboxRecord> records) implements OriginMessage {}
+  /**
+   * Reads the records of {@code gaps}, in order, at one database read for each record returned. The
+   * sender shares them with the other nodes that track their slots.
+   */
+  record SlotRecordsRequest(long callId, long historyId, List<Gap> gaps) implements OriginMessage {
+    public static final int MAX_GAP_COUNT = 512;
+  }
+
+  /**
+   * The start of each gap for which there was capacity, unless another node has just read it.
+   *
+   * @param truncatedSlots the slots whose gaps are no longer retained
+   */
+  record SlotRecordsReply(long callId, List<SlotRecords> results, SlotSet truncatedSlots)
+      implements OriginMessage {}
 
   /** Asks the origin of a PostgreSQL instance what that instance's data directory shows now. */
   record StandbyStatusRequest(long callId) implements OriginMessage {}

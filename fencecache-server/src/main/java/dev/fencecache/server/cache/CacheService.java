@@ -173,6 +173,8 @@ final class CacheService {
         handleDelete(delete);
         handleFill(delete.record().key(), CacheMessage.NO_LEASE, answer);
       }
+      case CacheMessage.SharedRecords shared when shared.historyId() == getHistoryId() ->
+          repairer.applyRecords(shared.results());
       case CacheMessage.ReleaseLease release -> leases.handleRelease(release);
       default -> context.getMetrics().getCounter("unexpected_messages_total").increment();
     }

@@ -2,49 +2,60 @@ package dev.fencecache.server.cache;
 
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
-import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.core.data.SlotRecords;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.link.PrimaryLocator;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.message.OriginMessage.Gap;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the records of lost deletes from the primary, at one database read each. A slot that
- * clients are reading is always repaired. Other slots share a budget in proportion to the deletes
- * that do arrive, so that widespread loss does not cost one read per tracking node.
+ * Reads from the primary the records of writes that no delete reported, and shares them. A slot
+ * that clients are reading is always repaired. Other slots share a budget in proportion to the
+ * deletes that do arrive, so that an idle cluster leaves a backlog to the relays.
  */
 final class GapRepairer {
-  private static final int MAX_CALL_COUNT = 16;
-  private static final int MAX_RECORDS_PER_CALL = 16;
-  private static final long MIN_RETRY_DELAY_MILLIS = 50;
+  private static final long MEAN_PASS_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
   private static final long READ_WINDOW_NANOS = Duration.ofSeconds(5).toNanos();
   private static final double STANDBY_READS_PER_DELETE = 0.05;
   private static final double MAX_STANDBY_BUDGET = 256;
 
   // A gap larger than this and than the slot's entry count costs more than refilling the slot.
-  private static final int MIN_ABANDONED_GAP_SIZE = 256;
+  private static final int MIN_ABANDONED_GAP_SIZE = 4096;
 
   private final NodeContext context;
   private final CacheState state;
   private final PrimaryLocator locator;
   private final PeerCaller caller;
-  private final BitSet repairingSlots = new BitSet();
+  private final RecordSharer sharer;
   private BitSet readSlots = new BitSet(Key.SLOT_COUNT);
   private BitSet previouslyReadSlots = new BitSet();
   private long readWindowStartNanos;
-  private long retryAtNanos;
+
   private double standbyBudget;
-  private @Nullable SlotCounts target;
-  private int[] targetSlots = {};
-  private int nextIndex;
-  private int unvisitedCount;
+  private @Nullable Target target;
+  private @Nullable Timer passTimer;
+  private boolean calling;
+
+  /**
+   * What the slots are to reach.
+   *
+   * @param overduePosition a slot behind this position is repaired, through {@code counts}
+   * @param urgentPosition a slot behind this position is repaired ahead of misses
+   */
+  record Target(SlotCounts counts, long overduePosition, long urgentPosition) {}
 
   GapRepairer(NodeContext context, CacheState state, ClusterView view) {
     this.context = context;
@@ -52,7 +63,7 @@ final class GapRepairer {
     locator = new PrimaryLocator(context, view, _ -> {});
     caller = new PeerCaller(context);
     readWindowStartNanos = context.getClock().readNanos();
-    retryAtNanos = readWindowStartNanos;
+    sharer = new RecordSharer(context, view);
   }
 
   PrimaryLocator getLocator() {
@@ -72,111 +83,143 @@ final class GapRepairer {
     standbyBudget = Math.min(MAX_STANDBY_BUDGET, standbyBudget + STANDBY_READS_PER_DELETE);
   }
 
-  /**
-   * Starts a pass over the slots, to read the writes that {@code counts} includes and they lack.
-   */
-  void repairGaps(SlotCounts counts) {
+  /** Forgets the reads that are older than two windows. */
+  void expireReads() {
     long nowNanos = context.getClock().readNanos();
     if (nowNanos - readWindowStartNanos >= READ_WINDOW_NANOS) {
       previouslyReadSlots = readSlots;
       readSlots = new BitSet(Key.SLOT_COUNT);
       readWindowStartNanos = nowNanos;
     }
-    if (nowNanos - retryAtNanos >= 0) {
-      target = counts;
-      targetSlots = counts.slots().toArray();
-      unvisitedCount = targetSlots.length;
-      continuePass();
+  }
+
+  void repairGaps(Target newTarget) {
+    target = newTarget;
+    schedulePass();
+  }
+
+  /** Applies records that this node or another has read. */
+  void applyRecords(List<SlotRecords> results) {
+    for (SlotRecords result : results) {
+      result.records().forEach(state::applyRecord);
+      // An omitted write is covered by the invalidation for a later write to its key.
+      SlotSequence sequence = state.getSequence(result.getSlot());
+      LongStream.rangeClosed(result.afterSequence() + 1, result.getThroughSequence())
+          .forEach(sequence::markApplied);
     }
   }
 
   void updateView(ClusterView view) {
+    target = null;
     locator.updateView(view);
+    sharer.updateView(view);
   }
 
   void close() {
+    target = null;
     locator.close();
     caller.cancelCalls();
+    sharer.closeLinks();
   }
 
-  private void continuePass() {
-    while (target != null && unvisitedCount > 0 && repairingSlots.cardinality() < MAX_CALL_COUNT) {
-      unvisitedCount--;
-      nextIndex = (nextIndex + 1) % targetSlots.length;
-      repairSlot(new Gap(targetSlots[nextIndex], target.position(), target.counts()[nextIndex]));
+  /** All nodes get a heartbeat at once, and together would exceed the primary's burst. */
+  private void schedulePass() {
+    if (passTimer == null && !calling) {
+      passTimer =
+          context.schedule(
+              context.getRandom().nextLong(2 * MEAN_PASS_INTERVAL_NANOS), this::requestGaps);
     }
   }
 
-  /** A slot's write count at a position that it may not have reached. */
-  private record Gap(int slot, long position, long writeCount) {}
-
-  private void repairSlot(Gap gap) {
-    int slot = gap.slot();
-    if (gap.position() <= state.getAppliedPosition(slot) || repairingSlots.get(slot)) {
+  private void requestGaps() {
+    passTimer = null;
+    Member primary = locator.getPrimary();
+    Target current = target;
+    if (current == null || primary == null) {
       return;
     }
-    SlotSequence sequence = state.getSequence(slot);
-    long missingCount = sequence.countMissing(gap.writeCount());
-    if (state.getAppliedPosition(slot) == CacheState.NO_STREAM) {
-      abandonGap(gap);
-    } else if (missingCount == 0) {
-      state.advanceStream(slot, gap.position());
-    } else if (!readSlots.get(slot) && !previouslyReadSlots.get(slot)) {
-      if (missingCount <= standbyBudget) {
-        standbyBudget -= (double) readFirstGap(gap, sequence);
-      }
-    } else if (missingCount > Math.max(MIN_ABANDONED_GAP_SIZE, state.getEntryCount(slot))) {
-      abandonGap(gap);
-    } else {
-      readFirstGap(gap, sequence);
+    List<Gap> gaps = listGaps(current);
+    if (gaps.isEmpty()) {
+      return;
     }
-  }
-
-  /** Starts a new stream at the gap's position, which needs none of the missing records. */
-  private void abandonGap(Gap gap) {
-    countRepair("abandoned", 1);
-    state.ensureStreamReaches(gap.slot(), gap.position());
-    state.getSequence(gap.slot()).markCompleteThrough(gap.writeCount());
-  }
-
-  /** Requests the first missing records and returns their number. */
-  private long readFirstGap(Gap gap, SlotSequence sequence) {
-    Member primary = locator.getPrimary();
-    if (primary == null) {
-      return 0;
-    }
-    long after = sequence.getCompleteSequence();
-    long through = sequence.findGapEnd(Math.min(gap.writeCount(), after + MAX_RECORDS_PER_CALL));
-    repairingSlots.set(gap.slot());
+    calling = true;
     caller.callPeer(
         primary,
-        callId ->
-            new OriginMessage.SlotRecordsRequest(
-                callId, state.getHistoryId(), gap.slot(), after, through),
-        Callback.of(reply -> handleReply(gap, reply), error -> handleFailure(gap, error)));
-    return through - after;
+        callId -> new OriginMessage.SlotRecordsRequest(callId, state.getHistoryId(), gaps),
+        Callback.of(reply -> handleReply(current.counts(), reply), this::handleFailure));
   }
 
-  private void handleReply(Gap gap, Message message) {
-    repairingSlots.clear(gap.slot());
-    if (message instanceof OriginMessage.SlotRecordsReply reply && !reply.records().isEmpty()) {
-      countRepair("read", reply.records().size());
-      reply.records().forEach(state::applyRecord);
-      repairSlot(gap);
+  /**
+   * Returns the first gap of each overdue slot, beginning with the slot that is furthest behind.
+   */
+  private List<Gap> listGaps(Target current) {
+    var gaps = new ArrayList<Gap>();
+    int[] slots = current.counts().slots().toArray();
+    double remainingBudget = standbyBudget;
+    for (int index = 0; index < slots.length; index++) {
+      int slot = slots[index];
+      long position = state.getAppliedPosition(slot);
+      if (position >= current.overduePosition()) {
+        continue;
+      }
+      long writeCount = current.counts().counts()[index];
+      SlotSequence sequence = state.getSequence(slot);
+      long missingCount = sequence.countMissing(writeCount);
+      if (position == CacheState.NO_STREAM
+          || (isBeingRead(slot)
+              && missingCount > Math.max(MIN_ABANDONED_GAP_SIZE, state.getEntryCount(slot)))) {
+        abandonGap(slot, current.counts().position(), writeCount);
+      } else if (missingCount > 0 && (isBeingRead(slot) || missingCount <= remainingBudget)) {
+        remainingBudget -= isBeingRead(slot) ? 0 : (double) missingCount;
+        long after = sequence.getCompleteSequence();
+        long through =
+            sequence.findGapEnd(Math.min(writeCount, after + SlotRecords.MAX_WRITE_COUNT));
+        gaps.add(new Gap(slot, after, through, position < current.urgentPosition()));
+      }
     }
-    continuePass();
+    return gaps.stream()
+        .sorted(Comparator.comparingLong(gap -> state.getAppliedPosition(gap.slot())))
+        .limit(OriginMessage.SlotRecordsRequest.MAX_GAP_COUNT)
+        .toList();
   }
 
-  private void handleFailure(Gap gap, RequestError error) {
+  private boolean isBeingRead(int slot) {
+    return readSlots.get(slot) || previouslyReadSlots.get(slot);
+  }
+
+  /** Starts a new stream at {@code position}, which needs none of the missing records. */
+  private void abandonGap(int slot, long position, long writeCount) {
+    countRepair("abandoned", 1);
+    state.ensureStreamReaches(slot, position);
+    state.getSequence(slot).markCompleteThrough(writeCount);
+  }
+
+  private void handleReply(SlotCounts counts, Message message) {
+    calling = false;
+    if (!(message instanceof OriginMessage.SlotRecordsReply reply)) {
+      return;
+    }
+    int[] slots = counts.slots().toArray();
+    for (int index = 0; index < slots.length; index++) {
+      if (reply.truncatedSlots().contains(slots[index])) {
+        abandonGap(slots[index], counts.position(), counts.counts()[index]);
+      }
+    }
+    for (SlotRecords result : reply.results()) {
+      countRepair("read", result.records().size());
+      standbyBudget -= isBeingRead(result.getSlot()) ? 0 : result.records().size();
+    }
+    if (!reply.results().isEmpty()) {
+      applyRecords(reply.results());
+      sharer.shareRecords(state.getHistoryId(), reply.results());
+      schedulePass();
+    }
+  }
+
+  private void handleFailure(RequestError error) {
+    calling = false;
     countRepair("failed", 1);
-    repairingSlots.clear(gap.slot());
-    if (error.code() == ErrorCode.TRUNCATED) {
-      abandonGap(gap);
-    }
     locator.reportError(error);
-    unvisitedCount = 0;
-    long delayMillis = Math.max(MIN_RETRY_DELAY_MILLIS, error.retryAfterMillis());
-    retryAtNanos = context.getClock().readNanos() + Duration.ofMillis(delayMillis).toNanos();
   }
 
   private void countRepair(String outcome, int count) {

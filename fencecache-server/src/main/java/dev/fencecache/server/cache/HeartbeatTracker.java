@@ -6,6 +6,7 @@ import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -14,8 +15,12 @@ import java.util.List;
  */
 final class HeartbeatTracker {
   // A delete that has not arrived this long after a heartbeat counted it is taken to be lost.
-  private static final long DELETE_TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final int MAX_HEARTBEAT_COUNT = 32;
+  private static final long DELETE_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
+
+  // Until then a repair waits for spare capacity. The longer it waits, the more writes to one key
+  // share a record and a refill.
+  private static final long URGENT_AGE_NANOS = Duration.ofMillis(2500).toNanos();
+  private static final int MAX_HEARTBEAT_COUNT = 64;
 
   private final Clock clock;
   private final CacheState state;
@@ -41,14 +46,26 @@ final class HeartbeatTracker {
     for (int index = 0; index < slots.length; index++) {
       advanceSlot(slots[index], index);
     }
-    SlotCounts overdue = null;
     while (heartbeats.size() > MAX_HEARTBEAT_COUNT
-        || nowNanos - heartbeats.getFirst().receivedAtNanos() >= DELETE_TIMEOUT_NANOS) {
-      overdue = heartbeats.removeFirst().counts();
+        || (heartbeats.size() > 1
+            && nowNanos - heartbeats.get(1).receivedAtNanos() >= URGENT_AGE_NANOS)) {
+      heartbeats.removeFirst();
     }
-    if (overdue != null) {
-      repairer.repairGaps(overdue);
+    repairer.expireReads();
+    long overduePosition = findPositionReceivedBy(nowNanos - DELETE_TIMEOUT_NANOS);
+    if (Arrays.stream(slots).anyMatch(slot -> state.getAppliedPosition(slot) < overduePosition)) {
+      repairer.repairGaps(
+          new GapRepairer.Target(
+              counts, overduePosition, findPositionReceivedBy(nowNanos - URGENT_AGE_NANOS)));
     }
+  }
+
+  private long findPositionReceivedBy(long timeNanos) {
+    return heartbeats.stream()
+        .filter(heartbeat -> timeNanos - heartbeat.receivedAtNanos() >= 0)
+        .mapToLong(heartbeat -> heartbeat.counts().position())
+        .max()
+        .orElse(CacheState.NO_STREAM);
   }
 
   /** Applies the newest heartbeat that the slot has reached by position or by sequence. */

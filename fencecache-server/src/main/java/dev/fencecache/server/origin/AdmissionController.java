@@ -34,7 +34,7 @@ final class AdmissionController {
   private static final long MIN_TIMER_NANOS = Duration.ofMillis(1).toNanos();
   private static final long MAX_TIMER_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MAX_RETRY_MILLIS = 1000;
-  private static final double GAP_REPAIR_SHARE = 0.3;
+  private static final double URGENT_REPAIR_SHARE = 0.75;
 
   /** Work that costs database reads. */
   interface Task {
@@ -47,7 +47,7 @@ final class AdmissionController {
 
   private final NodeContext context;
   private final TokenBucket bucket;
-  private final TokenBucket gapRepairBucket;
+  private final TokenBucket urgentRepairBucket;
   private final double nanosPerRead;
   private final long maxQueueWaitNanos;
   private final int maxChunkSize;
@@ -59,7 +59,8 @@ final class AdmissionController {
     double burst = Math.max(1, settings.readsPerSecond() * BURST_SECONDS);
     this.context = context;
     this.bucket = new TokenBucket(context.getClock(), rate, burst);
-    this.gapRepairBucket = new TokenBucket(context.getClock(), rate * GAP_REPAIR_SHARE, burst);
+    this.urgentRepairBucket =
+        new TokenBucket(context.getClock(), rate * URGENT_REPAIR_SHARE, burst);
     this.nanosPerRead = 1e9 / rate;
     this.maxQueueWaitNanos = settings.maxQueueWait().toNanos();
     this.maxChunkSize = (int) Math.max(1, burst / 4);
@@ -105,14 +106,26 @@ final class AdmissionController {
   }
 
   /**
-   * One record can restore the proof of every entry in its slot, so gap repairs precede misses.
-   * Many nodes can start them at once, so those beyond a share of the capacity yield to misses
-   * instead.
+   * Returns how many records a gap repair may read now. One record can keep every entry of its slot
+   * usable, so an urgent repair precedes misses, up to a share of the capacity. Others yield to
+   * them.
    */
-  void submitGapRepair(Task task, int recordCount) {
-    ReadPriority priority =
-        gapRepairBucket.tryAcquire(recordCount) ? ReadPriority.HIGH : ReadPriority.BACKGROUND;
-    submitTask(task, recordCount, priority, Long.MAX_VALUE);
+  int countRepairReads(boolean urgent) {
+    double tokenCount = bucket.getAvailableTokens();
+    double spareCount = tokenCount - requireNonNull(queues.get(ReadPriority.BACKGROUND)).reserve;
+    boolean precedesMisses = urgent && requireNonNull(queues.get(ReadPriority.HIGH)).readCount == 0;
+    return (int)
+        Math.max(
+            spareCount,
+            precedesMisses ? Math.min(tokenCount, urgentRepairBucket.getAvailableTokens()) : 0);
+  }
+
+  /** Charges at most the reads that {@link #countRepairReads} has just allowed. */
+  void chargeRepairReads(int readCount, boolean urgent) {
+    bucket.tryAcquire(readCount);
+    if (urgent) {
+      urgentRepairBucket.tryAcquire(readCount);
+    }
   }
 
   private boolean tryAcquire(WaitQueue queue, int readCount) {

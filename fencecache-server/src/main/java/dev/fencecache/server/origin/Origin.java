@@ -33,6 +33,7 @@ public final class Origin implements ConnectionHandler {
   private final ControlService control;
   private final FloorWaiter floorWaiter;
   private final ReadService reads;
+  private final GapReader gaps;
   private final CommitService commits;
   private final ViewPublisher viewPublisher;
   private final SubscriptionTable subscriptions;
@@ -57,6 +58,7 @@ public final class Origin implements ConnectionHandler {
     this.reads =
         new ReadService(
             database, signer, gate, this::probeDatabase, floorWaiter, admission, settings);
+    this.gaps = new GapReader(context.getClock(), database, gate, admission);
     this.viewPublisher = new ViewPublisher(context, database, gate, admission, control);
     this.commits =
         new CommitService(context, database, signer, gate, viewPublisher::loadView, settings);
@@ -109,7 +111,7 @@ public final class Origin implements ConnectionHandler {
     switch (message) {
       case OriginMessage.ReadRequest request -> reads.readRows(connection, request);
       case OriginMessage.CommitRequest request -> commits.commitTransaction(connection, request);
-      case OriginMessage.SlotRecordsRequest request -> reads.readSlotRecords(connection, request);
+      case OriginMessage.SlotRecordsRequest request -> gaps.readGaps(connection, request);
       case StreamMessage.Subscribe request -> feed.addSubscription(connection, request);
       case StreamMessage.HeartbeatRequest request -> heartbeats.addRequest(connection, request);
       case StreamMessage.Unsubscribe request ->

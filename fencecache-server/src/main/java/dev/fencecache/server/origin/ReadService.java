@@ -2,10 +2,8 @@ package dev.fencecache.server.origin;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
-import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.database.Callback;
@@ -15,7 +13,6 @@ import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.message.OriginMessage.ReadRequest;
-import dev.fencecache.core.message.OriginMessage.SlotRecordsRequest;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.signing.Signer;
 import java.util.ArrayList;
@@ -28,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves the requests that cost database reads. Confined to the event loop. */
 final class ReadService {
   private static final int MAX_WAIT_MILLIS = 5000;
-  private static final int MAX_SLOT_RECORD_COUNT = 10_000;
+
   private static final long MAX_REPLY_BYTES = Limits.MAX_TRANSACTION_BYTES;
 
   /** Beyond this, a connection that is not writable has its reads refused. */
@@ -79,23 +76,6 @@ final class ReadService {
     }
   }
 
-  void readSlotRecords(Connection connection, SlotRecordsRequest request) {
-    long recordCount = request.throughSequence() - request.afterSequence();
-    RequestError error = checkCount("record_count", recordCount, MAX_SLOT_RECORD_COUNT);
-    if (request.slot() < 0 || request.slot() >= Key.SLOT_COUNT || request.afterSequence() < 0) {
-      error = RequestError.of(ErrorCode.INVALID_REQUEST, "out of range: request=" + request);
-    }
-    if (error == null) {
-      error = checkRequest(connection, request.historyId());
-    }
-    if (error != null) {
-      gate.refuseRequest(connection, request.callId(), error);
-    } else {
-      var read = new SlotRecordRead(connection, request, (int) recordCount);
-      admission.submitGapRepair(read, (int) recordCount);
-    }
-  }
-
   private static @Nullable RequestError checkCount(String name, long count, int maxCount) {
     return count >= 1 && count <= maxCount
         ? null
@@ -123,33 +103,29 @@ final class ReadService {
     return excessReplyBytes.getOrDefault(connection, 0L) > MAX_EXCESS_REPLY_BYTES;
   }
 
-  private static long estimateReplyBytes(@Nullable Object result) {
-    byte[] value = result instanceof Answer answer ? answer.value() : null;
+  private static long estimateReplyBytes(@Nullable Answer answer) {
+    byte[] value = answer == null ? null : answer.value();
     return REPLY_BYTES_PER_RESULT + (value == null ? 0L : value.length);
   }
 
   /** A request that reads in admitted chunks, which can complete in any order, and replies once. */
-  private abstract class ChunkedRead<T extends @Nullable Object>
-      implements AdmissionController.Task {
+  private final class RowRead implements AdmissionController.Task {
     private final Connection connection;
-    private final long callId;
+    private final ReadRequest request;
     private final int readCount;
-    private final List<List<T>> chunks = new ArrayList<>(1);
+    private final List<List<@Nullable Answer>> chunks = new ArrayList<>(1);
+    private @Nullable LogPosition probe;
     private int admittedCount;
     private int completedCount;
     private boolean finished;
 
-    ChunkedRead(Connection connection, long callId, int readCount) {
+    RowRead(Connection connection, ReadRequest request) {
       this.connection = connection;
-      this.callId = callId;
-      this.readCount = readCount;
+      this.request = request;
+      this.readCount = request.keys().size();
       pendingReadCount += readCount;
       gate.beginRequest();
     }
-
-    abstract void readChunk(int fromIndex, int toIndex, Callback<List<T>> callback);
-
-    abstract Message createReply(List<T> results);
 
     @Override
     public void onAdmitted(int chunkSize) {
@@ -159,25 +135,24 @@ final class ReadService {
       int chunkIndex = chunks.size();
       chunks.add(Collections.emptyList());
       admittedCount += chunkSize;
-      readChunk(
-          admittedCount - chunkSize,
-          admittedCount,
+      database.read(
+          request.keys().subList(admittedCount - chunkSize, admittedCount),
           Callback.of(chunk -> completeChunk(chunkIndex, chunkSize, chunk), this::onRefused));
     }
 
     @Override
     public void onRefused(RequestError error) {
       if (!finished) {
-        gate.refuseRequest(connection, callId, error);
+        gate.refuseRequest(connection, request.callId(), error);
         finishRequest();
       }
     }
 
-    private void completeChunk(int chunkIndex, int chunkSize, List<T> chunk) {
+    private void completeChunk(int chunkIndex, int chunkSize, List<@Nullable Answer> chunk) {
       chunks.set(chunkIndex, chunk);
       completedCount += chunkSize;
       if (!finished && completedCount == readCount) {
-        List<T> results = new ArrayList<>(readCount);
+        List<@Nullable Answer> results = new ArrayList<>(readCount);
         chunks.forEach(results::addAll);
         if (!connection.isWritable()) {
           long byteCount = results.stream().mapToLong(ReadService::estimateReplyBytes).sum();
@@ -192,16 +167,6 @@ final class ReadService {
       finished = true;
       pendingReadCount -= readCount;
       gate.endRequest();
-    }
-  }
-
-  private final class RowRead extends ChunkedRead<@Nullable Answer> {
-    private final ReadRequest request;
-    private @Nullable LogPosition probe;
-
-    RowRead(Connection connection, ReadRequest request) {
-      super(connection, request.callId(), request.keys().size());
-      this.request = request;
     }
 
     void start() {
@@ -230,13 +195,7 @@ final class ReadService {
       return Math.clamp(request.maxWaitMillis(), 0, MAX_WAIT_MILLIS) * 1_000_000L;
     }
 
-    @Override
-    void readChunk(int fromIndex, int toIndex, Callback<List<@Nullable Answer>> callback) {
-      database.read(request.keys().subList(fromIndex, toIndex), callback);
-    }
-
-    @Override
-    Message createReply(List<@Nullable Answer> answers) {
+    private Message createReply(List<@Nullable Answer> answers) {
       List<@Nullable SignedAnswer> signedAnswers = new ArrayList<>(answers.size());
       long replyBytes = 0;
       for (int index = 0; index < answers.size(); index++) {
@@ -251,30 +210,6 @@ final class ReadService {
             answer == null ? null : signer.signAnswer(request.keys().get(index), answer));
       }
       return new OriginMessage.ReadReply(request.callId(), signedAnswers, probe);
-    }
-  }
-
-  private final class SlotRecordRead extends ChunkedRead<OutboxRecord> {
-    private final SlotRecordsRequest request;
-
-    SlotRecordRead(Connection connection, SlotRecordsRequest request, int recordCount) {
-      super(connection, request.callId(), recordCount);
-      this.request = request;
-    }
-
-    @Override
-    void readChunk(int fromIndex, int toIndex, Callback<List<OutboxRecord>> callback) {
-      database.readSlotRecords(
-          request.historyId(),
-          request.slot(),
-          request.afterSequence() + fromIndex,
-          request.afterSequence() + toIndex,
-          callback);
-    }
-
-    @Override
-    Message createReply(List<OutboxRecord> records) {
-      return new OriginMessage.SlotRecordsReply(request.callId(), records);
     }
   }
 }

@@ -43,7 +43,7 @@ class NumberedDeleteTest {
     OutboxRecord laterWrite = upstream.commitWrite(OTHER_KEY, "x");
     node.sendDelete(laterWrite);
     node.sendDelete(laterWrite);
-    sendHeartbeats(5);
+    sendHeartbeats(2);
     assertThat(node.sendGet(KEY, 1).getAnswer().validThrough()).isEqualTo(1);
 
     sendHeartbeats(10);

@@ -9,6 +9,7 @@ import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.core.data.SlotRecords;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
@@ -139,13 +140,19 @@ final class ScriptedUpstream implements ConnectionHandler {
       sendTruncated(connection, request.callId());
       return;
     }
+    List<SlotRecords> results = request.gaps().stream().map(this::readGap).toList();
+    connection.send(new OriginMessage.SlotRecordsReply(request.callId(), results, SlotSet.of()));
+  }
+
+  private SlotRecords readGap(OriginMessage.Gap gap) {
     List<OutboxRecord> selected =
-        records.stream()
-            .filter(record -> record.key().getSlot() == request.slot())
-            .limit(request.throughSequence())
-            .skip(request.afterSequence())
-            .toList();
+        SlotRecords.selectLastWrites(
+            records.stream()
+                .filter(record -> record.key().getSlot() == gap.slot())
+                .limit(gap.throughSequence())
+                .skip(gap.afterSequence())
+                .toList());
     gapReadCount += selected.size();
-    connection.send(new OriginMessage.SlotRecordsReply(request.callId(), selected));
+    return new SlotRecords(gap.afterSequence(), selected);
   }
 }

@@ -182,39 +182,63 @@ class OriginTest {
   }
 
   @Test
-  void chargesOneReadPerSlotRecord() {
+  void readsLastWriteOfEachKeyOnceForAllNodesOfSlot() {
     IntStream.range(0, 5).forEach(index -> cluster.commitRow("product:1"));
     long readCount = cluster.getCount("primary-1", "database_reads_total");
-    long historyId = cluster.group.getHead().historyId();
+    var request =
+        new OriginMessage.SlotRecordsRequest(
+            1,
+            cluster.group.getHead().historyId(),
+            List.of(new OriginMessage.Gap(KEY.getSlot(), 1, 4, false)));
+    RecordingPeer otherNode = cluster.connectPeer("primary-1");
 
-    primary.send(new OriginMessage.SlotRecordsRequest(1, historyId, KEY.getSlot(), 1, 4));
-    primary.send(new OriginMessage.SlotRecordsRequest(2, historyId, Key.SLOT_COUNT, 1, 4));
+    primary.send(request);
+    cluster.runMillis(5);
+    otherNode.send(request);
     cluster.runMillis(5);
 
-    assertThat(primary.getMessages(OriginMessage.SlotRecordsReply.class).getFirst().records())
+    assertThat(
+            primary
+                .getMessages(OriginMessage.SlotRecordsReply.class)
+                .getFirst()
+                .results()
+                .getFirst()
+                .records())
         .extracting(OutboxRecord::slotSequence)
-        .containsExactly(2L, 3L, 4L);
-    assertThat(cluster.getCount("primary-1", "database_reads_total")).isEqualTo(readCount + 3);
-    assertThat(primary.getErrorCodes()).containsExactly(ErrorCode.INVALID_REQUEST);
+        .containsExactly(4L);
+    assertThat(cluster.getCount("primary-1", "database_reads_total")).isEqualTo(readCount + 1);
+
+    cluster.runMillis(200);
+    otherNode.send(request);
+    cluster.runMillis(5);
+
+    assertThat(otherNode.getMessages(OriginMessage.SlotRecordsReply.class))
+        .map(reply -> reply.results().size())
+        .containsExactly(0, 1);
   }
 
   @Test
   void servesMissesWhileGapRepairsExceedTheCapacity() {
-    cluster.commitRow("product:1");
+    IntStream.range(0, 4).forEach(index -> cluster.commitRow("product:1"));
     long historyId = cluster.group.getHead().historyId();
     RecordingPeer cacheNode = cluster.connectPeer("primary-1");
 
     for (int step = 0; step < 1000; step++) {
       for (int index = 0; index < 4; index++) {
         cacheNode.send(
-            new OriginMessage.SlotRecordsRequest(nextCallId++, historyId, KEY.getSlot(), 0, 1));
+            new OriginMessage.SlotRecordsRequest(
+                nextCallId++,
+                historyId,
+                List.of(new OriginMessage.Gap(KEY.getSlot(), index, index + 1L, false))));
       }
       primary.send(createRead(0, ReadPriority.NORMAL, 100));
       cluster.runMillis(2);
     }
 
     assertThat(primary.getErrorCodes()).isEmpty();
-    assertThat(cacheNode.getMessages(OriginMessage.SlotRecordsReply.class)).hasSizeGreaterThan(900);
+    assertThat(cacheNode.getMessages(OriginMessage.SlotRecordsReply.class))
+        .flatMap(OriginMessage.SlotRecordsReply::results)
+        .hasSizeGreaterThan(900);
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.core.data.SlotRecords;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.database.Callback;
@@ -155,6 +156,7 @@ public final class SimulatedDatabase implements Database {
       long throughSequence,
       Callback<List<OutboxRecord>> callback) {
     List<OutboxRecord> records = history.findSlotRecords(slot, afterSequence, throughSequence);
+    List<OutboxRecord> lastWrites = SlotRecords.selectLastWrites(records);
     if (group.getModel() == PositionModel.UPPER_BOUND) {
       failCall(callback, ErrorCode.UNSUPPORTED);
     } else if (historyId != state.historyId()) {
@@ -164,10 +166,10 @@ public final class SimulatedDatabase implements Database {
     } else if (records.size() < throughSequence - afterSequence
         || records.get(0).position() <= getTruncatedThrough()) {
       failCall(callback, ErrorCode.TRUNCATED);
-    } else if (!chargeReads(records.size())) {
+    } else if (!chargeReads(lastWrites.size())) {
       failCall(callback, ErrorCode.OVERLOADED);
     } else {
-      delayCallback(callback).onSuccess(records);
+      delayCallback(callback).onSuccess(lastWrites);
     }
   }
 
