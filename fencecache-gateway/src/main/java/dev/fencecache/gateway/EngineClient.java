@@ -87,8 +87,8 @@ public final class EngineClient implements ClusterClient, SessionFloors {
   }
 
   @Override
-  public boolean recheck(Key key, Answer answer) {
-    return engine.recheck(session, key, answer);
+  public boolean recheck(Key key, Answer answer, ReadRequirement requirement) {
+    return engine.recheck(session, key, answer, requirement);
   }
 
   @Override

@@ -176,9 +176,10 @@ final class ScriptedClient implements ClusterClient {
   }
 
   @Override
-  public boolean recheck(Key key, Answer answer) {
+  public boolean recheck(Key key, Answer answer, ReadRequirement requirement) {
     return answer.validThrough() >= sessionFloors.getOrDefault(key, 0L)
-        && recheckStaleness(answer) >= 0;
+        && recheckStaleness(answer) >= 0
+        && ageNanos < requirement.getMaxSampleAgeNanos();
   }
 
   @Override

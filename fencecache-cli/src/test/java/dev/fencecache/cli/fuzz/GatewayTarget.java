@@ -174,7 +174,7 @@ record GatewayTarget(BiConsumer<ConnectionRegistry, Channel> initializer, List<S
     }
 
     @Override
-    public boolean recheck(Key key, Answer answer) {
+    public boolean recheck(Key key, Answer answer, ReadRequirement requirement) {
       return true;
     }
 

@@ -253,8 +253,9 @@ public final class ClientEngine {
    * must be read again. An answer whose {@code validFrom} exceeds its {@code validThrough} always
    * fails, so an answer that is delivered at once should not be checked again.
    */
-  public boolean recheck(SessionState session, Key key, Answer answer) {
-    return rule.accept(session, key, answer, ReadRequirement.DEFAULT, null, null) != null;
+  public boolean recheck(
+      SessionState session, Key key, Answer answer, ReadRequirement requirement) {
+    return rule.accept(session, key, answer, requirement, null, null) != null;
   }
 
   /**

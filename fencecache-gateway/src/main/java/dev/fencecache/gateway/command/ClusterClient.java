@@ -39,8 +39,8 @@ public interface ClusterClient {
 
   String formatToken(LogPosition floor);
 
-  /** Returns whether an earlier answer still meets the session floor and the staleness floor. */
-  boolean recheck(Key key, Answer answer);
+  /** Returns whether an earlier answer still passes the freshness rule. */
+  boolean recheck(Key key, Answer answer, ReadRequirement requirement);
 
   /** Returns an earlier answer's present age, or a negative number if it is past the deadline. */
   long recheckStaleness(Answer answer);

@@ -3,6 +3,7 @@ package dev.fencecache.gateway.command;
 import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.client.engine.freshness.FreshAnswer;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.FenceCacheException;
@@ -101,8 +102,10 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
 
   /** Returns whether each part of the answer still passes the freshness rule. */
   boolean recheckFloors(ClusterClient client) {
-    return ageNanos <= command.getRequirement().maxStalenessNanos()
-        && (view == null ? client.recheck(key, getAnswer()) : view.allPartsMatch(client::recheck));
+    ReadRequirement requirement = command.getRequirement();
+    return view == null
+        ? client.recheck(key, getAnswer(), requirement)
+        : view.allPartsMatch((partKey, part) -> client.recheck(partKey, part, requirement));
   }
 
   /** Discards the answer, if any, and returns the size of its value. */

@@ -87,8 +87,8 @@ public final class SharedSessionClient implements ClusterClient {
   }
 
   @Override
-  public boolean recheck(Key key, Answer answer) {
-    return local.recheck(key, answer);
+  public boolean recheck(Key key, Answer answer, ReadRequirement requirement) {
+    return local.recheck(key, answer, requirement);
   }
 
   @Override
