@@ -88,6 +88,22 @@ class RunCommandIT {
   }
 
   @Test
+  void checksEveryPartOfACatalogUnderSqlEdits() throws IOException {
+    CommandResult.runCommand(
+            "run",
+            "src/test/resources/workloads/catalog.json",
+            "--database=postgres",
+            "--output",
+            outputDirectory)
+        .assertSuccess();
+
+    JsonNode report = readReport();
+    assertThat(report.required("acknowledged_write_count").asLong()).isPositive();
+    assertThat(report.required("checked_read_count").asLong())
+        .isGreaterThan(10 * report.requiredAt("/phases/0/read_key_count").asLong());
+  }
+
+  @Test
   void rejectsAnUnknownPhaseBeforeStartingAnything() {
     runWorkload("--phases", "missing")
         .assertError(FenceCacheCommand.EXIT_USAGE, "--phases", "missing");

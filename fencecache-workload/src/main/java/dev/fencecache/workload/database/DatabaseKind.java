@@ -62,6 +62,9 @@ public enum DatabaseKind {
     if (this != BUILTIN) {
       return;
     }
+    if (workload.keyspace().catalog()) {
+      throw new InvalidWorkloadException("a catalog requires --database postgres");
+    }
     if (workload.listFaults().stream().anyMatch(fault -> fault.kind() == Fault.Kind.PROMOTE)) {
       throw new InvalidWorkloadException("a fault of type promote requires --database postgres");
     }

@@ -175,7 +175,7 @@ public final class OutboxAudit {
     long[] positions = new long[ids.length];
     int count = 0;
     for (OutboxRecord record : batch.records()) {
-      int id = table.getKeyFormat().parseId(record.key().toString());
+      int id = table.parseAuditedId(record.key().toString());
       if (record.position() > after && id != KeyFormat.NO_ID && id < table.getIdCount()) {
         ids[count] = id;
         positions[count++] = record.position();

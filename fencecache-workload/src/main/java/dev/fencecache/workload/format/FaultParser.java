@@ -70,6 +70,9 @@ final class FaultParser {
         if (fault.startMicros() >= workload.getEndMicros()) {
           throw new InvalidWorkloadException(name + " has a start_s after the end of the run");
         }
+        if (fault.kind() == Fault.Kind.PROMOTE && workload.keyspace().catalog()) {
+          throw new InvalidWorkloadException(name + " is not supported in a catalog");
+        }
         if (fault.wipe() && fault.affectsPrimary()) {
           if (wipes.stream()
               .anyMatch(other -> other.overlapsInterval(fault.startMicros(), fault.endMicros()))) {

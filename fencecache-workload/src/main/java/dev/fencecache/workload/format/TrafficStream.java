@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
  * One Poisson stream of requests, active from {@code startMicros} until {@code endMicros}.
  *
  * @param clients the clients that share the stream
+ * @param part null unless the keyspace is a catalog
  * @param writes null for a read stream
  */
 public record TrafficStream(
@@ -16,6 +17,7 @@ public record TrafficStream(
     SizeHistogram batchSize,
     KeySelection keys,
     ClientRange clients,
+    @Nullable CatalogPart part,
     @Nullable WriteOptions writes) {
 
   /** The client indexes from {@code start} to before {@code end}. */

@@ -31,8 +31,8 @@ public record Workload(
     }
   }
 
-  /** The table's initial rows. */
-  public record Keyspace(int rowCount, String keyFormat, SizeHistogram valueSize) {
+  /** The table's initial rows, or the products of a {@code catalog} of six tables. */
+  public record Keyspace(int rowCount, String keyFormat, SizeHistogram valueSize, boolean catalog) {
     public static final String ID_PLACEHOLDER = "{id}";
   }
 

@@ -29,6 +29,11 @@ public final class WorkloadParser {
   // Ids run up to twice the row count and must fit an int.
   private static final int MAX_COUNT = 1_000_000_000;
 
+  private static final int MAX_PRODUCT_COUNT = 50_000_000;
+
+  // An expanded listing of 32 pages must stay within 16 MiB.
+  private static final int MAX_DESCRIPTION_BYTES = 256 << 10;
+
   private enum Operation {
     READ,
     WRITE
@@ -121,6 +126,17 @@ public final class WorkloadParser {
 
   private Keyspace parseKeyspace(JsonFields fields) {
     int rowCount = getScaledCount(fields, "row_count");
+    if (fields.getFlag("catalog")) {
+      fields.requireField(
+          rowCount <= MAX_PRODUCT_COUNT,
+          "row_count",
+          "must be at most " + MAX_PRODUCT_COUNT + " for a catalog");
+      return new Keyspace(
+          rowCount,
+          "page:" + Keyspace.ID_PLACEHOLDER,
+          parseHistogram(fields, "value_size_bytes", Long.BYTES, MAX_DESCRIPTION_BYTES),
+          true);
+    }
     String keyFormat = fields.getString("key_format");
     fields.requireField(
         keyFormat.contains(Keyspace.ID_PLACEHOLDER), "key_format", "must contain {id}");
@@ -134,7 +150,7 @@ public final class WorkloadParser {
         !keyFormat.startsWith(ClusterView.RESERVED_PREFIX),
         "key_format",
         "must not start with " + ClusterView.RESERVED_PREFIX);
-    return new Keyspace(rowCount, keyFormat, parseValueSize(fields));
+    return new Keyspace(rowCount, keyFormat, parseValueSize(fields), false);
   }
 
   private Phase parsePhase(JsonFields fields) {
@@ -181,7 +197,28 @@ public final class WorkloadParser {
             : SizeHistogram.ofConstant(1),
         parseKeySelection(fields),
         parseClientRange(fields),
+        keyspace.catalog() ? parsePart(fields, write) : null,
         write ? parseWriteOptions(fields) : null);
+  }
+
+  private static CatalogPart parsePart(JsonFields fields, boolean write) {
+    CatalogPart part = fields.getEnum("part", CatalogPart.class);
+    fields.requireField(
+        fields.getShare("missing_share") == 0 || (!write && part == CatalogPart.PAGE),
+        "missing_share",
+        "is supported in a catalog only for reads of part page");
+    if (write) {
+      for (String name : List.of("sql_share", "value_size_bytes")) {
+        fields.requireField(!fields.hasField(name), name, "is not supported in a catalog");
+      }
+      fields.requireField(
+          fields.getShare("delete_share") == 0
+              || part == CatalogPart.VARIANT
+              || part == CatalogPart.IMAGE,
+          "delete_share",
+          "needs part variant or image");
+    }
+    return part;
   }
 
   private TrafficStream.ClientRange parseClientRange(JsonFields fields) {

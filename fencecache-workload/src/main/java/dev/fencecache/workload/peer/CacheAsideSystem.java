@@ -49,6 +49,9 @@ public final class CacheAsideSystem implements SystemUnderTest {
 
   @Override
   public void checkSupport(Workload workload) {
+    if (workload.keyspace().catalog()) {
+      throw new InvalidWorkloadException("a catalog requires --system fencecache");
+    }
     for (Fault fault : workload.listFaults()) {
       boolean signal = fault.kind() == Fault.Kind.KILL || fault.kind() == Fault.Kind.PAUSE;
       if ((!signal && fault.involvesRole(TargetRole.CACHE))

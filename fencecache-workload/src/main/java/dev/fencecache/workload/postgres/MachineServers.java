@@ -146,7 +146,7 @@ public final class MachineServers implements DatabaseServers {
             deployment.secrets().readSecret(PASSWORD_SECRET));
     startServer(originIds.getFirst(), server);
     try (Connection connection = server.openConnection()) {
-      new WorkloadTable(workload).createTable(connection, new Table(workload));
+      WorkloadSchema.selectSchema(workload).createTables(connection, new Table(workload));
       Sql.runStatements(
           connection, "CREATE TABLE barrier (id text PRIMARY KEY, value bytea NOT NULL)");
       WorkloadTable.installTable(connection, "barrier", BARRIER_KEY_PREFIX);

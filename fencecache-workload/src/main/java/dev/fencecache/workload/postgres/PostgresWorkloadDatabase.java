@@ -21,13 +21,11 @@ import org.jspecify.annotations.Nullable;
 /** Runs a workload on a real PostgreSQL primary and one standby per replica. */
 public final class PostgresWorkloadDatabase implements WorkloadDatabase {
   private final Workload workload;
-  private final WorkloadTable table;
   private final ServerGroup group;
   private @Nullable Deployment deployment;
 
   public PostgresWorkloadDatabase(Workload workload) {
     this.workload = workload;
-    this.table = new WorkloadTable(workload);
     this.group = new ServerGroup(workload.topology().replicaCount());
   }
 
@@ -38,7 +36,7 @@ public final class PostgresWorkloadDatabase implements WorkloadDatabase {
       LocalServer primary =
           group.startPrimary(SqlWriter.CONNECTION_COUNT * workload.topology().clientCount());
       try (Connection connection = primary.openConnection()) {
-        table.createTable(connection, new Table(workload));
+        WorkloadSchema.selectSchema(workload).createTables(connection, new Table(workload));
       }
       group.startStandbys();
       LocalCluster cluster = group.createCluster(dataDirectory, topology, settings);

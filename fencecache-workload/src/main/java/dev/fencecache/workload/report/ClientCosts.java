@@ -35,9 +35,14 @@ public record ClientCosts(
         1e9 * resources.cpuSeconds().getOrDefault(ManagedProcess.CLIENT_ROLE, 0.0);
     double libraryNanos =
         Math.max(0, processNanos - generatorNanos - compilerNanos - collectorNanos);
+    // The client also counts each key that a view references.
+    double keyCount =
+        client.entrySet().stream()
+            .filter(entry -> entry.getKey().startsWith("reads_total{"))
+            .mapToDouble(Map.Entry::getValue)
+            .sum();
     return new ClientCosts(
-        // Counters are sampled shortly before a phase's bounds, and keys are counted exactly.
-        Math.min(1, client.getOrDefault("reads_total{result=near_hit}", 0.0) * perKey),
+        client.getOrDefault("reads_total{result=near_hit}", 0.0) / Math.max(1, keyCount),
         machine.get(MachineCounters.PACKETS),
         machine.get(MachineCounters.BYTES),
         client.getOrDefault(ThreadCounters.WAKE_UPS, 0.0) * perKey,

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** The entry point of a client process. It exits when its standard input closes. */
@@ -77,19 +78,31 @@ public final class GeneratorMain {
       RunPlan plan, Deployment deployment, int clientIndex, SharedRing ring, boolean restarted) {
     Workload workload = plan.options().parseWorkload();
     faultsReceived.join();
+    TransactionWriter sqlWriter =
+        plan.options().database().createSqlWriter(workload, deployment).orElse(null);
     SystemClient client =
         plan.options()
             .system()
             .createSystem()
             .connectClient(
                 new ClientEnvironment(
-                    workload, plan.memory(), deployment, runtime, clientIndex, restarted));
-    TransactionWriter sqlWriter =
-        plan.options().database().createSqlWriter(workload, deployment).orElse(client);
+                    workload,
+                    plan.memory(),
+                    deployment,
+                    runtime,
+                    sqlWriter,
+                    clientIndex,
+                    restarted));
     GeneratorProtocol.writeLine(System.out, GeneratorProtocol.READY, "");
     var generator =
         new LoadGenerator(
-            workload, clientIndex, client, sqlWriter, clock.join(), ring, runtime.getMetrics());
+            workload,
+            clientIndex,
+            client,
+            Objects.requireNonNullElse(sqlWriter, client),
+            clock.join(),
+            ring,
+            runtime.getMetrics());
     GeneratorProtocol.writeLine(
         System.out, GeneratorProtocol.START, Long.toString(generator.prepareSchedule(restarted)));
     generator.sendRequests();

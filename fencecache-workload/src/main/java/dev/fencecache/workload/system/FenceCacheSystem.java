@@ -4,7 +4,6 @@ import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.SystemClient;
-import dev.fencecache.workload.traffic.KeyFormat;
 import java.time.Duration;
 
 /** fencecache with its default settings, sized by the workload's topology. */
@@ -37,9 +36,6 @@ final class FenceCacheSystem implements SystemUnderTest {
             .timeout(workload.getTimeout())
             .connectTimeout(environment.restarted() ? Duration.ZERO : CONNECT_TIMEOUT)
             .build();
-    return new FenceCacheSystemClient(
-        client,
-        new KeyFormat(workload.keyspace().keyFormat()),
-        workload.topology().countSessions(environment.clientIndex()));
+    return new FenceCacheSystemClient(client, environment);
   }
 }

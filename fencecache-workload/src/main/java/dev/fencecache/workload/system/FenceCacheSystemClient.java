@@ -3,7 +3,6 @@ package dev.fencecache.workload.system;
 import dev.fencecache.client.CommitResult;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.KeyResult;
-import dev.fencecache.client.ReadResult;
 import dev.fencecache.client.Session;
 import dev.fencecache.client.Transaction;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
@@ -11,13 +10,15 @@ import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.client.exception.UnavailableException;
+import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.ResultHandler;
 import dev.fencecache.workload.generator.SystemClient;
+import dev.fencecache.workload.generator.TransactionWriter;
 import dev.fencecache.workload.log.LogRecord.Row;
 import dev.fencecache.workload.log.Outcome;
+import dev.fencecache.workload.traffic.Catalog;
 import dev.fencecache.workload.traffic.KeyFormat;
 import dev.fencecache.workload.traffic.Request;
-import dev.fencecache.workload.traffic.Values;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,18 +26,27 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Drives fencecache through its public Java API. */
 final class FenceCacheSystemClient implements SystemClient {
   private static final int MAX_PRINTED_ERROR_COUNT = 10;
 
-  private final KeyFormat keyFormat;
+  private final AnswerDecoder decoder;
+  private final @Nullable TransactionWriter catalogWriter;
   private final List<Session> sessions;
   private final AtomicInteger unexpectedErrorCount = new AtomicInteger();
 
-  FenceCacheSystemClient(FenceCacheClient client, KeyFormat keyFormat, int sessionCount) {
-    this.keyFormat = keyFormat;
+  FenceCacheSystemClient(FenceCacheClient client, ClientEnvironment environment) {
+    Workload.Keyspace keyspace = environment.workload().keyspace();
+    int sessionCount = environment.workload().topology().countSessions(environment.clientIndex());
+    this.decoder =
+        keyspace.catalog()
+            ? new CatalogDecoder(new Catalog(keyspace.rowCount()))
+            : new AnswerDecoder.ForTable(new KeyFormat(keyspace.keyFormat()));
+    this.catalogWriter = keyspace.catalog() ? environment.sqlWriter() : null;
     this.sessions = Stream.generate(client::openSession).limit(sessionCount).toList();
   }
 
@@ -46,12 +56,16 @@ final class FenceCacheSystemClient implements SystemClient {
     int[] ids = read.ids();
     if (ids.length == 1) {
       handleCompletion(
-          session.getAsync(keyFormat.formatKey(ids[0])),
+          session.getAsync(decoder.formatKey(ids[0])),
           handler,
-          result -> handler.onResult(Outcome.OK, List.of(toRow(ids[0], result))));
+          result -> {
+            var rows = new ArrayList<Row>(1);
+            decoder.decodeAnswer(ids[0], result, rows);
+            handler.onResult(Outcome.OK, rows);
+          });
     } else {
       handleCompletion(
-          session.getAllAsync(keyFormat.formatKeys(ids)),
+          session.getAllAsync(IntStream.of(ids).mapToObj(decoder::formatKey).toList()),
           handler,
           results -> reportAnswers(ids, results, handler));
     }
@@ -59,13 +73,28 @@ final class FenceCacheSystemClient implements SystemClient {
 
   @Override
   public void commitTransaction(Request.Commit commit, ResultHandler handler) {
+    if (catalogWriter != null) {
+      catalogWriter.commitTransaction(
+          commit,
+          (outcome, rows) -> {
+            if (outcome == Outcome.OK) {
+              handleCompletion(
+                  sessions.get(commit.sessionIndex()).observeDatabaseCommitsAsync(),
+                  handler,
+                  _ -> handler.onResult(outcome, rows));
+            } else {
+              handler.onResult(outcome, rows);
+            }
+          });
+      return;
+    }
     var transaction = Transaction.builder();
     for (Request.RowWrite row : commit.rows()) {
       byte[] value = row.createValue();
       if (value == null) {
-        transaction.delete(keyFormat.formatKey(row.id()));
+        transaction.delete(decoder.formatKey(row.id()));
       } else {
-        transaction.put(keyFormat.formatKey(row.id()), value);
+        transaction.put(decoder.formatKey(row.id()), value);
       }
     }
     CompletableFuture<CommitResult> future;
@@ -102,20 +131,12 @@ final class FenceCacheSystemClient implements SystemClient {
     for (int index = 0; index < Math.min(ids.length, results.size()); index++) {
       Throwable error = results.get(index).getError();
       if (error == null) {
-        rows.add(toRow(ids[index], results.get(index).getResult()));
+        decoder.decodeAnswer(ids[index], results.get(index).getResult(), rows);
       } else {
         outcome = classifyError(error);
       }
     }
     handler.onResult(outcome, rows);
-  }
-
-  private static Row toRow(int id, ReadResult result) {
-    return new Row(
-        id,
-        Values.computeFingerprint(id, result.getValueBuffer()),
-        result.getHistoryId(),
-        result.getVersion());
   }
 
   private Outcome classifyError(Throwable error) {

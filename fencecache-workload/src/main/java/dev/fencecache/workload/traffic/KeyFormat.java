@@ -1,8 +1,6 @@
 package dev.fencecache.workload.traffic;
 
 import dev.fencecache.workload.format.Workload.Keyspace;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.regex.Pattern;
 
 /** Converts between row ids and the keys of a {@code key_format}. Thread-safe. */
@@ -22,14 +20,6 @@ public final class KeyFormat {
     return literals.length == 2
         ? literals[0] + id + literals[1]
         : String.join(Integer.toString(id), literals);
-  }
-
-  public List<String> formatKeys(int[] ids) {
-    var keys = new ArrayList<String>(ids.length);
-    for (int id : ids) {
-      keys.add(formatKey(id));
-    }
-    return keys;
   }
 
   public int parseId(String key) {

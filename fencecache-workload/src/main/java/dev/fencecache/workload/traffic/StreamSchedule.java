@@ -1,6 +1,7 @@
 package dev.fencecache.workload.traffic;
 
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.fencecache.workload.format.CatalogPart;
 import dev.fencecache.workload.format.SizeHistogram;
 import dev.fencecache.workload.format.TrafficStream;
 import dev.fencecache.workload.format.TrafficStream.Distribution;
@@ -10,6 +11,7 @@ import dev.fencecache.workload.format.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
@@ -165,7 +167,9 @@ public final class StreamSchedule {
     // The samplers number ranks from 1.
     int row = Math.floorMod(firstRow + rankSampler.sample() - 1, rowCount);
     int id = sharesArrivals ? row : table.findId(row);
-    return drawBoolean(keys.missingShare()) ? id + rowCount : id;
+    id += drawBoolean(keys.missingShare()) ? rowCount : 0;
+    CatalogPart part = stream.part();
+    return part == null ? id : new Catalog(rowCount).drawId(part, id, random);
   }
 
   private Request.Commit drawCommit(int[] ids, WriteOptions writes) {
@@ -180,8 +184,28 @@ public final class StreamSchedule {
               : Values.createFingerprint(random.nextLong(), size);
       rows.add(new Request.RowWrite(id, fingerprint, drawBoolean(writes.readAfterWriteShare())));
     }
+    if (stream.part() != null) {
+      return createCatalogCommit(rows);
+    }
     return new Request.Commit(
         streamIndex, sessionIndex, getNextMicros(), rows, drawBoolean(writes.sqlShare()));
+  }
+
+  /** A catalog is written in SQL, but a transaction that is read back belongs to a session. */
+  private Request.Commit createCatalogCommit(List<Request.RowWrite> writes) {
+    // A transaction has one statement per index, in an order that prevents deadlocks.
+    var writesByIndex = new TreeMap<Integer, Request.RowWrite>();
+    writes.forEach(write -> writesByIndex.put(Catalog.getIndex(write.id()), write));
+    List<Request.RowWrite> rows =
+        writesByIndex.values().stream()
+            .flatMap(write -> Catalog.expandWrite(write).stream())
+            .toList();
+    return new Request.Commit(
+        streamIndex,
+        sessionIndex,
+        getNextMicros(),
+        rows,
+        rows.stream().noneMatch(Request.RowWrite::readAfterWrite));
   }
 
   private boolean drawBoolean(double probability) {
