@@ -119,7 +119,11 @@ final class RowHistory {
                   findings)
               .findCommits());
     } else {
-      attempts.stream().filter(WriteRecord::hasVersion).forEach(ordered::add);
+      attempts.stream()
+          .filter(WriteRecord::hasVersion)
+          .sorted(WriteRecord.COMMIT_ORDER)
+          .forEach(ordered::add);
+      RepeatedCommits.restoreFirstHistories(ordered);
     }
     ordered.sort(WriteRecord.COMMIT_ORDER);
     // The audit of exact positions has a record of each delete of unknown outcome that committed.

@@ -28,6 +28,11 @@ final class WriteRecord {
   volatile int historyIndex;
   boolean acknowledged;
 
+  // What reads claimed. A fork raises the version of a surviving write that had no position yet.
+  volatile long maxObservedVersion;
+  volatile int firstObservedHistoryIndex = Integer.MAX_VALUE;
+  long firstObservedVersion;
+
   /** Whether the database may have lost the write when it started its next history. */
   boolean mayBeLost;
 
@@ -61,10 +66,18 @@ final class WriteRecord {
 
   /** Records a read that returned this value. Its version counts only if there is no receipt. */
   void recordObservation(int claimedHistoryIndex, long claimedVersion, long timeMicros) {
-    if (timeMicros >= commitMicros && hasVersion()) {
+    if (timeMicros >= commitMicros
+        && hasVersion()
+        && claimedVersion <= maxObservedVersion
+        && claimedHistoryIndex >= firstObservedHistoryIndex) {
       return;
     }
     synchronized (this) {
+      maxObservedVersion = Math.max(maxObservedVersion, claimedVersion);
+      if (claimedHistoryIndex < firstObservedHistoryIndex) {
+        firstObservedHistoryIndex = claimedHistoryIndex;
+        firstObservedVersion = claimedVersion;
+      }
       if (!hasVersion() || (!acknowledged && timeMicros < commitMicros)) {
         historyIndex = claimedHistoryIndex;
         version = claimedVersion;

@@ -20,6 +20,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CheckerTest {
   private static final int WRITER = 0;
@@ -288,6 +290,27 @@ class CheckerTest {
 
     history.addRead(WRITER, 13_000, lostValue);
     assertThat(checkPromotion(crashHistoryId, Long.MIN_VALUE).violationCounts())
+        .isEqualTo(Map.of(Promise.P2, 1L));
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1000})
+  void ordersRepeatedCommitBeforeLaterWriteOfFirstHistory(long receiptIncrease) {
+    long secondId = ConstructedHistory.SECOND_HISTORY;
+    Row repeated =
+        new Row(FIRST.id(), FIRST.fingerprint(), secondId, FIRST.version() + receiptIncrease);
+    Row raised = new Row(SECOND.id(), SECOND.fingerprint(), secondId, SECOND.version() + 1000);
+    history.addRead(READER, 500, INITIAL);
+    history.addUnauditedWrite(WRITER, 1000, repeated);
+    history.addUnauditedWrite(READER, 1000, SECOND);
+    history.addRead(WRITER, 12_000, raised);
+    history.setFinalState(raised);
+    assertThat(checkPromotion(ConstructedHistory.FIRST_HISTORY, 2_000_000).violationExamples())
+        .isEmpty();
+
+    history.addRead(WRITER, 13_000, repeated);
+
+    assertThat(checkPromotion(ConstructedHistory.FIRST_HISTORY, 2_000_000).violationCounts())
         .isEqualTo(Map.of(Promise.P2, 1L));
   }
 
