@@ -90,17 +90,12 @@ public final class DataDirectory implements Closeable {
         .toList();
   }
 
-  /**
-   * Verifies and repairs the log.
-   *
-   * @param tailBytes at least this much of the log's end is left for Ratis to apply
-   */
-  public RecoveryPlan planRecovery(long tailBytes) throws IOException {
+  /** Verifies and repairs the log. */
+  public RecoveryPlan planRecovery() throws IOException {
     SnapshotFile snapshot = findLatestSnapshot().orElse(null);
     return new RecoveryPlan(
         snapshot,
-        LogVerifier.verifyLog(getLogDirectory(), snapshot == null ? -1 : snapshot.index()),
-        tailBytes);
+        LogVerifier.verifyLog(getLogDirectory(), snapshot == null ? -1 : snapshot.index()));
   }
 
   /** Removes the snapshot files that a crash left behind. */

@@ -29,11 +29,10 @@ public final class RecoveryPlan {
   private final @Nullable SnapshotFile snapshot;
   private final List<VerifiedSegment> committedSegments;
 
-  /** Plans to replay all but the last {@code tailBytes} of the log, and nothing uncommitted. */
-  RecoveryPlan(@Nullable SnapshotFile snapshot, List<VerifiedSegment> segments, long tailBytes) {
+  /** Plans to replay every segment that is certainly committed. */
+  RecoveryPlan(@Nullable SnapshotFile snapshot, List<VerifiedSegment> segments) {
     int segmentCount = segments.size();
-    for (long byteCount = 0;
-        segmentCount > 0 && byteCount < Math.max(MIN_TAIL_BYTES, tailBytes); ) {
+    for (long byteCount = 0; segmentCount > 0 && byteCount < MIN_TAIL_BYTES; ) {
       byteCount += segments.get(--segmentCount).byteCount();
     }
     this.snapshot = snapshot;

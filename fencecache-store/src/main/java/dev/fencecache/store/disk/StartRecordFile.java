@@ -38,14 +38,17 @@ public final class StartRecordFile {
 
   /** Replaces the file atomically and durably. */
   public void writeStartRecord(StartRecord startRecord) throws IOException {
-    Files.createDirectories(directory.getGroupDirectory());
+    if (Files.notExists(path)) {
+      Files.createDirectories(directory.getGroupDirectory());
+      directory.syncParentDirectories();
+    }
     Path temporaryPath = path.resolveSibling("starts.partial");
     try (var writer = new FrameWriter(temporaryPath, IoMode.BUFFERED)) {
       writer.writeBlock(startRecord.encode());
       writer.finishFile();
     }
     Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-    directory.syncParentDirectories();
+    DataDirectory.syncPath(directory.getGroupDirectory());
   }
 
   private OptionalLong findVersion1HistoryId() throws IOException {

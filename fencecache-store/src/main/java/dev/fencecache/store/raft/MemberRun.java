@@ -90,15 +90,11 @@ final class MemberRun implements Closeable {
                 this::rewriteFiles));
   }
 
-  /**
-   * Starts the member, and blocks until it fails. Returns the cause.
-   *
-   * @param tailBytes at least this much of the log's end is applied as new entries are
-   */
-  Throwable runUntilFailure(long tailBytes) throws InterruptedException {
+  /** Starts the member, and blocks until it fails. Returns the cause. */
+  Throwable runUntilFailure() throws InterruptedException {
     context.getMetrics().registerGauge("raft_startup_gate_open", () -> gate.isOpen() ? 1 : 0);
     tasks.startTask(requestHandler::serveExchangeCalls);
-    tasks.startTask(() -> startServing(recoverMember(tailBytes)));
+    tasks.startTask(() -> startServing(recoverMember()));
     return failures.take();
   }
 
@@ -169,10 +165,10 @@ final class MemberRun implements Closeable {
     }
   }
 
-  private RatisMember recoverMember(long tailBytes) throws IOException, InterruptedException {
+  private RatisMember recoverMember() throws IOException, InterruptedException {
     try {
       directoryGuard.loadStartRecord();
-      return startRatis(tailBytes);
+      return startRatis();
     } catch (DamagedDataException e) {
       // A damaged member reports no status, so two of them wait here and neither discards its data.
       LOG.error("{}. Waiting until both other members report data of their own", e.getMessage());
@@ -180,7 +176,7 @@ final class MemberRun implements Closeable {
       directoryGuard.clearStartRecord();
       peers.waitForStatuses(status -> !status.lastEntry().equals(MemberStatus.NO_ENTRY));
       discardData();
-      return startRatis(tailBytes);
+      return startRatis();
     }
   }
 
@@ -190,14 +186,14 @@ final class MemberRun implements Closeable {
   }
 
   /** Loads the state on another thread while the other members answer and Ratis indexes the log. */
-  private RatisMember startRatis(long tailBytes) throws IOException, InterruptedException {
-    RecoveryPlan plan = directory.planRecovery(tailBytes);
+  private RatisMember startRatis() throws IOException, InterruptedException {
+    RecoveryPlan plan = directory.planRecovery();
     var state = new FutureTask<>(() -> plan.loadState(member::setLoadingBytes));
     tasks.startTask(state::run);
     if (!directoryGuard.tryAdmitDirectory()) {
       state.cancel(true);
       discardData();
-      return startRatis(tailBytes);
+      return startRatis();
     }
     var stateMachine =
         new MemberStateMachine(

@@ -78,8 +78,7 @@ public final class RaftNode implements AutoCloseable {
     heartbeatDueAtNanos = context.getClock().readNanos() + getHeartbeatIntervalNanos();
     heartbeatTimer = context.scheduleRepeating(getHeartbeatIntervalNanos(), this::sendHeartbeats);
     supervisor = new BackgroundTasks(fatalErrorHandler);
-    // The entries that Ratis applies refill the backlog, so that replicas need no new copy.
-    supervisor.startTask(() -> superviseRuns(storeSettings.backlogBytes() / 2));
+    supervisor.startTask(this::superviseRuns);
   }
 
   public GroupMember getMember() {
@@ -131,10 +130,10 @@ public final class RaftNode implements AutoCloseable {
     return hostCount == 1 ? IoMode.DIRECT : IoMode.BUFFERED;
   }
 
-  private void superviseRuns(long tailBytes) throws IOException, InterruptedException {
+  private void superviseRuns() throws IOException, InterruptedException {
     long restartAllowedAtNanos = context.getClock().readNanos();
     while (true) {
-      Throwable failure = run.runUntilFailure(tailBytes);
+      Throwable failure = run.runUntilFailure();
       long nowNanos = context.getClock().readNanos();
       if (failure instanceof Error || nowNanos - restartAllowedAtNanos < 0) {
         supervisor.reportFatalError(failure);

@@ -102,7 +102,7 @@ class DataDirectoryTest {
 
   private StoreState recoverState() throws IOException {
     try (var directory = new DataDirectory(root, IoMode.DIRECT)) {
-      StoreState state = directory.planRecovery(0).loadState(byteCount -> {});
+      StoreState state = directory.planRecovery().loadState(byteCount -> {});
       directory.deleteTemporaryFiles();
       return state;
     }

@@ -15,21 +15,16 @@ class RecoveryPlanTest {
   void replaysNothingThatCouldBeUncommitted() {
     int uncommittedCount = (int) (RecoveryPlan.MAX_UNCOMMITTED_BYTES / SEGMENT_BYTES) + 1;
 
-    assertThat(createPlan(uncommittedCount, 0).findLastReplayedIndex()).isEmpty();
-    assertThat(createPlan(uncommittedCount + 3, 0).findLastReplayedIndex()).hasValue(3);
+    assertThat(createPlan(uncommittedCount).findLastReplayedIndex()).isEmpty();
+    assertThat(createPlan(uncommittedCount + 3).findLastReplayedIndex()).hasValue(3);
+    assertThat(createPlan(uncommittedCount + 3).getReplayedBytes()).isEqualTo(3L * SEGMENT_BYTES);
   }
 
-  @Test
-  void leavesRequestedTail() {
-    assertThat(createPlan(30, 20L * SEGMENT_BYTES).getReplayedBytes())
-        .isEqualTo(10L * SEGMENT_BYTES);
-  }
-
-  private static RecoveryPlan createPlan(int segmentCount, long tailBytes) {
+  private static RecoveryPlan createPlan(int segmentCount) {
     List<VerifiedSegment> segments =
         IntStream.rangeClosed(1, segmentCount)
             .mapToObj(index -> new VerifiedSegment(Path.of("log_" + index), SEGMENT_BYTES, index))
             .toList();
-    return new RecoveryPlan(null, segments, tailBytes);
+    return new RecoveryPlan(null, segments);
   }
 }
