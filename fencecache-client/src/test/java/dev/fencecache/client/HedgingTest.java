@@ -80,6 +80,26 @@ class HedgingTest {
     assertThat(cluster.awaitFailure(future)).isInstanceOf(OverloadedException.class);
   }
 
+  @Test
+  void awaitsSlowCacheNodesOnlyWhileMostReadsAreAnswered() {
+    cluster.readText(client, "a");
+    cluster.listNodes(Role.REPLICA).forEach(replica -> replica.process.kill());
+    refusePrimaryReads();
+    for (int index = 0; index < 100; index++) {
+      cluster.awaitFailure(client.getAsync("key:" + index));
+    }
+    cluster.listNodes(Role.CACHE).forEach(node -> node.replyDelay = Duration.ofMillis(28));
+
+    var miss = client.getAsync("b");
+    cluster.advanceMillis(27);
+    assertThat(miss).isCompletedExceptionally();
+
+    for (int index = 0; index < 100; index++) {
+      cluster.awaitFailure(client.getAsync("a"));
+    }
+    assertThat(cluster.measureLatency(client.getAsync("a"))).isGreaterThan(Duration.ofMillis(28));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2, 10, 30})
   void hedgesRarelyButStillEffectivelyOnSlowNetwork(int roundTripMillis) {

@@ -10,6 +10,7 @@ import dev.fencecache.client.engine.routing.LargeValueLink;
 import dev.fencecache.client.engine.routing.Peer;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
+import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
@@ -33,6 +34,9 @@ final class ReadOperation extends RoutedOperation {
   /** How long the refusal of one attempt waits for another attempt to succeed. */
   private static final long REFUSAL_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
+  /** How long a read waits for cache nodes while it is likely to be refused anyway. */
+  private static final long OVERLOADED_CACHE_WAIT_NANOS = Duration.ofMillis(25).toNanos();
+
   /** After this many rejected answers the primary is asked, whose answer cannot be outdated. */
   private static final int MAX_REJECTION_COUNT = 3;
 
@@ -45,9 +49,11 @@ final class ReadOperation extends RoutedOperation {
   private @Nullable LogPosition firstFloor;
   private int rejectionCount;
   private boolean directReadPending;
+  private boolean cacheWaitLimited;
 
   // Requests to cache nodes, and fills of their leases, that can still produce an answer.
   private int pendingAttemptCount;
+  private int pendingFillCount;
 
   ReadOperation(
       Reader reader,
@@ -90,8 +96,17 @@ final class ReadOperation extends RoutedOperation {
       firstFloor = floor;
     }
     ReadPriority priority = sessionFloor > stalenessFloor ? ReadPriority.HIGH : ReadPriority.NORMAL;
-    Peer cacheNode = takeNextCacheNode();
+    long cacheWaitNanos = startedAtNanos + OVERLOADED_CACHE_WAIT_NANOS - clock.readNanos();
+    cacheWaitLimited = priority == ReadPriority.NORMAL && reader.refusalRate.isRefusalLikely();
+    boolean cacheWaitEnded = cacheWaitLimited && pendingAttemptCount > 0 && cacheWaitNanos <= 0;
+    if (cacheWaitEnded && pendingFillCount > 0) {
+      return;
+    }
+    Peer cacheNode = cacheWaitEnded ? null : takeNextCacheNode();
     if (cacheNode != null) {
+      if (cacheWaitLimited) {
+        resumeAfter(Math.max(cacheWaitNanos, OVERLOADED_CACHE_WAIT_NANOS / 5), "no reply arrived");
+      }
       pendingAttemptCount++;
       var call = new GetCall(cacheNode, floor, priority);
       if (reader.largeKeys.containsKey(key)) {
@@ -158,7 +173,7 @@ final class ReadOperation extends RoutedOperation {
    * @param cacheNode the node that had the answer, or null if it came from an origin
    */
   private void offerAnswer(Answer answer, @Nullable Peer cacheNode) {
-
+    reader.refusalRate.recordRead(/* refused= */ false);
     if (isFinished()) {
       return;
     }
@@ -233,10 +248,14 @@ final class ReadOperation extends RoutedOperation {
   }
 
   private void handleRefusal(FenceCacheException error) {
+    // An attempt that outlives its read still counts, so giving up early does not raise the rate.
+    if (pendingAttemptCount == 0) {
+      reader.refusalRate.recordRead(error instanceof OverloadedException);
+    }
     if (tryFallBackOnNearCache()) {
       return;
     }
-    if (pendingAttemptCount == 0) {
+    if ((cacheWaitLimited ? pendingFillCount : pendingAttemptCount) == 0 && !directReadPending) {
       fail(error);
     } else {
       failAfter(REFUSAL_DELAY_NANOS, error);
@@ -294,6 +313,7 @@ final class ReadOperation extends RoutedOperation {
         if (isBypass(grant)) {
           reader.counters.bypassReads.increment();
         }
+        pendingFillCount++;
         reader.origins.fillLease(peer, key, floor.historyId(), grant, priority, this);
       } else {
         rejectReply(reply);
@@ -334,12 +354,14 @@ final class ReadOperation extends RoutedOperation {
 
     @Override
     public void onSuccess(Answer filledAnswer) {
+      pendingFillCount--;
       pendingAttemptCount--;
       offerAnswer(filledAnswer, null);
     }
 
     @Override
     public void onFailure(RequestError fillError) {
+      pendingFillCount--;
       pendingAttemptCount--;
       handleOriginFailure(fillError);
     }

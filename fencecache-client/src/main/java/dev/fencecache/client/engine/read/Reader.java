@@ -34,6 +34,7 @@ public final class Reader {
   final Revalidator revalidator;
   final BypassReads bypassReads;
   final LargeKeys largeKeys = new LargeKeys();
+  final RefusalRate refusalRate = new RefusalRate();
   private final Clock clock;
 
   public Reader(
