@@ -103,7 +103,7 @@ class WarmUpTest {
 
   private Connection findMainConnection() {
     cluster.commitText(client, keys.get(0), "new");
-    cluster.advanceMillis(50);
+    cluster.advanceMillis(110);
     List<CacheMessage.Replace> writes = node.listReceived(CacheMessage.Replace.class);
     return node.connectionsByMessage.get(writes.get(writes.size() - 1));
   }

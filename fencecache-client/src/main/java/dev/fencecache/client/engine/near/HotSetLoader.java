@@ -66,7 +66,7 @@ final class HotSetLoader {
         SlotSet slots =
             SlotSet.select(
                 other -> pendingSlots.get(other) && reporter.equals(findReporter(other)));
-        reporter.piggybackCall(new PageCall(reporter, slots));
+        reporter.sendBackgroundCall(new PageCall(reporter, slots));
         return;
       }
       pendingSlots.clear(slot);

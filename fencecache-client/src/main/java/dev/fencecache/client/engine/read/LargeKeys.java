@@ -4,8 +4,8 @@ import dev.fencecache.core.data.Key;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers which keys had large values, so that their reads go straight to a {@link
- * LargeValueLink}. A forgotten key costs one more round trip. Confined to the event loop.
+ * Remembers which keys had large values, so that their reads go straight to the connection for
+ * large values. A forgotten key costs one more round trip. Confined to the event loop.
  */
 public final class LargeKeys {
   private static final int CAPACITY = 32_768;

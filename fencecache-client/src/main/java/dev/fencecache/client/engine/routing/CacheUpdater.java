@@ -10,6 +10,7 @@ import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.runtime.Clock;
+import java.time.Duration;
 
 /**
  * Keeps every copy of a key up to date with this client's commits and fills. Confined to the event
@@ -19,6 +20,11 @@ public final class CacheUpdater {
 
   /** Beyond this rate the serving node, too, gets its message with the next read. */
   private static final int MAX_URGENT_WRITES_PER_SECOND = 200;
+
+  // How long a message waits for a read to the same node. The second copy serves only hedges. A
+  // node without values serves nothing yet, and takes a delete to be lost after a second.
+  private static final long OTHER_COPY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long FENCES_ONLY_DELAY_NANOS = Duration.ofMillis(400).toNanos();
 
   private final Router router;
   private final TokenBucket urgentWrites;
@@ -49,7 +55,7 @@ public final class CacheUpdater {
           && remainingCopyCount-- > 0
           && !node.equals(filledNode)
           && node.canSend(fill)) {
-        node.deferMessage(fill);
+        node.deferMessage(fill, OTHER_COPY_DELAY_NANOS);
       }
     }
   }
@@ -78,21 +84,17 @@ public final class CacheUpdater {
       if (!node.isConnected()) {
         continue;
       }
-      boolean urgent = serving && urgentWrites.tryAcquire(1);
       boolean keepsValue = remainingCopyCount-- > 0 || serving;
-      if (replace != null && keepsValue && node.canSend(replace)) {
-        sendMessage(node, replace, urgent);
-      } else if (keepsValue || rank < router.getView().getTrackingCount()) {
-        sendMessage(node, delete, urgent);
+      Message message = replace != null && keepsValue && node.canSend(replace) ? replace : delete;
+      if (serving && urgentWrites.tryAcquire(1)) {
+        node.sendMessage(message);
+      } else if (serving) {
+        node.deferMessage(message);
+      } else if (keepsValue) {
+        node.deferMessage(message, OTHER_COPY_DELAY_NANOS);
+      } else if (rank < router.getView().getTrackingCount()) {
+        node.deferMessage(message, FENCES_ONLY_DELAY_NANOS);
       }
-    }
-  }
-
-  private static void sendMessage(Peer node, Message message, boolean immediately) {
-    if (immediately) {
-      node.sendMessage(message);
-    } else {
-      node.deferMessage(message);
     }
   }
 }

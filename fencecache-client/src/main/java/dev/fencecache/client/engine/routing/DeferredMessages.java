@@ -3,7 +3,6 @@ package dev.fencecache.client.engine.routing;
 import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.core.link.PeerLink;
 import dev.fencecache.core.message.Message;
-import java.time.Duration;
 import java.util.ArrayDeque;
 
 /**
@@ -11,12 +10,12 @@ import java.util.ArrayDeque;
  * more than handling a message, so they share that wake-up. Confined to the event loop.
  */
 final class DeferredMessages extends DeadlineQueue.Entry {
-  private static final long MAX_DELAY_NANOS = Duration.ofMillis(40).toNanos();
   private static final int MAX_MESSAGE_COUNT = 64;
 
   private final DeadlineQueue deadlines;
   private final PeerLink link;
   private final ArrayDeque<Message> messages = new ArrayDeque<>();
+  private long dueAtNanos;
 
   DeferredMessages(DeadlineQueue deadlines, PeerLink link) {
 
@@ -24,12 +23,14 @@ final class DeferredMessages extends DeadlineQueue.Entry {
     this.link = link;
   }
 
-  void addMessage(Message message) {
+  void addMessage(Message message, long maxDelayNanos) {
+    long messageDueAtNanos = deadlines.clock.readNanos() + maxDelayNanos;
     messages.add(message);
-    if (messages.size() == 1) {
-      deadlines.schedule(this, deadlines.clock.readNanos() + MAX_DELAY_NANOS);
-    } else if (messages.size() == MAX_MESSAGE_COUNT) {
+    if (messages.size() >= MAX_MESSAGE_COUNT) {
       sendMessages();
+    } else if (messages.size() == 1 || messageDueAtNanos - dueAtNanos < 0) {
+      dueAtNanos = messageDueAtNanos;
+      deadlines.schedule(this, dueAtNanos);
     }
   }
 

@@ -20,6 +20,7 @@ import java.util.function.Predicate;
 /** The connection to one node, with the calls in progress on it. Confined to the event loop. */
 public final class Peer implements ConnectionHandler {
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
+  private static final long DEFERRAL_NANOS = Duration.ofMillis(40).toNanos();
   private static final int MAX_CALL_COUNT = 131_072;
 
   /** A copying node publishes its progress. Asking at this interval only covers a lost message. */
@@ -144,10 +145,14 @@ public final class Peer implements ConnectionHandler {
 
   /** Sends a small {@code message} ahead of the next urgent one, or after a short delay. */
   public void deferMessage(Message message) {
+    deferMessage(message, DEFERRAL_NANOS);
+  }
+
+  void deferMessage(Message message, long maxDelayNanos) {
     if (LargeValueLink.hasLargeValue(message)) {
       largeLink.sendMessage(message);
     } else {
-      deferredMessages.addMessage(message);
+      deferredMessages.addMessage(message, maxDelayNanos);
     }
   }
 
@@ -160,11 +165,10 @@ public final class Peer implements ConnectionHandler {
     sendMessage(call.createRequest());
   }
 
-  /** Sends {@code call} like {@link #deferMessage}. */
-  public void piggybackCall(Call call) {
+  /** Sends a call that no read waits for, and whose latency therefore affects no routing. */
+  public void sendBackgroundCall(Call call) {
     call.measured = false;
-    registerCall(call, CALL_TIMEOUT_NANOS);
-    deferMessage(call.createRequest());
+    sendCall(call, CALL_TIMEOUT_NANOS);
   }
 
   /** Sends a call whose reply is expected to have a large value. */
