@@ -56,8 +56,9 @@ class LongLogRestartIT {
 
         assertThat(client.commit(first).getPosition()).isEqualTo(firstPosition);
         assertThat(client.get("first", ReadOptions.primary()).getValue()).containsExactly(1);
-        assertThat(client.commitValue("last", new byte[0]).getPosition())
-            .isEqualTo(firstPosition + HEAP_MEBIBYTES + 1);
+        String lastKey = "large:" + ((HEAP_MEBIBYTES - 1) % KEY_COUNT);
+        assertThat(client.get(lastKey, ReadOptions.primary()).getVersion())
+            .isEqualTo(firstPosition + HEAP_MEBIBYTES);
       }
     }
   }
