@@ -8,6 +8,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotCounts;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.database.Callback;
@@ -140,6 +141,11 @@ final class BackupDatabase implements ManagedDatabase, ConnectionHandler {
   @Override
   public void probe(Callback<LogPosition> callback) {
     database.probe(callback);
+  }
+
+  @Override
+  public @Nullable RequestError findRefusal(List<Key> keys) {
+    return database.findRefusal(keys);
   }
 
   @Override

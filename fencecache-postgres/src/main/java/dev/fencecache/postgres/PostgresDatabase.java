@@ -166,6 +166,13 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   }
 
   @Override
+  public @Nullable RequestError findRefusal(List<Key> keys) {
+    RequestError error = reader.findRefusal(keys);
+    // The primary may already have the repair.
+    return error == null || isPrimary() ? error : RequestError.of(ErrorCode.BEHIND, error.detail());
+  }
+
+  @Override
   public void read(List<Key> keys, Callback<List<@Nullable Answer>> callback) {
     if (checkAvailable(callback) && chargeReads(keys.size(), callback)) {
       reader.readRows(keys, isPrimary(), callback);

@@ -195,8 +195,8 @@ final class RowQuery {
         ? new Untracked(definition)
         : new Refused(
             definition,
-            ErrorCode.UNSUPPORTED,
-            "keys=%s* are not served: %s; run \"fencecache postgres install\""
+            ErrorCode.NOT_SERVED,
+            "keys=%s* are not served: %s; run \"fencecache postgres check\""
                 .formatted(definition.keyPrefix(), problem));
   }
 

@@ -61,6 +61,7 @@ final class RowReader {
   private final CatalogCache catalogCache;
   private final ReadQueue sharedQueue;
   private final RowQuery isolatedQuery;
+  private final RecentRefusals refusals;
   private final Map<String, ReadQueue> isolatedQueuesByPrefix = new HashMap<>();
 
   RowReader(
@@ -69,15 +70,59 @@ final class RowReader {
     this.executor = executor;
     this.sequencer = sequencer;
     this.catalogCache = catalogCache;
+    refusals = new RecentRefusals(context.getClock());
     sharedQueue =
         new ReadQueue(
             new RowQuery(catalogCache, Duration.ofMillis(2), Duration.ofSeconds(1)),
-            SHARED_QUERY_COUNT);
+            SHARED_QUERY_COUNT,
+            SHARED_CAPACITY);
     isolatedQuery = new RowQuery(catalogCache, Duration.ofSeconds(1), Duration.ofSeconds(10));
   }
 
   void readRows(List<Key> keys, boolean isPrimary, Callback<List<@Nullable Answer>> callback) {
     enqueueRead(new Read(keys, isPrimary, false, callback));
+  }
+
+  /** Returns the error of a read that would fail at once, or null. */
+  @Nullable RequestError findRefusal(List<Key> keys) {
+    if (refusals.isEmpty() && isolatedQueuesByPrefix.isEmpty()) {
+      return null;
+    }
+    for (Key key : keys) {
+      Definition definition = catalogCache.getCatalog().findDefinition(key);
+      if (definition != null) {
+        ReadQueue queue = isolatedQueuesByPrefix.get(definition.keyPrefix());
+        RequestError error =
+            queue != null && queue.isFull()
+                ? RequestError.of(ErrorCode.UNAVAILABLE, describeFullQueue(definition))
+                : refusals.findRefusal(definition.keyPrefix());
+        if (error != null) {
+          countEvent("postgres_failed_reads_total", definition);
+          return error;
+        }
+      }
+    }
+    return null;
+  }
+
+  private static String describeFullQueue(Definition definition) {
+    return definition.describeName() + " is locked or slow";
+  }
+
+  private void updateRefusals(Map<Key, Result> results) {
+    results.forEach(
+        (key, result) -> {
+          if (result instanceof Refused(Definition definition, ErrorCode code, String detail)
+              && definition != null
+              && code == ErrorCode.NOT_SERVED) {
+            refusals.addRefusal(definition.keyPrefix(), RequestError.of(code, detail));
+          } else if (!refusals.isEmpty()) {
+            Definition served = catalogCache.getCatalog().findDefinition(key);
+            if (served != null) {
+              refusals.removeRefusal(served.keyPrefix());
+            }
+          }
+        });
   }
 
   private void enqueueRead(Read read) {
@@ -89,7 +134,7 @@ final class RowReader {
         return;
       }
     }
-    if (sharedQueue.reads.size() < SHARED_CAPACITY) {
+    if (!sharedQueue.isFull()) {
       sharedQueue.addRead(read);
     } else {
       read.fail(ErrorCode.OVERLOADED, "read_count=" + SHARED_CAPACITY + " reads await PostgreSQL");
@@ -99,13 +144,14 @@ final class RowReader {
   private void isolateRead(Read read, Definition definition) {
     ReadQueue queue =
         isolatedQueuesByPrefix.computeIfAbsent(
-            definition.keyPrefix(), _ -> new ReadQueue(isolatedQuery, 1));
-    // One waiting read suffices for a standby to notice the end of the lock.
-    if (read.isPrimary ? queue.reads.size() < MAX_KEYS_PER_QUERY : queue.isIdle()) {
+            definition
+                .keyPrefix(), // On a standby, one waiting read suffices to notice the end of the
+            // lock.
+            _ -> new ReadQueue(isolatedQuery, 1, read.isPrimary ? MAX_KEYS_PER_QUERY : 0));
+    if (!queue.isFull()) {
       queue.addRead(read);
     } else {
-      failBlockedRead(
-          read, new Blocked(definition, definition.describeName() + " is locked or slow"));
+      failBlockedRead(read, new Blocked(definition, describeFullQueue(definition)));
     }
   }
 
@@ -218,16 +264,22 @@ final class RowReader {
   private final class ReadQueue {
     private final RowQuery query;
     private final int maxQueryCount;
+    private final int capacity;
     private final ArrayDeque<Read> reads = new ArrayDeque<>();
     private int queryCount;
 
-    ReadQueue(RowQuery query, int maxQueryCount) {
+    ReadQueue(RowQuery query, int maxQueryCount, int capacity) {
       this.query = query;
       this.maxQueryCount = maxQueryCount;
+      this.capacity = capacity;
     }
 
     boolean isIdle() {
       return queryCount == 0 && reads.isEmpty();
+    }
+
+    boolean isFull() {
+      return !isIdle() && reads.size() >= capacity;
     }
 
     void addRead(Read read) {
@@ -255,6 +307,7 @@ final class RowReader {
             },
             results -> {
               finishQuery();
+              updateRefusals(results);
               for (Read read : merged) {
                 handleResults(
                     this,

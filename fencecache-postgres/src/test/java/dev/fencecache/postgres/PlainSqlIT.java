@@ -222,7 +222,7 @@ class PlainSqlIT extends PostgresFixture {
     runSql(damage + "; UPDATE product SET price = 99");
 
     assertThatThrownBy(() -> origin.read("product:1"))
-        .hasMessageContainingAll("UNSUPPORTED", "trigger");
+        .hasMessageContainingAll("NOT_SERVED", "trigger");
     assertThatThrownBy(() -> origin.commit(TestOrigin.createWrite("product:1", null)))
         .hasMessageContainingAll("UNAVAILABLE", "trigger");
     assertThat(origin.listInvalidations(start))
@@ -257,7 +257,7 @@ class PlainSqlIT extends PostgresFixture {
     runSql("ALTER TABLE product ENABLE ROW LEVEL SECURITY");
 
     assertThatThrownBy(() -> origin.read("product:1"))
-        .hasMessageContainingAll("UNSUPPORTED", "row-level security");
+        .hasMessageContainingAll("NOT_SERVED", "row-level security");
   }
 
   @Test
@@ -285,7 +285,7 @@ class PlainSqlIT extends PostgresFixture {
 
     runSql("ALTER TABLE product RENAME price TO cost; UPDATE product SET cost = 2");
     assertThatThrownBy(() -> origin.read("product:1"))
-        .hasMessageContainingAll("UNSUPPORTED", "column=price");
+        .hasMessageContainingAll("NOT_SERVED", "column=price");
   }
 
   @Test

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.database.Callback;
 import dev.fencecache.postgres.schema.DefinitionCheck;
 import dev.fencecache.postgres.schema.Installer;
 import dev.fencecache.postgres.schema.TableCatalog;
@@ -39,6 +41,33 @@ class TableIsolationIT extends ViewFixture {
     migration.commit();
     TestOrigin.waitUntil(() -> blockedReads.stream().allMatch(CompletableFuture::isDone));
     assertThat(readExpanded(origin, "page:42")).contains("L-1");
+  }
+
+  @Test
+  void refusesUnrecordedTableBeforeItUsesReadCapacity() throws SQLException {
+    installViews(CATALOG_VIEWS);
+    TestOrigin origin = startPrimaryOrigin();
+    runSql("ALTER TABLE variant DISABLE TRIGGER USER");
+    List<Key> keys = List.of(Key.of("page:43"), Key.of("top:7"));
+
+    // A refusal is remembered only briefly, so a stalled attempt is repeated.
+    TestOrigin.waitUntil(
+        () ->
+            origin
+                .<List<Key>>startCall(
+                    (database, callback) ->
+                        database.read(
+                            List.of(Key.of("page:42")),
+                            Callback.of(
+                                _ -> callback.onSuccess(List.of()),
+                                _ ->
+                                    callback.onSuccess(
+                                        keys.stream()
+                                            .filter(
+                                                key -> database.findRefusal(List.of(key)) != null)
+                                            .toList()))))
+                .join()
+                .equals(keys.subList(0, 1)));
   }
 
   @Test

@@ -96,7 +96,7 @@ class ViewIT extends ViewFixture {
     assertThat(origin.listInvalidations(start)).containsExactly("top:*", "page:42");
     assertThat(readExpanded(origin, "page:42")).contains("New");
     assertThatThrownBy(() -> origin.read("top:7"))
-        .hasMessageContainingAll("UNSUPPORTED", "column=rank");
+        .hasMessageContainingAll("NOT_SERVED", "column=rank");
   }
 
   @Test

@@ -8,7 +8,7 @@ import dev.fencecache.cli.FenceCacheCommand;
 import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.ReadOptions;
-import dev.fencecache.client.exception.RequestRejectedException;
+import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
@@ -70,7 +70,7 @@ class ViewCommandsIT {
             "ALTER TABLE product DISABLE TRIGGER USER; ALTER TABLE product ENABLE TRIGGER USER");
         assertThatThrownBy(
                 () -> client.get("product_page:42", ReadOptions.maxStaleness(Duration.ZERO)))
-            .isInstanceOf(RequestRejectedException.class)
+            .isInstanceOf(FreshnessUnprovenException.class)
             .hasMessageContaining("ENABLE ALWAYS");
         waitForWarning(cluster, true);
         CommandResult.runCommand("postgres", "install", url).assertSuccess();

@@ -26,5 +26,7 @@ public enum ErrorCode {
   /** The connection's credential does not permit the request. */
   PERMISSION_DENIED,
   /** The node or its database does not implement the request. */
-  UNSUPPORTED
+  UNSUPPORTED,
+  /** No node can serve the key's table until it is repaired, so a prompt retry is useless. */
+  NOT_SERVED
 }

@@ -8,6 +8,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotCounts;
 import dev.fencecache.core.data.Transaction;
 import java.time.Duration;
@@ -59,6 +60,11 @@ public interface Database {
    * instance cannot answer for the key and the primary must be asked.
    */
   void read(List<Key> keys, Callback<List<@Nullable Answer>> callback);
+
+  /** Returns the error of a read that is known to fail, so that it uses no capacity, or null. */
+  default @Nullable RequestError findRefusal(List<Key> keys) {
+    return null;
+  }
 
   /**
    * Yields the batch that follows {@code after}, without waiting for new commits and free of

@@ -161,12 +161,16 @@ public final class ViewSuggester {
   private void addLookup(String pageName, List<String> key, boolean isList) throws SQLException {
     ObjectNode view = createRows(rootTable, root.getPrimaryKey()).set("key", createArray(key));
     if (isList) {
-      view.put("list", true).put("limit", LIST_LIMIT);
+      // Whole pages could exceed the limits of an expansion.
+      view.put("list", true)
+          .put("limit", LIST_LIMIT)
+          .set("columns", createArray(root.listStoredColumnNames()));
+    } else {
+      view.putObject("reference")
+          .putObject(reserveName(new HashSet<>(root.getPrimaryKey()), "page"))
+          .put("view", pageName)
+          .set("on", createArray(root.getPrimaryKey()));
     }
-    view.putObject("reference")
-        .putObject(reserveName(new HashSet<>(root.getPrimaryKey()), "page"))
-        .put("view", pageName)
-        .set("on", createArray(root.getPrimaryKey()));
     String name = reserveViewName(root.getTable().name() + "_by_" + String.join("_", key));
     if (isAccepted(name, view)) {
       views.set(name, view);

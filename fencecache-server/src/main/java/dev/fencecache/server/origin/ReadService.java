@@ -69,6 +69,9 @@ final class ReadService {
     if (error == null) {
       error = checkRequest(connection, request.floor().historyId());
     }
+    if (error == null) {
+      error = database.findRefusal(request.keys());
+    }
     if (error != null) {
       gate.refuseRequest(connection, request.callId(), error);
     } else {

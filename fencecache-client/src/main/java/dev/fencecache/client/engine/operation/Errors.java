@@ -1,6 +1,7 @@
 package dev.fencecache.client.engine.operation;
 
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.client.exception.VersionConflictException;
@@ -18,6 +19,7 @@ public final class Errors {
       case OVERLOADED ->
           new OverloadedException(
               error.detail(), Duration.ofMillis(Math.max(1, error.retryAfterMillis())));
+      case NOT_SERVED -> new FreshnessUnprovenException(error.detail());
       case CONFLICT -> new VersionConflictException(error.detail());
       case INVALID_REQUEST, PERMISSION_DENIED, UNSUPPORTED ->
           new RequestRejectedException(error.code(), error.detail());
