@@ -104,6 +104,22 @@ class RunCommandIT {
   }
 
   @Test
+  void readsCorrectValuesFromTheEchoOverTls() throws IOException {
+    CommandResult.runCommand(
+            "run",
+            "src/test/resources/workloads/reads_only.json",
+            "--system=echo",
+            "--set=tls=true",
+            "--output",
+            outputDirectory)
+        .assertSuccess();
+
+    JsonNode phase = readReport().requiredAt("/phases/0");
+    assertThat(phase.requiredAt("/counters/client/reads_total{result=hit}").asLong()).isPositive();
+    assertThat(phase.required("local_key_share").asDouble()).isZero();
+  }
+
+  @Test
   void rejectsAnUnknownPhaseBeforeStartingAnything() {
     runWorkload("--phases", "missing")
         .assertError(FenceCacheCommand.EXIT_USAGE, "--phases", "missing");
