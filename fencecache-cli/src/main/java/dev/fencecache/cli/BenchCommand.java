@@ -6,6 +6,7 @@ import dev.fencecache.cli.bench.BenchOperationsCommand;
 import dev.fencecache.cli.bench.BenchPeersCommand;
 import dev.fencecache.cli.bench.BenchRestartCommand;
 import dev.fencecache.cli.bench.BenchSocketsCommand;
+import dev.fencecache.cli.bench.BenchSparseReadsCommand;
 import dev.fencecache.cli.postgres.BenchPostgresCommand;
 import dev.fencecache.cli.postgres.BenchViewsCommand;
 import dev.fencecache.cli.store.BenchStoreCommand;
@@ -20,6 +21,7 @@ import picocli.CommandLine.Command;
       BenchOperationsCommand.class,
       BenchCoresCommand.class,
       BenchConnectionsCommand.class,
+      BenchSparseReadsCommand.class,
       BenchRestartCommand.class,
       BenchStoreCommand.class,
       BenchPostgresCommand.class,

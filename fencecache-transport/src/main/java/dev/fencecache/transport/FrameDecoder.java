@@ -6,20 +6,18 @@ import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.Permission;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import io.netty.handler.codec.DecoderException;
 import java.util.ArrayDeque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The last handler of a {@link NettyConnection}'s pipeline. It decodes frames and dispatches their
  * messages until the connection stalls, and passes on the channel's other events.
  */
-final class FrameDecoder extends ByteToMessageDecoder {
+final class FrameDecoder extends ChannelInboundHandlerAdapter {
   private static final int MAX_BATCH_SIZE = 32;
 
   /** Keeps a batch of decoded messages, which no buffer limit counts, to a few KiB. */
@@ -29,7 +27,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
   private final Handshake handshake;
   private final MessageCodec codec;
   private final ArrayDeque<Message> batch = new ArrayDeque<>(1);
-  private boolean receivedBytes;
+  private ByteBuf bytes = Unpooled.EMPTY_BUFFER;
 
   FrameDecoder(NettyConnection connection, Handshake handshake, MessageCodec codec) {
     this.connection = connection;
@@ -39,39 +37,30 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
   /** Returns the memory held, which can exceed the unread bytes. */
   int getCapacity() {
-    return internalBuffer().capacity();
+    return bytes.capacity();
   }
 
-  /** Dispatches the messages that arrived while the connection was stalled. */
-  void resumeDispatch(Channel channel) {
-    channelRead(channel.pipeline().context(this), Unpooled.EMPTY_BUFFER);
-    receivedBytes = false;
+  /** Dispatches the messages that have arrived. */
+  void runTurn() {
+    connection.startTurn();
+    dispatchMessages();
+    if (!bytes.isReadable()) {
+      releaseBytes();
+    }
+    connection.endTurn();
   }
 
   @Override
-  public void channelRead(ChannelHandlerContext context, Object bytes) {
-    try {
-      receivedBytes = true;
-      connection.startTurn();
-      super.channelRead(context, bytes);
-      if (!batch.isEmpty()) {
-        dispatchMessages(Unpooled.EMPTY_BUFFER);
-      }
-      connection.endTurn();
-    } catch (Exception | Error e) {
-      exceptionCaught(context, e);
-    }
+  public void channelRead(ChannelHandlerContext context, Object received) {
+    bytes =
+        ByteToMessageDecoder.MERGE_CUMULATOR.cumulate(
+            context.alloc(), bytes.discardSomeReadBytes(), (ByteBuf) received);
+    runTurn();
   }
 
-  /** Unlike the superclass, requests no further read while reading is paused. */
   @Override
-  public void channelReadComplete(ChannelHandlerContext context) {
-    discardSomeReadBytes();
-    if (!receivedBytes) {
-      // The native TLS engine reports an invalid record only at the next write.
-      context.flush();
-    }
-    receivedBytes = false;
+  public void handlerRemoved(ChannelHandlerContext context) {
+    releaseBytes();
   }
 
   @Override
@@ -93,22 +82,21 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-    connection.handleFailure(
-        error instanceof DecoderException && error.getCause() != null ? error.getCause() : error);
+    connection.handleFailure(error);
   }
 
-  @Override
-  protected void decode(ChannelHandlerContext context, ByteBuf bytes, List<Object> output) {
-    dispatchMessages(bytes);
+  private void releaseBytes() {
+    bytes.release();
+    bytes = Unpooled.EMPTY_BUFFER;
   }
 
-  private void dispatchMessages(ByteBuf bytes) {
+  private void dispatchMessages() {
     while (!connection.isStalled()) {
       Message message;
       if (handshake.hasPermission(Permission.READ)) {
         if (batch.isEmpty()) {
           while (batch.size() < MAX_BATCH_SIZE
-              && (message = decodeFrame(bytes, MAX_BATCHED_FRAME_BYTES)) != null) {
+              && (message = decodeFrame(MAX_BATCHED_FRAME_BYTES)) != null) {
             batch.add(message);
           }
         }
@@ -119,7 +107,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
           }
         }
       }
-      message = batch.isEmpty() ? decodeFrame(bytes, Integer.MAX_VALUE) : batch.remove();
+      message = batch.isEmpty() ? decodeFrame(Integer.MAX_VALUE) : batch.remove();
       if (message == null) {
         return;
       }
@@ -130,7 +118,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
   /**
    * Returns the next message, or null if its frame is incomplete or longer than {@code maxBytes}.
    */
-  private @Nullable Message decodeFrame(ByteBuf bytes, int maxBytes) {
+  private @Nullable Message decodeFrame(int maxBytes) {
     if (bytes.readableBytes() < Integer.BYTES) {
       return null;
     }
@@ -142,6 +130,10 @@ final class FrameDecoder extends ByteToMessageDecoder {
     if (length > Math.min(maxBytes, bytes.readableBytes() - Integer.BYTES)) {
       return null;
     }
-    return codec.decodeMessage(bytes.skipBytes(Integer.BYTES).readSlice(length));
+    int frameEndIndex = bytes.skipBytes(Integer.BYTES).readerIndex() + length;
+    int endIndex = bytes.writerIndex();
+    Message message = codec.decodeMessage(bytes.writerIndex(frameEndIndex));
+    bytes.setIndex(frameEndIndex, endIndex);
+    return message;
   }
 }

@@ -59,7 +59,7 @@ final class NettyConnection implements Connection {
     this.handler = handler;
     this.accepted = accepted;
     this.peerId = peerId;
-    sendQueue = new SendQueue(runtime, runtime.settings.codec());
+    sendQueue = new SendQueue(runtime, runtime.settings.codec(), runtime.allocator);
     handshake = new Handshake(runtime, this, accepted);
     decoder = new FrameDecoder(this, handshake, runtime.settings.codec());
     runtime.connections.addConnection(this);
@@ -173,8 +173,8 @@ final class NettyConnection implements Connection {
 
   void attachChannel(Channel newChannel) {
     channel = newChannel;
-    channel.pipeline().addLast(decoder);
-    channel.config().setWriteBufferWaterMark(WATERMARK);
+    TlsRecordCodec.replaceSslHandler(channel.pipeline().addLast(decoder));
+    channel.config().setWriteBufferWaterMark(WATERMARK).setAllocator(runtime.allocator);
     setMaxTurnBytes(Integer.MAX_VALUE);
     Sockets.enableDeadPeerDetection(channel);
     requestFlush();
@@ -258,6 +258,10 @@ final class NettyConnection implements Connection {
   }
 
   void handleFailure(Throwable error) {
+    if (!(error instanceof MalformedMessageException)) {
+      // After a failed write, the peer would take later frames for the rest of the incomplete one.
+      sendQueue.discardFrames();
+    }
     if (closed) {
       return;
     }
@@ -322,7 +326,7 @@ final class NettyConnection implements Connection {
     }
     backpressured = false;
     try {
-      decoder.resumeDispatch(channel);
+      decoder.runTurn();
       if (handshake.isComplete() && isWritable()) {
         handler.onWritable(this);
       }

@@ -46,6 +46,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
 
   final int loopIndex;
   final ConnectionSet connections;
+  final ReusingAllocator allocator = new ReusingAllocator();
   private final SingleThreadIoEventLoop eventLoop;
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final AtomicInteger adoptedCount = new AtomicInteger();
@@ -281,6 +282,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
         () -> {
           eventLoop.shutdownGracefully(0, 2, TimeUnit.SECONDS);
           connections.listConnections().forEach(NettyConnection::close);
+          allocator.releaseBuffers();
         });
     if (!eventLoop.inEventLoop()) {
       eventLoop.terminationFuture().awaitUninterruptibly(5, TimeUnit.SECONDS);

@@ -27,11 +27,13 @@ final class SendQueue {
 
   private final NodeContext context;
   private final MessageCodec codec;
+  private final ByteBufAllocator allocator;
   private final ArrayDeque<Chunk> sealedChunks = new ArrayDeque<>(2);
   private @Nullable ByteBuf openChunk;
   private long byteCount;
 
-  SendQueue(NodeContext context, MessageCodec codec) {
+  SendQueue(NodeContext context, MessageCodec codec, ByteBufAllocator allocator) {
+    this.allocator = allocator;
     this.context = context;
     this.codec = codec;
   }
@@ -100,7 +102,7 @@ final class SendQueue {
 
   private ByteBuf reserveBytes(int length) {
     if (openChunk == null) {
-      openChunk = ByteBufAllocator.DEFAULT.ioBuffer(Math.max(length, INITIAL_CHUNK_BYTES));
+      openChunk = allocator.directBuffer(Math.max(length, INITIAL_CHUNK_BYTES));
     }
     return openChunk.ensureWritable(length);
   }

@@ -7,6 +7,12 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage.Ping;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -66,6 +72,45 @@ class DirectMemoryTest extends TransportFixture {
               line -> assertThat(line).isEqualTo("3"));
     } finally {
       process.destroyForcibly();
+    }
+  }
+
+  @Test
+  void sendsNothingAfterAWriteThatFailedWithinAFrame() throws Exception {
+    try (var listener = new ServerSocket(0, 1, ANY_PORT.getAddress())) {
+      port = listener.getLocalPort();
+      var peer = new Peer(settings);
+      try (Socket socket = listener.accept()) {
+        RawFrames.readMessage(socket);
+        RawFrames.readMessage(socket);
+        var message = new CacheMessage.Hit(1, new Answer(1, new byte[200_000], 1, 1, 1));
+
+        peer.runtime.execute(
+            () -> {
+              ((NettyConnection) peer.connection)
+                  .getChannel()
+                  .pipeline()
+                  .addFirst(new TruncatingHandler());
+              peer.connection.send(message);
+              peer.connection.send(message);
+            });
+
+        assertThat(socket.getInputStream().readAllBytes().length)
+            .isEqualTo(TruncatingHandler.WRITTEN_BYTES);
+      }
+    }
+  }
+
+  /** Fails its first write after some bytes, like a TLS handler that cannot allocate a record. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The test counts the bytes that arrive.
+  private static final class TruncatingHandler extends ChannelOutboundHandlerAdapter {
+    static final int WRITTEN_BYTES = 100;
+
+    @Override
+    public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
+      context.writeAndFlush(((ByteBuf) bytes).writerIndex(WRITTEN_BYTES));
+      context.pipeline().remove(this);
+      throw new OutOfMemoryError("injected");
     }
   }
 }

@@ -2,27 +2,12 @@ package dev.fencecache.core.codec;
 
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.message.ControlMessage;
-import dev.fencecache.core.message.HandshakeMessage;
-import java.util.UUID;
 
-/** Wire encodings of {@link ControlMessage}, with type ids from 1. */
+/** Wire encodings of {@link ControlMessage}, with type ids from 3. */
 final class ControlMessageCodec {
   private ControlMessageCodec() {}
 
   static void registerTypes(MessageCodec codec) {
-    codec.registerType(
-        1,
-        HandshakeMessage.Hello.class,
-        (out, message) ->
-            out.writeInt(message.protocolVersion())
-                .writeString(message.senderId())
-                .writeString(message.credential()),
-        in -> new HandshakeMessage.Hello(in.readInt(), in.readString(), in.readString()));
-    codec.registerType(
-        2,
-        HandshakeMessage.HelloReply.class,
-        (out, message) -> out.writeString(message.senderId()),
-        in -> new HandshakeMessage.HelloReply(in.readString()));
     codec.registerType(
         3,
         ControlMessage.Failure.class,
@@ -68,18 +53,6 @@ final class ControlMessageCodec {
         in ->
             new ControlMessage.ViewUpdate(
                 ClusterViewCodec.decodeView(in.readBytes(Limits.MAX_VALUE_BYTES))));
-    codec.registerType(
-        10,
-        HandshakeMessage.SharedMemoryOffer.class,
-        (out, message) ->
-            out.writeLong(message.fileId().getMostSignificantBits())
-                .writeLong(message.fileId().getLeastSignificantBits()),
-        in -> new HandshakeMessage.SharedMemoryOffer(new UUID(in.readLong(), in.readLong())));
-    codec.registerType(
-        11,
-        HandshakeMessage.Wakeup.class,
-        (out, message) -> {},
-        in -> new HandshakeMessage.Wakeup());
     codec.registerType(
         21,
         ControlMessage.WatchStarts.class,

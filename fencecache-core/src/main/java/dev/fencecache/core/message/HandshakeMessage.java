@@ -1,7 +1,6 @@
 package dev.fencecache.core.message;
 
 import java.util.BitSet;
-import java.util.UUID;
 
 /**
  * Messages that set up a connection, and that no state machine sees. A {@link Hello} and its reply
@@ -28,13 +27,4 @@ public sealed interface HandshakeMessage extends Message {
 
   /** The message types that the sender can decode. */
   record Capabilities(BitSet typeIds) implements HandshakeMessage {}
-
-  /**
-   * The accepting side's proposal to continue the connection in a shared memory file. The other
-   * side may ignore it.
-   */
-  record SharedMemoryOffer(UUID fileId) implements HandshakeMessage {}
-
-  /** Tells the receiver to check the shared memory, which carries all the sender's later frames. */
-  record Wakeup() implements HandshakeMessage {}
 }
