@@ -6,14 +6,32 @@ import dev.fencecache.client.engine.ClientEngine;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchingTest {
   private final FakeCluster cluster = new FakeCluster();
   private final FenceCacheClient client = cluster.startClient();
+
+  @ParameterizedTest
+  @CsvSource({"0, 20", "1, 20", "2, 30", "40, 22"})
+  void delaysCommitOnlyWhileSeveralAreInProgress(int pendingCount, int expectedMillis) {
+    cluster.getPrimary().replyDelay = Duration.ofSeconds(1);
+    IntStream.range(0, pendingCount)
+        .mapToObj(index -> client.commitDeleteAsync("b"))
+        .forEach(future -> assertThat(future).isNotDone());
+    cluster.advanceMillis(15);
+    cluster.getPrimary().replyDelay = Duration.ofMillis(20);
+    cluster.commitText(client, "a", "first");
+
+    assertThat(cluster.measureLatency(client.commitDeleteAsync("a")).toMillis())
+        .isEqualTo(expectedMillis);
+  }
 
   @Test
   void startsNewReadsBetweenTheRepliesOfALargeBatch() {

@@ -49,6 +49,11 @@ public final class CommitOperation extends Operation {
   /** This many waiting commits are resent without being spread. */
   private static final int MAX_UNSPREAD_COMMIT_COUNT = 64;
 
+  private static final int BATCH_SIZE = 4;
+  private static final int MAX_BATCHED_BYTES = 32 * 1024;
+  private static final long MIN_BATCH_DELAY_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long MAX_BATCH_DELAY_NANOS = Duration.ofMillis(12).toNanos();
+
   private static final int OVERHEAD_BYTES = 1024;
 
   /** The cost of a resend or a reply, in the unit of {@link BackgroundQueue}. */
@@ -139,7 +144,7 @@ public final class CommitOperation extends Operation {
       resumeAfter(drawFailoverDelayNanos(), "the primary is unreachable" + lossSuffix);
     } else {
       unresolvedAttemptCount++;
-      primary.sendCall(new CommitCall(primary));
+      sendCommit(primary);
     }
   }
 
@@ -159,6 +164,18 @@ public final class CommitOperation extends Operation {
     var unknown = new CommitOutcomeUnknownException(String.valueOf(error.getMessage()), requestId);
     unknown.initCause(error);
     callback.onFailure(unknown);
+  }
+
+  /** While several commits are in progress, waits for the next few, which then share packets. */
+  private void sendCommit(Peer primary) {
+    int callCount = primary.getCallCount();
+    // By Little's law, this is the time in which BATCH_SIZE commits arrive, or half of the latency.
+    long delayNanos = primary.getLatencyNanos() * BATCH_SIZE / Math.max(2 * BATCH_SIZE, callCount);
+    if (callCount < 2 || delayNanos < MIN_BATCH_DELAY_NANOS || byteCount > MAX_BATCHED_BYTES) {
+      primary.sendCall(new CommitCall(primary));
+    } else {
+      primary.deferCall(new CommitCall(primary), Math.min(MAX_BATCH_DELAY_NANOS, delayNanos));
+    }
   }
 
   private void runInBackground(Runnable action) {

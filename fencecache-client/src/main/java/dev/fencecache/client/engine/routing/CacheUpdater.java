@@ -19,7 +19,9 @@ import java.time.Duration;
 public final class CacheUpdater {
 
   /** Beyond this rate the serving node, too, gets its message with the next read. */
-  private static final int MAX_URGENT_WRITES_PER_SECOND = 200;
+  private static final int MAX_URGENT_WRITES_PER_SECOND = 25;
+
+  private static final int URGENT_WRITE_BURST_COUNT = 200;
 
   // How long a message waits for a read to the same node. The second copy serves only hedges. A
   // node without values serves nothing yet, and takes a delete to be lost after a second.
@@ -31,7 +33,7 @@ public final class CacheUpdater {
 
   public CacheUpdater(Clock clock, Router router) {
     this.urgentWrites =
-        new TokenBucket(clock, MAX_URGENT_WRITES_PER_SECOND, MAX_URGENT_WRITES_PER_SECOND);
+        new TokenBucket(clock, MAX_URGENT_WRITES_PER_SECOND, URGENT_WRITE_BURST_COUNT);
     this.router = router;
   }
 

@@ -165,6 +165,16 @@ public final class Peer implements ConnectionHandler {
     sendMessage(call.createRequest());
   }
 
+  /** Sends {@code call} ahead of the next urgent message, or after {@code maxDelayNanos}. */
+  public void deferCall(Call call, long maxDelayNanos) {
+    registerCall(call, maxDelayNanos + hedgeDelay.getDelayNanos());
+    deferMessage(call.createRequest(), maxDelayNanos);
+  }
+
+  public long getLatencyNanos() {
+    return health.getLatencyNanos();
+  }
+
   /** Sends a call that no read waits for, and whose latency therefore affects no routing. */
   public void sendBackgroundCall(Call call) {
     call.measured = false;

@@ -50,6 +50,10 @@ final class PeerHealth {
     pingedAtNanos = clock.readNanos();
   }
 
+  long getLatencyNanos() {
+    return latencyNanos;
+  }
+
   boolean isSuspected() {
     return state != State.AVAILABLE;
   }
