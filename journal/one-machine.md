@@ -1,5 +1,7 @@
 # The whole flash sale on one machine
 
+The pinning, time slices, confinement and pacing below helped only many JVMs on one machine, and were removed. The last commit with them is 31cc311.
+
 ## Problem
 
 `flash_sale.json` at scale 1 runs 108 JVMs on 32 processors, with 400,000 keys read and 25,000 written each second. Even with the near cache, the first run on a quiet machine had 79% of reads on time in `sale`.

@@ -1,5 +1,7 @@
 # Restarting 20 cache nodes on a machine that 90 other JVMs share
 
+The pinning, time slices, confinement and pacing below helped only many JVMs on one machine, and were removed. The last commit with them is 31cc311.
+
 ## Problem
 
 With two copies, numbered deletes and peer refill in place, a restart of a quarter of the cache
