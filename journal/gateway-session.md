@@ -16,6 +16,8 @@ The first two were rejected by reasoning, not by measurement. Reads outnumber ne
 
 One lease cannot serve both purposes. If it comes from the database and is short, a failover of the primary stops a lone gateway that would otherwise read for 4.5 s. If it is long, a crashed gateway blocks all commits beyond their timeout. So the roster's membership lasts as long as any answer, and the 500 ms leases are between gateways.
 
+The first version evicted a gateway only after that long membership had expired. With three gateways under 320 pipelined reads and two writers, killing one caused no error, but another fell from about 500,000 reads a second to 11,000 for 6 s: a read with a new probe waits about 30 ms for a cache node's stream. Now a lease is also its grantor's promise not to evict, and a gateway that lacks one has a membership of 0.9 s, so an eviction waits 1 s.
+
 The member list could not be the roster: a drained gateway still serves, a dead one stays listed until an operator removes it, and the list is not proven fresh. Heartbeat rows would write to the user's database all the time. A suspicion that its gateway can clear needs commits only during a failure, and keeps two gateways that cannot reach each other from evicting each other.
 
 ## Cost

@@ -2,8 +2,10 @@
  * The session that all gateways share (P3 and P4).
  *
  * Property: a gateway that reads without a probe has a floor at or after every state that another
- * gateway has replied with. One gateway, PUBLISHER, replies, and one, HOLDER, reads. Any other
- * gateway appears as the suspicions and evictions that it commits.
+ * gateway has replied with. One gateway, PUBLISHER, replies, and one, HOLDER, reads.
+ *
+ * Lemma: a gateway that has been evicted is no member. It is checked for HOLDER's eviction by
+ * PUBLISHER, and assumed for the evictions that other gateways commit.
  *
  * A position is the number of writes to the key. Each timer counts down to 0 in ticks. A tick can
  * occur between any two steps, which covers pauses and delays.
@@ -20,7 +22,7 @@
 byte committed_position, replied_position;
 
 /* The roster row. */
-byte entry[2], eviction_ticks[2], roster_version, roster_position;
+byte entry[2], eviction_ticks, roster_version, roster_position;
 
 /* An answer for the roster row on its way to a gateway, and the ticks until it is too old. */
 typedef RosterAnswer { byte entry[2], version, position, ticks };
@@ -31,8 +33,9 @@ bool in_term[2], knows_peer[2];
 byte known_version[2], membership_ticks[2];
 
 /* The publisher's state. An implicit lease has grant_ticks > 0 and is not accepted. */
-byte term_version, highest_position, published_position, acknowledged_position, grant_ticks;
+byte min_version, highest_position, published_position, acknowledged_position, grant_ticks;
 bool accepted;
+byte eviction_version; /* The condition of the publisher's latest commit that evicts the holder. */
 byte lease_version; /* The roster version in the lease's latest request. */
 
 /* The holder's state. */
@@ -44,8 +47,9 @@ byte request_version, update_position, position_before_grant;
 
 inline commit_roster(gateway, new_entry) {
   entry[gateway] = new_entry;
-  eviction_ticks[gateway] = (new_entry == SUSPECTED -> MEMBERSHIP_TICKS : 0);
+  eviction_ticks = (gateway == HOLDER -> new_entry == SUSPECTED : eviction_ticks);
   roster_version++;
+  eviction_version = 0;
   roster_position = committed_position
 }
 
@@ -69,7 +73,7 @@ inline end_term(gateway) {
   in_term[gateway] = false; knows_peer[gateway] = false; membership_ticks[gateway] = 0;
   known_version[gateway] = 0;
   if
-  :: gateway == PUBLISHER -> drop_lease(); term_version = 0; highest_position = 0
+  :: gateway == PUBLISHER -> drop_lease(); min_version = 0; highest_position = 0
   :: else -> close_connection(); lease_ticks = 0; floor = 0
   fi
 }
@@ -77,7 +81,7 @@ inline end_term(gateway) {
 inline adopt_as_publisher() {
   if
   :: !in_term[PUBLISHER] ->
-     term_version = answer[_pid].version;
+     min_version = answer[_pid].version;
 #ifndef MUTANT_NO_IMPLICIT_LEASE
      grant_ticks = (answer[_pid].entry[HOLDER] != ABSENT -> MEMBERSHIP_TICKS : 0)
 #endif
@@ -150,12 +154,9 @@ active [2] proctype membership() {
        set_answer(0, 0, 0, 0, 0)
      }
   :: atomic { MAY_COMMIT && entry[_pid] == LISTED; commit_roster(_pid, SUSPECTED) }
-  :: atomic {
-#ifdef MUTANT_EVICTION_WITHOUT_WAIT
+  :: atomic { /* Is evicted by another gateway. */
        MAY_COMMIT && entry[_pid] == SUSPECTED;
-#else
-       MAY_COMMIT && entry[_pid] == SUSPECTED && eviction_ticks[_pid] == 0;
-#endif
+       membership_ticks[_pid] = 0; answer[_pid].ticks = 0;
        commit_roster(_pid, ABSENT)
      }
   :: atomic { set_answer(entry[0], entry[1], roster_version, roster_position, MEMBERSHIP_TICKS) }
@@ -169,9 +170,13 @@ active [2] proctype membership() {
 
 active proctype environment() {
   do
+  :: atomic {
+       MAY_COMMIT && eviction_version > 0 && eviction_version == roster_version;
+       commit_roster(HOLDER, ABSENT)
+     }
   :: atomic { committed_position < WRITE_COUNT; committed_position++ }
   :: atomic {
-       COUNT_DOWN(eviction_ticks[0]); COUNT_DOWN(eviction_ticks[1]);
+       COUNT_DOWN(eviction_ticks);
        COUNT_DOWN(answer[0].ticks); COUNT_DOWN(answer[1].ticks);
        COUNT_DOWN(membership_ticks[0]); COUNT_DOWN(membership_ticks[1]);
        COUNT_DOWN(lease_ticks); COUNT_DOWN(request_ticks); COUNT_DOWN(grant_ticks);
@@ -207,11 +212,25 @@ active proctype publisher() {
            MAX(replied_position, (grant_ticks == 0 -> highest_position : acknowledged_position))
 #endif
      }
+  :: atomic { /* Sends the commit that evicts the holder. */
+       (in_term[PUBLISHER] && known_version[PUBLISHER] == roster_version
+#ifndef MUTANT_EVICTION_WITHOUT_WAIT
+           && eviction_ticks == 0
+#endif
+#ifndef MUTANT_EVICTION_DURING_LEASE
+           && grant_ticks == 0
+#endif
+           && entry[HOLDER] == SUSPECTED && MAY_COMMIT);
+#ifndef MUTANT_LEASE_DURING_EVICTION
+       min_version = roster_version + 1;
+#endif
+       eviction_version = roster_version
+     }
   :: atomic { /* Grants a lease. */
 #ifdef MUTANT_REQUEST_OF_EARLIER_ROSTER
        request_pending && in_term[PUBLISHER];
 #else
-       request_pending && in_term[PUBLISHER] && request_version >= term_version;
+       request_pending && in_term[PUBLISHER] && request_version >= min_version;
 #endif
        if
        :: !connected ->
@@ -257,6 +276,11 @@ active proctype holder() {
        grant_pending = false; position_before_grant = 0; request_ticks = 0
      }
   :: atomic { close_connection() }
+  :: atomic { /* Is a member, by a recent answer or by its leases. */
+       (membership_ticks[HOLDER] == MEMBERSHIP_TICKS
+           || (membership_ticks[HOLDER] > 0 && (!knows_peer[HOLDER] || lease_ticks > 0)));
+       assert(entry[HOLDER] != ABSENT)
+     }
   :: atomic { /* Begins a read without a probe. */
        membership_ticks[HOLDER] > 0 && (!knows_peer[HOLDER] || lease_ticks > 0);
        assert(floor >= replied_position)

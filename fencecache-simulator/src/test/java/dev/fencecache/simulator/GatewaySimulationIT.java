@@ -44,7 +44,7 @@ class GatewaySimulationIT {
     GatewaySimulation simulation = startGateways(GATEWAY_IDS);
 
     simulation.getProcess("gateway-3").kill();
-    simulation.network.runFor(Duration.ofSeconds(8));
+    simulation.network.runFor(Duration.ofMillis(2500));
 
     assertThat(simulation.errors).isEmpty();
     assertThat(Duration.ofNanos(simulation.maxLatencyNanos)).isLessThan(Duration.ofMillis(700));

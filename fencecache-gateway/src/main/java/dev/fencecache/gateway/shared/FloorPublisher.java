@@ -57,6 +57,7 @@ final class FloorPublisher implements ConnectionHandler {
   private final SettledFloors settled = new SettledFloors();
   private final Map<Member, Lease> leases = new LinkedHashMap<>();
   private final Map<Connection, Lease> leasesByConnection = new HashMap<>();
+  private final Map<Member, Long> minRosterVersions = new HashMap<>();
 
   // Invariant: at or after every settled state. It is the first base floor of each connection.
   private long highestPosition;
@@ -85,6 +86,18 @@ final class FloorPublisher implements ConnectionHandler {
     lease.expiresAtNanos = context.getClock().readNanos() + RosterMembership.EXPIRY_WAIT_NANOS;
     lease.rosterVersion = rosterVersion;
     leases.put(holder, lease);
+  }
+
+  /**
+   * Unless {@code holder} has a lease, refuses its requests through {@code rosterVersion} and
+   * returns true.
+   */
+  boolean tryExcludeHolder(Member holder, long rosterVersion) {
+    if (leases.containsKey(holder)) {
+      return false;
+    }
+    minRosterVersions.put(holder, rosterVersion + 1);
+    return true;
   }
 
   boolean hasDisconnectedHolder() {
@@ -144,7 +157,8 @@ final class FloorPublisher implements ConnectionHandler {
     // A holder with an earlier roster could still adopt one that does not list this gateway.
     if (message instanceof LeaseRequest request
         && request.historyId() == firstRoster.historyId()
-        && request.rosterVersion() >= firstRoster.version()) {
+        && request.rosterVersion()
+            >= minRosterVersions.getOrDefault(request.holder(), firstRoster.version())) {
       grantLease(connection, lease == null ? openLease(connection, request) : lease, request);
     } else if (message instanceof FloorAcknowledgement acknowledgement && lease != null) {
       lease.acknowledgedSequence = Math.max(lease.acknowledgedSequence, acknowledgement.sequence());

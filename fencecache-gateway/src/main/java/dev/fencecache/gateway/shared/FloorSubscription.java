@@ -23,7 +23,8 @@ final class FloorSubscription implements ConnectionHandler {
   static final long LEASE_NANOS = Duration.ofMillis(500).toNanos();
 
   // Counting ticks keeps a pause of this process from counting as the publisher's silence.
-  private static final int MAX_SILENT_TICK_COUNT = 10;
+  private static final int MAX_SILENT_TICK_COUNT = 2;
+  private static final int SUSPICION_INTERVAL_TICK_COUNT = 10;
   private static final int MAX_UNANSWERED_TICK_COUNT = 30;
 
   private final NodeContext context;
@@ -66,11 +67,11 @@ final class FloorSubscription implements ConnectionHandler {
     roster = newRoster;
   }
 
-  /** Returns true once for each second without a lease. */
+  /** Returns true soon after the lease has expired, and then once a second. */
   boolean takeSilence() {
     boolean silent = silentTickCount >= MAX_SILENT_TICK_COUNT;
     if (silent) {
-      silentTickCount = 0;
+      silentTickCount = MAX_SILENT_TICK_COUNT - SUSPICION_INTERVAL_TICK_COUNT;
     }
     return silent;
   }

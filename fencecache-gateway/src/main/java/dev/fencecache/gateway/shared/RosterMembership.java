@@ -23,16 +23,22 @@ import java.util.Map;
 /**
  * Follows the {@link Roster}, keeps this gateway in it, and evicts gateways that are gone.
  *
- * <p>A gateway is a member while it has an answer, proven less than 4.5 s old, in which it is
- * listed and not suspected. A suspicion that has stood for {@link #EXPIRY_WAIT_NANOS} therefore
- * proves that its gateway is no member. A gateway that can reach the database clears the suspicion
- * long before. Confined to the event loop.
+ * <p>A gateway is a member while it has an answer that lists it without a suspicion, and that is
+ * proven less than 0.9 s old, or less than 4.5 s old if it holds a lease from every other listed
+ * gateway. One that has been suspected for 1 s and has no lease from this gateway is therefore no
+ * member. A gateway that can reach the database clears the suspicion sooner. Confined to the event
+ * loop.
  */
 final class RosterMembership {
   /** Longer than any membership that rests on a roster version which has been replaced by now. */
   static final long EXPIRY_WAIT_NANOS = ReadRequirement.MAX_STALENESS_NANOS;
 
   private static final long DURATION_NANOS = ReadRequirement.DEFAULT.getMaxSampleAgeNanos();
+
+  private static final long EVICTION_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** A membership without leases ends this much earlier. */
+  private static final long UNLEASED_MARGIN_NANOS = DURATION_NANOS - EVICTION_WAIT_NANOS / 10 * 9;
 
   /** With less than this left, the caches lag, and the row is read from the primary. */
   private static final long MIN_REMAINING_NANOS = Duration.ofMillis(3500).toNanos();
@@ -59,6 +65,14 @@ final class RosterMembership {
 
     /** Returns the gateways to suspect now. */
     List<Member> takeSilentGateways();
+
+    boolean hasAllLeases(Deadline now);
+
+    /**
+     * Returns whether {@code gateway} has no lease from this one, and if so grants it none until
+     * its roster is later than the present one.
+     */
+    boolean tryExcludeHolder(Member gateway);
   }
 
   private final NodeContext context;
@@ -85,7 +99,11 @@ final class RosterMembership {
   }
 
   boolean isMember(Deadline now) {
-    return inTerm && !leaving && expiry.isAfter(now);
+    return isListedAt(now.plusNanos(UNLEASED_MARGIN_NANOS)) || isLeasedMember(now);
+  }
+
+  boolean isLeasedMember(Deadline now) {
+    return isListedAt(now) && listener.hasAllLeases(now);
   }
 
   /** Returns why the latest read or commit of the roster failed. */
@@ -113,7 +131,9 @@ final class RosterMembership {
     Deadline startedAt = Deadline.readClocks(context.getClock());
     client.read(
         GatewayRosterRow.KEY,
-        isMember(startedAt.plusNanos(MIN_REMAINING_NANOS)) ? ReadRequirement.DEFAULT : PRIMARY_READ,
+        isListedAt(startedAt.plusNanos(MIN_REMAINING_NANOS)) && listener.hasAllLeases(startedAt)
+            ? ReadRequirement.DEFAULT
+            : PRIMARY_READ,
         Callbacks.ofRead(
             answer -> {
               readPending = false;
@@ -123,6 +143,10 @@ final class RosterMembership {
               readPending = false;
               lastError = String.valueOf(error.getMessage());
             }));
+  }
+
+  private boolean isListedAt(Deadline time) {
+    return inTerm && !leaving && expiry.isAfter(time);
   }
 
   private void handleAnswer(FreshAnswer fresh, Deadline startedAt) {
@@ -147,6 +171,7 @@ final class RosterMembership {
       inTerm = true;
       changed = true;
       expiry = startedAt;
+      suspicionSeenAtNanos.clear();
       listener.onTermStart(lastTermRoster, roster, answer.validThrough());
     }
     if (inTerm && changed) {
@@ -195,13 +220,15 @@ final class RosterMembership {
   private void evictSuspects(Map<Member, Long> entries) {
     long nowNanos = context.getClock().readNanos();
     suspicionSeenAtNanos.keySet().retainAll(entries.values());
-    entries
-        .values()
-        .removeIf(
-            suspicion ->
-                !suspicion.equals(Roster.NOT_SUSPECTED)
-                    && nowNanos - suspicionSeenAtNanos.computeIfAbsent(suspicion, _ -> nowNanos)
-                        >= EXPIRY_WAIT_NANOS);
+    for (Map.Entry<Member, Long> entry : roster.entries().entrySet()) {
+      if (!entry.getValue().equals(Roster.NOT_SUSPECTED) && !entry.getKey().equals(self)) {
+        long seenAtNanos = suspicionSeenAtNanos.computeIfAbsent(entry.getValue(), _ -> nowNanos);
+        if (nowNanos - seenAtNanos >= EVICTION_WAIT_NANOS
+            && listener.tryExcludeHolder(entry.getKey())) {
+          entries.remove(entry.getKey());
+        }
+      }
+    }
   }
 
   private void handleReceipt(Receipt receipt) {

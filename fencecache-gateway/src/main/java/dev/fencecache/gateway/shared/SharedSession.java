@@ -105,8 +105,7 @@ public final class SharedSession implements ConnectionHandler {
   /** Returns the term if the session's floors cover every reply of every gateway, else null. */
   @Nullable Term findLeasedTerm() {
     Deadline now = readClocks();
-    Term current = findMemberTerm(now);
-    return current != null && current.countMissingLeases(now) == 0 ? current : null;
+    return membership.isLeasedMember(now) ? findCurrentTerm() : null;
   }
 
   /** Returns whether the gateway may reply now with a state of {@code key}. */
@@ -201,9 +200,11 @@ public final class SharedSession implements ConnectionHandler {
   }
 
   private @Nullable Term findMemberTerm(Deadline now) {
-    return term != null
-            && membership.isMember(now)
-            && term.getRoster().historyId() == client.getLineage().historyId()
+    return membership.isMember(now) ? findCurrentTerm() : null;
+  }
+
+  private @Nullable Term findCurrentTerm() {
+    return term != null && term.getRoster().historyId() == client.getLineage().historyId()
         ? term
         : null;
   }
@@ -233,6 +234,16 @@ public final class SharedSession implements ConnectionHandler {
         term.close();
         term = null;
       }
+    }
+
+    @Override
+    public boolean hasAllLeases(Deadline now) {
+      return term != null && term.countMissingLeases(now) == 0;
+    }
+
+    @Override
+    public boolean tryExcludeHolder(Member gateway) {
+      return term != null && term.publisher.tryExcludeHolder(gateway, term.getRoster().version());
     }
 
     @Override
