@@ -17,7 +17,7 @@ byte key_sequences;                           /* Bit s is set if write s is to t
 byte contiguous_sequence;
 byte early_sequences; /* Bit s is set if write s > contiguous_sequence was applied. */
 
-byte sequence, last_sequence, peer_fence; /* Arguments of the current step. */
+byte sequence, last_sequence, omitted_sequences, peer_fence; /* Arguments of the current step. */
 
 #define HAS_BIT(bits, index) (((bits) >> (index)) & 1)
 
@@ -104,6 +104,14 @@ inline receive_heartbeat() {
   fi
 }
 
+/* A gap read omits write s if it returns a later write to the same key. */
+#ifdef MUTANT_GAP_READ_OMITS_LAST_WRITE
+#define IS_SUPERSEDED(s) true
+#else
+#define IS_SUPERSEDED(s) \
+  (!HAS_BIT(key_sequences, s) || (key_sequences & ((2 << last_sequence) - 1)) >> (s + 1) != 0)
+#endif
+
 inline receive_gap_records() {
   choose_value(sequence, 1, SLOT_WRITE_COUNT);
   choose_value(last_sequence, sequence, SLOT_WRITE_COUNT);
@@ -112,8 +120,14 @@ inline receive_gap_records() {
 #endif
   do
   :: sequence <= last_sequence -> apply_numbered_record(); sequence++
+  :: sequence < last_sequence && IS_SUPERSEDED(sequence) ->
+     omitted_sequences = omitted_sequences | (1 << sequence);
+     sequence++
   :: else -> break
-  od
+  od;
+  early_sequences = early_sequences | omitted_sequences;
+  omitted_sequences = 0;
+  advance_sequence(0)
 }
 
 /* The two invariants of a slot, for write s. A fence that covers a write implies its invalidation. */

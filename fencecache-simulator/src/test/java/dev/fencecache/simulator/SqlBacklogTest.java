@@ -44,13 +44,6 @@ class SqlBacklogTest {
     double answeredShare = runSale(10);
     scenario.commitWithoutClient(Scenario.KEY, "last");
     scenario.runMillis(1000);
-    System.err.println(
-        "WARN backlog "
-            + answeredShare
-            + " "
-            + scenario.getCount("cache gap_repairs_total outcome read") / 10
-            + " "
-            + scenario.getCount("primary database_reads_total") / 10);
 
     assertThat(answeredShare).isEqualTo(1);
     assertThat(scenario.readValue(scenario.reader)).isEqualTo("last");
@@ -63,17 +56,6 @@ class SqlBacklogTest {
     scenario.faults.delayReplicas(8000);
 
     double answeredShare = runSale(20);
-    System.err.println(
-        "WARN all "
-            + answeredShare
-            + " "
-            + scenario.getCount("cache gap_repairs_total outcome read") / 20
-            + " "
-            + scenario.getCount("primary database_reads_total") / 20
-            + " bypass "
-            + scenario.getCount("client bypass_reads_total") / 20
-            + " reval "
-            + scenario.getCount("client early_revalidations_total") / 20);
 
     assertThat(answeredShare).isGreaterThan(0.99);
   }

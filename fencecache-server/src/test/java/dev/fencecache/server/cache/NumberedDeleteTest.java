@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.SlotRecords;
+import dev.fencecache.core.message.CacheMessage;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,6 +52,20 @@ class NumberedDeleteTest {
 
     assertThat(upstream.gapReadCount).isEqualTo(1);
     assertThat(readAtLatestPosition().getLease().leaseFloor()).isEqualTo(2);
+  }
+
+  @Test
+  void appliesSharedRecordsOnlyFromItsOwnHistory() {
+    var results = List.of(new SlotRecords(1, List.of(upstream.commitWrite(OTHER_KEY, "x"))));
+
+    node.sendMessage(new CacheMessage.SharedRecords(upstream.historyId + 1, results));
+    sendHeartbeats(1);
+    assertThat(node.sendGet(KEY, 1).getAnswer().validThrough()).isEqualTo(1);
+
+    node.sendMessage(new CacheMessage.SharedRecords(upstream.historyId, results));
+    sendHeartbeats(15);
+    assertThat(readAtLatestPosition().getValue()).isEqualTo("v1");
+    assertThat(upstream.gapReadCount).isZero();
   }
 
   @Test
