@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class FailoverAgent {
   private static final Logger LOG = LoggerFactory.getLogger(FailoverAgent.class);
   private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(1);
+  private static final Duration GATE_POLL_INTERVAL = Duration.ofMillis(10);
   private static final int MAX_BACKOFF_FACTOR = 20;
   private static final int MAX_STALLED_CHECK_COUNT = 3;
 
@@ -39,6 +40,23 @@ final class FailoverAgent {
   /** Thread-safe. */
   void signalLeaderLost() {
     leaderLostSignals.release();
+  }
+
+  /** Campaigns after a start of the whole group, if all three gates open at about the same time. */
+  void electFirstLeader(RatisMember ratis, GuardedProtocol protocol) throws InterruptedException {
+    PeerChannel first = peers.channels().getFirst();
+    long deadlineNanos = context.getClock().readNanos() + failureTimeout.toNanos();
+    try {
+      while (ratis.getLeaderId() == null && context.getClock().readNanos() - deadlineNanos < 0) {
+        if (canCampaign(ratis, first) && canCampaign(ratis, peers.channels().getLast())) {
+          protocol.replaceLeader(first.getPeerId());
+          return;
+        }
+        Thread.sleep(GATE_POLL_INTERVAL);
+      }
+    } catch (IOException e) {
+      LOG.debug("Leaving the first election to the timeouts of Ratis", e);
+    }
   }
 
   /** Replaces each leader that becomes unreachable, until the current thread is interrupted. */
@@ -105,18 +123,22 @@ final class FailoverAgent {
     }
   }
 
+  /** Returns whether the peer would vote for this member, and would not campaign itself. */
+  private boolean canCampaign(RatisMember ratis, PeerChannel peer) throws IOException {
+    MemberStatus status = peer.fetchStatus(failureTimeout);
+    int logOrder = ratis.getLastEntry().compareTo(status.lastEntry());
+    boolean preferred =
+        logOrder > 0 || (logOrder == 0 && context.getNodeId().compareTo(peer.getPeerId()) < 0);
+    return preferred
+        && status.gateOpen()
+        && !status.hasLeader()
+        && status.term() <= ratis.getInfo().getCurrentTerm();
+  }
+
   private void tryToCampaign(RatisMember ratis, GuardedProtocol protocol, String leaderId) {
     PeerChannel otherFollower = peers.getOtherChannel(leaderId);
     try {
-      MemberStatus status = otherFollower.fetchStatus(failureTimeout);
-      int logOrder = ratis.getLastEntry().compareTo(status.lastEntry());
-      boolean preferred =
-          logOrder > 0
-              || (logOrder == 0 && context.getNodeId().compareTo(otherFollower.getPeerId()) < 0);
-      if (preferred
-          && !status.hasLeader()
-          && status.term() <= ratis.getInfo().getCurrentTerm()
-          && protocol.replaceLeader(leaderId)) {
+      if (canCampaign(ratis, otherFollower) && protocol.replaceLeader(leaderId)) {
         LOG.info("Starting an election because {} is unreachable", leaderId);
         context.getMetrics().getCounter("raft_fast_elections_total").increment();
       }

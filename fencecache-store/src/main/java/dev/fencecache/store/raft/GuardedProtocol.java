@@ -93,7 +93,7 @@ final class GuardedProtocol {
       waitUntilSynced(lastEntry.getIndex());
     }
     boolean hasLeader = ratis.getInfo().isLeader() || peers.isReachable(ratis.getLeaderId());
-    return new MemberStatus(ratis.getInfo().getCurrentTerm(), lastEntry, hasLeader);
+    return new MemberStatus(ratis.getInfo().getCurrentTerm(), lastEntry, hasLeader, gate.isOpen());
   }
 
   private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {

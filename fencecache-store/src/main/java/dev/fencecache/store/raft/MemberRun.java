@@ -250,6 +250,7 @@ final class MemberRun implements Closeable {
         () -> {
           directoryGuard.exchangeStarts();
           gate.open(peers.waitForStatuses(status -> true));
+          failoverAgent.electFirstLeader(ratis, protocol);
           failoverAgent.replaceLostLeaders(ratis, protocol);
         });
   }

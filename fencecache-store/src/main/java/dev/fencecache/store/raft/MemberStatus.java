@@ -9,22 +9,26 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param lastEntry the last entry of its log or snapshot, or {@link #NO_ENTRY}
  * @param hasLeader whether it is the leader, or follows one that it can reach
  */
-record MemberStatus(long term, TermIndex lastEntry, boolean hasLeader) {
+record MemberStatus(long term, TermIndex lastEntry, boolean hasLeader, boolean gateOpen) {
   /** Precedes every entry, and is what Ratis sends for the empty log of a candidate. */
   static final TermIndex NO_ENTRY = TermIndex.valueOf(0, 0);
 
   static MemberStatus decode(byte[] payload) {
     ByteBuffer buffer = ByteBuffer.wrap(payload);
     return new MemberStatus(
-        buffer.getLong(), TermIndex.valueOf(buffer.getLong(), buffer.getLong()), buffer.get() != 0);
+        buffer.getLong(),
+        TermIndex.valueOf(buffer.getLong(), buffer.getLong()),
+        buffer.get() != 0,
+        buffer.get() != 0);
   }
 
   byte[] encode() {
-    return ByteBuffer.allocate(3 * Long.BYTES + 1)
+    return ByteBuffer.allocate(3 * Long.BYTES + 2)
         .putLong(term)
         .putLong(lastEntry.getTerm())
         .putLong(lastEntry.getIndex())
         .put((byte) (hasLeader ? 1 : 0))
+        .put((byte) (gateOpen ? 1 : 0))
         .array();
   }
 }
