@@ -3,23 +3,24 @@ package dev.fencecache.client.engine.loop;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the deadlines of all requests on one timer. Most entries are cancelled before the timer next
- * fires, so they wait in an unsorted list, and only the rest move to a binary heap. Both are
+ * fires, so they wait in an unsorted list, and only the rest move to a sorted set. The list is
  * intrusive: scheduling allocates nothing, and cancelling leaves the timer alone. Confined to the
  * event loop.
  */
 public final class DeadlineQueue {
-  private static final int NOT_IN_HEAP = -1;
 
   /** An object with at most one pending deadline. */
   public abstract static class Entry {
     private long dueAtNanos;
-    private int heapIndex = NOT_IN_HEAP;
+
+    // Positive while the entry is in the sorted set, where it orders equal deadlines.
+    private long sequence;
     // The links of the unsorted list.
     private @Nullable Entry newer;
     private @Nullable Entry older;
@@ -30,9 +31,10 @@ public final class DeadlineQueue {
   public final Clock clock;
 
   private final NodeContext context;
-  private final List<Entry> heap = new ArrayList<>();
+  private final TreeSet<Entry> sorted = new TreeSet<>(DeadlineQueue::compareEntries);
   private final Runnable expiryTask = this::runDueEntries;
   private @Nullable Entry newest;
+  private long lastSequence;
   // Invariant: outside runDueEntries, the timer is due no later than any entry.
   private @Nullable Timer timer;
   private long timerDueAtNanos;
@@ -55,16 +57,17 @@ public final class DeadlineQueue {
   }
 
   public void cancel(Entry entry) {
-    if (entry.heapIndex != NOT_IN_HEAP) {
-      removeFromHeap(entry);
+    if (entry.sequence > 0) {
+      sorted.remove(entry);
+      entry.sequence = 0;
     } else if (entry.newer != null || entry.equals(newest)) {
       removeFromList(entry);
     }
   }
 
   public List<Entry> listEntries() {
-    moveListToHeap();
-    return List.copyOf(heap);
+    sortList();
+    return List.copyOf(sorted);
   }
 
   private void removeFromList(Entry entry) {
@@ -80,29 +83,20 @@ public final class DeadlineQueue {
     entry.older = null;
   }
 
-  private void removeFromHeap(Entry entry) {
-    int index = entry.heapIndex;
-    entry.heapIndex = NOT_IN_HEAP;
-    Entry last = heap.remove(heap.size() - 1);
-    if (index < heap.size()) {
-      restoreOrder(last, index);
-    }
-  }
-
-  private void moveListToHeap() {
+  private void sortList() {
     for (Entry entry = newest; entry != null; entry = newest) {
       removeFromList(entry);
-      heap.add(entry);
-      restoreOrder(entry, heap.size() - 1);
+      entry.sequence = ++lastSequence;
+      sorted.add(entry);
     }
   }
 
   private void runDueEntries() {
     long nowNanos = context.getClock().readNanos();
-    moveListToHeap();
+    sortList();
     try {
-      while (!heap.isEmpty() && heap.get(0).dueAtNanos - nowNanos <= 0) {
-        Entry entry = heap.get(0);
+      while (!sorted.isEmpty() && sorted.first().dueAtNanos - nowNanos <= 0) {
+        Entry entry = sorted.first();
         cancel(entry);
         entry.onDeadline();
       }
@@ -111,9 +105,9 @@ public final class DeadlineQueue {
         timer.cancel();
         timer = null;
       }
-      moveListToHeap();
-      if (!heap.isEmpty()) {
-        armTimer(heap.get(0).dueAtNanos);
+      sortList();
+      if (!sorted.isEmpty()) {
+        armTimer(sorted.first().dueAtNanos);
       }
     }
   }
@@ -130,33 +124,10 @@ public final class DeadlineQueue {
         context.schedule(Math.max(0, timerDueAtNanos - context.getClock().readNanos()), expiryTask);
   }
 
-  /** Moves {@code entry} up or down from {@code startIndex} to its index in heap order. */
-  private void restoreOrder(Entry entry, int startIndex) {
-    int index = startIndex;
-    while (index > 0 && isEarlier(entry, heap.get((index - 1) / 2))) {
-      setEntry(index, heap.get((index - 1) / 2));
-      index = (index - 1) / 2;
-    }
-    for (int child = 2 * index + 1; child < heap.size(); child = 2 * index + 1) {
-      int earlier =
-          child + 1 < heap.size() && isEarlier(heap.get(child + 1), heap.get(child))
-              ? child + 1
-              : child;
-      if (!isEarlier(heap.get(earlier), entry)) {
-        break;
-      }
-      setEntry(index, heap.get(earlier));
-      index = earlier;
-    }
-    setEntry(index, entry);
-  }
-
-  private void setEntry(int index, Entry entry) {
-    heap.set(index, entry);
-    entry.heapIndex = index;
-  }
-
-  private static boolean isEarlier(Entry first, Entry second) {
-    return first.dueAtNanos - second.dueAtNanos < 0;
+  private static int compareEntries(Entry first, Entry second) {
+    return Long.signum(
+        first.dueAtNanos == second.dueAtNanos
+            ? first.sequence - second.sequence
+            : first.dueAtNanos - second.dueAtNanos);
   }
 }
