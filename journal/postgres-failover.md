@@ -96,6 +96,7 @@ it looks like a restart while positions go back. Treating every restart as a new
 minor upgrade. The history survives a restart only if the origin saw the log before it and finds its last position again.
 The backup origin broke that argument: a paused origin can miss a whole run of the server, and so the commits that a restore
 removes. Now only the server's own origin vouches for a history, and only if the database records the last run that it saw.
+[Forks](postgres-forks.md) later replaced this rule: every restart starts a history, and the caches survive it.
 
 ## Violations that were the checker's
 
@@ -116,7 +117,7 @@ other standbys following the old primary. The new primary served 2,916 to 3,004 
 database's capacity is the limit. After a crash, with all standbys usable, reads were back at 99.9% about 4 s after the server.
 
 Keeping the entries from before the fork would help, but every version changes with the history, and each node and client would
-need the fork's position. It was not built.
+need the fork's position. It was [built later](postgres-forks.md).
 
 ## Reads after a crash
 

@@ -84,6 +84,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} cannot write a snapshot, so its log keeps growing."
 
+      - alert: FenceCacheStandbyUnlisted
+        expr: fencecache_postgres_unlisted_standby > 0 and ignoring (name) fencecache_is_primary == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Reads depend on the unlisted PostgreSQL standby {{ $labels.name }}."
+
       - alert: FenceCacheStandbyExcluded
         expr: fencecache_postgres_excluded_instances > 0
         for: 10m

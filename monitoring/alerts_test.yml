@@ -173,6 +173,19 @@ tests:
           - exp_labels: {severity: critical, node: primary-1}
             exp_annotations: {summary: "primary-1 cannot write a snapshot, so its log keeps growing."}
 
+  - name: StandbyUnlisted
+    interval: 10s
+    input_series:
+      - {series: 'fencecache_postgres_unlisted_standby{node="primary-1",name="db3"}', values: 0x6 1x30}
+      - {series: 'fencecache_is_primary{node="primary-1"}', values: 1x37}
+    alert_rule_test:
+      - {alertname: FenceCacheStandbyUnlisted, eval_time: 2m}
+      - alertname: FenceCacheStandbyUnlisted
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, node: primary-1, name: db3}
+            exp_annotations: {summary: "Reads depend on the unlisted PostgreSQL standby db3."}
+
   - name: StandbyExcluded
     interval: 10s
     input_series:

@@ -1,0 +1,24 @@
+# What a PostgreSQL receipt vouches for
+
+## Users' triggers
+
+A writer fills the cache from an exact receipt. Exactness came from `RETURNING` for a value, and was assumed for a delete. `RETURNING` precedes
+`AFTER` triggers, and a delete that a trigger or rule turns into an update looked like any other recorded write. Eight of the nine cases
+in `UserTriggerIT` failed. The cascade passed, because its later write was in the same batch.
+
+| Option | Verdict |
+|---|---|
+| No exact receipts on tables with triggers | Not built. Rules, partitions and other tables' triggers would all have to be found. |
+| **Run the deferred triggers, then read the rows again** | Chosen. One more indexed read per delete or `bytea` value; its cost was not measured alone. |
+
+Commits share a transaction, so one commit's trigger can rewrite another's row. That receipt would carry the version of a value that
+its writer never saw, and a conditional write could then overwrite it. Such a group is rolled back and its commits run alone, so tables whose triggers
+rewrite the written row lose the grouping.
+
+## Synchronous standbys
+
+A commit is visible as soon as its wait for the standby is canceled, or its backend or server ends. A retry found the request id, wrote
+nothing, and so waited for no one. It now locks the request's row, which writes WAL. A canceled wait is a success with a warning that has
+no SQLSTATE of its own, so it is recognized by the name of the server's routine.
+
+Comparing the standbys' positions was not built: it needs a privilege, and a second implementation of `synchronous_standby_names`.
