@@ -67,7 +67,8 @@
           <plugin>
             <artifactId>maven-javadoc-plugin</artifactId>
             <configuration>
-              <sourcepath>../../fencecache-client/src/main/java:../../fencecache-transport/src/main/java:../../fencecache-core/src/main/java</sourcepath>
+              <sourcepath>${project.parent.basedir}/fencecache-client/src/main/java:${project.parent.basedir}/fencecache-transport/src/main/java:${project.parent.basedir}/fencecache-core/src/main/java</sourcepath>
+              <subpackages>dev.fencecache</subpackages>
             </configuration>
           </plugin>
         </plugins>

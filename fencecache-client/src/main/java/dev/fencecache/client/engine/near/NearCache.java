@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers kept in the client's heap, and the rules that prove them. They pass the same {@link
+ * Answers kept in the client's heap, and the rules that prove them. They pass the same {@code
  * FreshnessRule} as any other answer, so all timing here concerns only how soon a write is visible.
  *
  * <p>Invariant: no write to the key of an attached entry lies between the entry's own {@code
