@@ -136,4 +136,14 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     bytes.setIndex(frameEndIndex, endIndex);
     return message;
   }
+
+  void runTurn(ByteBuf frames) {
+    ByteBuf streamBytes = bytes;
+    bytes = frames;
+    try {
+      runTurn();
+    } finally {
+      bytes = streamBytes;
+    }
+  }
 }
