@@ -136,14 +136,4 @@ final class FrameDecoder extends ChannelInboundHandlerAdapter {
     bytes.setIndex(frameEndIndex, endIndex);
     return message;
   }
-
-  void runTurn(ByteBuf frames) {
-    ByteBuf streamBytes = bytes;
-    bytes = frames;
-    try {
-      runTurn();
-    } finally {
-      bytes = streamBytes;
-    }
-  }
 }

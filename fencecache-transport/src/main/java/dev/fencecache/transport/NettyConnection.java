@@ -5,19 +5,15 @@ import dev.fencecache.core.codec.ReadCodec;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.BorrowedHit;
-import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
-import dev.fencecache.core.message.HandshakeMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.UnknownMessage;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.Permission;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.WriteBufferWaterMark;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -48,8 +44,6 @@ final class NettyConnection implements Connection {
   private @Nullable Channel channel;
   private volatile String peerId;
   private @Nullable String closeReason;
-  private @Nullable DatagramPath datagrams;
-  boolean offersDatagrams;
   private boolean closed;
   private long measuredBytes;
   private long turnHitBytes;
@@ -73,14 +67,6 @@ final class NettyConnection implements Connection {
 
   @Override
   public void send(Message message) {
-    if (datagrams == null
-        || !(message instanceof CacheMessage.Get)
-        || !datagrams.trySendGet(message)) {
-      sendOnStream(message);
-    }
-  }
-
-  void sendOnStream(Message message) {
     if (!closed && handshake.checkSupport(message)) {
       try {
         sendQueue.addMessage(message);
@@ -93,7 +79,7 @@ final class NettyConnection implements Connection {
 
   @Override
   public void sendHit(BorrowedHit hit) {
-    if (!closed && (datagrams == null || !datagrams.trySendHit(hit))) {
+    if (!closed) {
       sendQueue.addHit(hit);
       turnHitBytes += ReadCodec.HIT_HEADER_BYTES + hit.valueBytes();
       completeSend();
@@ -104,9 +90,6 @@ final class NettyConnection implements Connection {
   public void flush() {
     if (channel == null || runtime.getFaults().blockedPeerIds().contains(peerId)) {
       return;
-    }
-    if (datagrams != null) {
-      datagrams.flushFrames();
     }
     long waitNanos = sendQueue.writeDueFrames(channel);
     if (!channel.isWritable()) {
@@ -151,10 +134,6 @@ final class NettyConnection implements Connection {
     handshake.cancelTimeout();
     flush();
     sendQueue.discardFrames();
-    if (datagrams != null) {
-      datagrams.close();
-      datagrams = null;
-    }
     if (channel != null && channel.isOpen()) {
       // Closing from the head of the pipeline skips the TLS shutdown, which would keep the buffers
       // of a stalled peer for seconds.
@@ -207,21 +186,7 @@ final class NettyConnection implements Connection {
 
   void markOpen(String announcedPeerId) {
     peerId = announcedPeerId;
-    if (offersDatagrams) {
-      var random = new SecureRandom();
-      byte[] keys = new byte[2 * DatagramCipher.KEY_BYTES];
-      random.nextBytes(keys);
-      datagrams = new DatagramPath(runtime, this, accepted, random.nextLong(), keys);
-    }
     handler.onOpen(this);
-  }
-
-  void receiveFrames(ByteBuf frames) {
-    try {
-      decoder.runTurn(frames);
-    } catch (RuntimeException | Error e) {
-      handleFailure(e);
-    }
   }
 
   /** Flushes at the end of this event loop iteration. */
@@ -269,16 +234,8 @@ final class NettyConnection implements Connection {
     if (closed || message instanceof UnknownMessage) {
       return;
     }
-    if (datagrams != null) {
-      datagrams.recordReply(message.callId());
-    }
     if (!handshake.isComplete()) {
       handshake.handleMessage(message);
-    } else if (message instanceof HandshakeMessage.DatagramOffer offer) {
-      if (datagrams == null) {
-        datagrams = new DatagramPath(runtime, this, accepted, offer.pathId(), offer.keys());
-      }
-      datagrams.setPeerPort(offer.port());
     } else if (accepted && !hasPermission(message.getRequiredPermission())) {
       String detail = "the credential lacks permission=" + message.getRequiredPermission();
       send(

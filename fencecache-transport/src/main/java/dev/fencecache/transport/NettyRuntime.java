@@ -1,7 +1,6 @@
 package dev.fencecache.transport;
 
 import dev.fencecache.core.cluster.Member;
-import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.Clock;
@@ -52,7 +51,6 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final AtomicInteger adoptedCount = new AtomicInteger();
   private volatile List<NettyRuntime> workers = List.of();
-  private @Nullable DatagramEndpoint datagramEndpoint;
   private volatile @Nullable RequestError lastHandshakeError;
   private volatile InjectedFaults faults = InjectedFaults.NONE;
 
@@ -168,7 +166,6 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
   @Override
   public Connection connect(Member member, ConnectionHandler handler) {
     var connection = new NettyConnection(this, /* accepted= */ false, member.id(), handler);
-    connection.offersDatagrams = DatagramPath.ENABLED && member.role() == Role.CACHE;
     connection.awaitChannel(opener.connectChannel(member, settings.tls(), eventLoop));
     return connection;
   }
@@ -197,13 +194,6 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
 
   void setLastHandshakeError(RequestError error) {
     lastHandshakeError = error;
-  }
-
-  DatagramEndpoint getDatagramEndpoint(InetAddress localAddress) {
-    if (datagramEndpoint == null) {
-      datagramEndpoint = new DatagramEndpoint(this, localAddress);
-    }
-    return datagramEndpoint;
   }
 
   void executeAfterIteration(Runnable task) {

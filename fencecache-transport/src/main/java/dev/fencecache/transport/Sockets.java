@@ -30,7 +30,7 @@ final class Sockets {
     return new SingleThreadIoEventLoop(
         null,
         new DefaultThreadFactory(threadName, true),
-        USES_EPOLL ? EpollIoHandler.newFactory(0, PollInterval::new) : NioIoHandler.newFactory(),
+        USES_EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
         Integer.MAX_VALUE,
         RejectedExecutionHandlers.reject(),
         TASK_QUANTUM_MILLIS);

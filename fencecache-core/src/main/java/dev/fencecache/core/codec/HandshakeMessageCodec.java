@@ -28,11 +28,5 @@ final class HandshakeMessageCodec {
         HandshakeMessage.HelloReply.class,
         (out, message) -> out.writeString(message.senderId()),
         in -> new HandshakeMessage.HelloReply(in.readString()));
-    codec.registerType(
-        31,
-        HandshakeMessage.DatagramOffer.class,
-        (out, message) ->
-            out.writeLong(message.pathId()).writeInt(message.port()).writeBytes(message.keys()),
-        in -> new HandshakeMessage.DatagramOffer(in.readLong(), in.readInt(), in.readBytes(32)));
   }
 }

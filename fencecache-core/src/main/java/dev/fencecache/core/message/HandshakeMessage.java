@@ -27,7 +27,4 @@ public sealed interface HandshakeMessage extends Message {
 
   /** The message types that the sender can decode. */
   record Capabilities(BitSet typeIds) implements HandshakeMessage {}
-
-  /** Proposes or accepts a datagram path, and names the UDP port of the sender. */
-  record DatagramOffer(long pathId, int port, byte[] keys) implements HandshakeMessage {}
 }
