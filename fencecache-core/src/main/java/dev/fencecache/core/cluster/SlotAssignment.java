@@ -3,11 +3,12 @@ package dev.fencecache.core.cluster;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.SlotSet;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Each slot's preference list of cache nodes, as a function of the view. It is rendezvous hashing
@@ -24,21 +25,33 @@ public final class SlotAssignment {
 
   private record Copy(int slot, long score) {}
 
+  // Views with the same cache nodes share one table.
+  private static final AtomicReference<@Nullable SlotAssignment> LATEST = new AtomicReference<>();
+
   private final List<Member> cacheNodes;
-  private final int[][] preferenceLists = new int[Key.SLOT_COUNT][];
+  private final int copyCount;
+  private final int[][] preferenceLists;
 
   public SlotAssignment(ClusterView view) {
     cacheNodes = view.getMembers(Role.CACHE);
-    Arrays.setAll(
-        preferenceLists, slot -> new int[Math.min(MAX_PREFERENCE_COUNT, cacheNodes.size())]);
+    copyCount = Math.min(view.copyCount(), cacheNodes.size());
+    SlotAssignment previous = LATEST.get();
+    if (previous != null
+        && previous.copyCount == copyCount
+        && previous.cacheNodes.equals(cacheNodes)) {
+      preferenceLists = previous.preferenceLists;
+      return;
+    }
+    preferenceLists = new int[Key.SLOT_COUNT][Math.min(MAX_PREFERENCE_COUNT, cacheNodes.size())];
     if (!cacheNodes.isEmpty()) {
-      int copyCount = Math.min(view.copyCount(), cacheNodes.size());
+
       var order = new RendezvousOrder(cacheNodes);
-      BitSet[] storedSlots = assignCopies(order, copyCount);
+      BitSet[] storedSlots = assignCopies(order);
       for (int slot = 0; slot < Key.SLOT_COUNT; slot++) {
-        fillPreferenceList(slot, order, storedSlots, copyCount);
+        fillPreferenceList(slot, order, storedSlots);
       }
-      balanceOwners(copyCount);
+      balanceOwners();
+      LATEST.set(this);
     }
   }
 
@@ -74,7 +87,7 @@ public final class SlotAssignment {
    * order of score, and a full node rejects its slot with the lowest. The result does not depend on
    * the order of members or requests.
    */
-  private BitSet[] assignCopies(RendezvousOrder order, int copyCount) {
+  private BitSet[] assignCopies(RendezvousOrder order) {
     int nodeCount = cacheNodes.size();
     int capacity = (int) Math.ceil(MAX_LOAD_RATIO * copyCount * Key.SLOT_COUNT / nodeCount);
     var copies = new ArrayList<PriorityQueue<Copy>>();
@@ -100,8 +113,7 @@ public final class SlotAssignment {
   }
 
   /** Lists the nodes that accepted the slot and then the others, each in order of score. */
-  private void fillPreferenceList(
-      int slot, RendezvousOrder order, BitSet[] storedSlots, int copyCount) {
+  private void fillPreferenceList(int slot, RendezvousOrder order, BitSet[] storedSlots) {
     int[] nodes = preferenceLists[slot];
     int length = 0;
     for (int rank = 0; rank < cacheNodes.size() && length < copyCount; rank++) {
@@ -119,7 +131,7 @@ public final class SlotAssignment {
   }
 
   /** Swaps an owner that has too many slots with another copy, which moves no data. */
-  private void balanceOwners(int copyCount) {
+  private void balanceOwners() {
     int capacity = (int) Math.ceil(MAX_LOAD_RATIO * Key.SLOT_COUNT / cacheNodes.size());
     int[] ownedCounts = new int[cacheNodes.size()];
     for (int[] nodes : preferenceLists) {
