@@ -7,6 +7,7 @@ import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Database;
+import dev.fencecache.core.database.DatabaseState;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage.CommitReply;
 import dev.fencecache.core.message.OriginMessage.CommitRequest;
@@ -125,11 +126,15 @@ final class CommitWarmUp implements Connection {
             database,
             new Signer(new byte[Signer.SECRET_BYTES]),
             OriginSettings.DEFAULTS);
-    database.setStateListener(
-        () -> {
-          database.setStateListener(() -> {});
-          scheduleBatch(origin);
-        });
+    awaitPrimary(database, origin);
+  }
+
+  private void awaitPrimary(Database database, Origin origin) {
+    if (database.getState().mode() == DatabaseState.Mode.PRIMARY) {
+      scheduleBatch(origin);
+    } else {
+      runtime.schedule(BATCH_INTERVAL.toNanos(), () -> awaitPrimary(database, origin));
+    }
   }
 
   private void scheduleBatch(Origin origin) {
