@@ -90,7 +90,12 @@ public sealed interface FeedMessage extends Message {
 
     /** Returns the ranges and fences with {@code otherEntries}, and without statistics. */
     public Segment withEntries(List<HotEntry> otherEntries) {
-      return new Segment(ranges, fences, otherEntries, Demand.NONE, List.of());
+      return entries.isEmpty()
+              && otherEntries.isEmpty()
+              && samples.isEmpty()
+              && demand.equals(Demand.NONE)
+          ? this
+          : new Segment(ranges, fences, otherEntries, Demand.NONE, List.of());
     }
   }
 

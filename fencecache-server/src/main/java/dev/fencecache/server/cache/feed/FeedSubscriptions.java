@@ -22,9 +22,22 @@ import java.util.Map;
 final class FeedSubscriptions {
 
   private static final int EXPIRY_TICK_COUNT = 200;
+  private static final List<Scope> SCOPES = List.of(Scope.values());
 
-  /** A segment, with the smallest scope that includes it. */
-  private record ScopedSegment(Scope scope, Segment segment) {}
+  /** The segments of one tick, by the smallest scope that includes them. */
+  private record Tick(List<Segment> own, List<Segment> group, List<Segment> others) {
+    Tick() {
+      this(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    }
+
+    List<Segment> getSegments(Scope scope) {
+      return switch (scope) {
+        case NODE -> own;
+        case GROUP -> group;
+        case CLUSTER -> others;
+      };
+    }
+  }
 
   private static final class Subscriber {
     Subscribe request;
@@ -39,9 +52,9 @@ final class FeedSubscriptions {
 
   private final Map<Connection, Subscriber> subscribers = new LinkedHashMap<>();
   // The ticks before the current one, oldest first, without entries.
-  private final List<List<ScopedSegment>> pastTicks = new ArrayList<>();
+  private final List<Tick> pastTicks = new ArrayList<>();
   private final Counter sentEntryCounter;
-  private List<ScopedSegment> currentTick = new ArrayList<>();
+  private Tick currentTick = new Tick();
   private long tick;
 
   FeedSubscriptions(Metrics metrics) {
@@ -72,7 +85,7 @@ final class FeedSubscriptions {
   }
 
   void addSegment(Scope scope, Segment segment) {
-    currentTick.add(new ScopedSegment(scope, segment));
+    currentTick.getSegments(scope).add(segment);
   }
 
   /** Sends the frames of the current tick, and starts the next. */
@@ -86,13 +99,14 @@ final class FeedSubscriptions {
             subscriber.nextTick = tick + 1;
           }
         });
-    currentTick.replaceAll(
-        scoped -> new ScopedSegment(scoped.scope(), scoped.segment().withEntries(List.of())));
+    for (Scope scope : SCOPES) {
+      currentTick.getSegments(scope).replaceAll(segment -> segment.withEntries(List.of()));
+    }
     pastTicks.add(currentTick);
     if (pastTicks.size() > FeedMessage.RETAINED_TICK_COUNT) {
       pastTicks.removeFirst();
     }
-    currentTick = new ArrayList<>();
+    currentTick = new Tick();
     tick++;
   }
 
@@ -110,30 +124,30 @@ final class FeedSubscriptions {
     return new Frame(subscriber.request.historyId(), segments);
   }
 
-  private void selectSegments(
-      List<ScopedSegment> candidates, Subscribe request, List<Segment> target) {
-    for (ScopedSegment candidate : candidates) {
-      if (candidate.scope().compareTo(request.scope()) > 0) {
-        continue;
+  private void selectSegments(Tick source, Subscribe request, List<Segment> target) {
+    for (Scope scope : SCOPES.subList(0, SCOPES.indexOf(request.scope()) + 1)) {
+      for (Segment segment : source.getSegments(scope)) {
+        target.add(selectEntries(segment, request));
       }
-      Segment segment = candidate.segment();
-      var entries = new ArrayList<HotEntry>(segment.entries().size());
-      for (HotEntry entry : segment.entries()) {
-        // A member of this node's group passes the entries on to the other groups.
-        if (request.scope() == Scope.NODE || request.demand().covers(entry.minDemand())) {
-          entries.add(entry);
-        }
+    }
+  }
+
+  private Segment selectEntries(Segment segment, Subscribe request) {
+    List<HotEntry> entries = segment.entries();
+    if (!entries.isEmpty()) {
+      // A member of this node's group passes all entries on to the other groups.
+      if (request.scope() != Scope.NODE) {
+        entries = new ArrayList<>(entries);
+        entries.removeIf(entry -> !request.demand().covers(entry.minDemand()));
       }
       sentEntryCounter.add(entries.size());
-      target.add(
-          request.scope() == Scope.CLUSTER
-              ? segment.withEntries(entries)
-              : new Segment(
-                  segment.ranges(),
-                  segment.fences(),
-                  entries,
-                  segment.demand(),
-                  segment.samples()));
     }
+    if (request.scope() == Scope.CLUSTER) {
+      return segment.withEntries(entries);
+    }
+    return entries.size() == segment.entries().size()
+        ? segment
+        : new Segment(
+            segment.ranges(), segment.fences(), entries, segment.demand(), segment.samples());
   }
 }
