@@ -43,7 +43,7 @@ active proctype cache_node() {
   :: atomic {
        if
        :: receive_batch()
-       :: receive_every_key_batch()
+       :: receive_prefix_record()
        :: choose_receipt(); apply_invalidation(position) /* A writer's delete. */
        :: choose_value(position, 1, LAST_POSITION);      /* A delete of a key with equal hash. */
           apply_invalidation(position)

@@ -87,10 +87,14 @@ inline receive_batch() {
   applied_position = MAX(applied_position, valid_through)
 }
 
-/* An "every key" batch that ends at any position. It has no records. */
-inline receive_every_key_batch() {
+/* The record of any write, as a prefix that covers the key: it raises fenceFloor instead. */
+inline receive_prefix_record() {
   choose_value(position, 0, LAST_POSITION);
-  start_stream_if_behind(position)
+  fence_floor = MAX(fence_floor, position);
+  if
+  :: has_entry && entry_through < position -> drop_entry()
+  :: else
+  fi
 }
 
 /* Offers the answer (version, valid_through). Of two entries, the one proven further stays. */

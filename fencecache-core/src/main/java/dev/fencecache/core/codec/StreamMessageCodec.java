@@ -57,7 +57,6 @@ final class StreamMessageCodec {
     out.writeLong(batch.historyId())
         .writeLong(batch.after())
         .writeLong(batch.completeThrough())
-        .writeBoolean(batch.everyKey())
         .writeList(batch.records(), DataCodec::writeRecord);
   }
 
@@ -66,7 +65,6 @@ final class StreamMessageCodec {
         in.readLong(),
         in.readLong(),
         in.readLong(),
-        in.readBoolean(),
         in.readList(Integer.MAX_VALUE, DataCodec::readRecord));
   }
 

@@ -71,8 +71,7 @@ public abstract class AbstractDatabase implements Database {
       List<OutboxRecord> records = getOutbox().readRecords(position, maxRecordCount);
       long completeThrough =
           records.isEmpty() ? getOutboxPosition() : records.get(records.size() - 1).position();
-      callback.onSuccess(
-          new OutboxBatch(after.historyId(), position, completeThrough, false, records));
+      callback.onSuccess(new OutboxBatch(after.historyId(), position, completeThrough, records));
     }
   }
 

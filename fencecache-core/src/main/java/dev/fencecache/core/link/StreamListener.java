@@ -22,11 +22,6 @@ public interface StreamListener {
   /** A source is in another history. Either side can be the outdated one. */
   void onHistoryMismatch();
 
-  /** Returns whether the source is to send slot heartbeats, which take about 2 bytes per slot. */
-  default boolean needsSlotCounts() {
-    return true;
-  }
-
   /** Delivers a slot heartbeat of the subscriber's history. It can be ahead of the batches. */
   default void onSlotCounts(SlotCounts counts) {}
 

@@ -137,7 +137,7 @@ public final class StreamSubscriber {
     LogPosition after = resume ? new LogPosition(historyId, position) : null;
     link.send(
         new StreamMessage.Subscribe(
-            call.callId(), callSlots, after, false, listener.needsSlotCounts()));
+            call.callId(), callSlots, after, /* audit= */ false, /* withHeartbeats= */ true));
     return call;
   }
 
@@ -275,7 +275,6 @@ public final class StreamSubscriber {
         historyId,
         position,
         batch.completeThrough(),
-        batch.everyKey() && batch.completeThrough() > position,
         batch.records().stream().filter(record -> record.position() > position).toList());
   }
 

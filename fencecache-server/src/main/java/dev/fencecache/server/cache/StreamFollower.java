@@ -130,16 +130,6 @@ final class StreamFollower implements StreamListener {
   @Override
   public void onBatch(OutboxBatch batch) {
     finishBatch();
-    long completeThrough = batch.completeThrough();
-    if (batch.everyKey()) {
-      context.getMetrics().getCounter("every_key_batches_total").increment();
-      for (int slot : slots) {
-        if (completeThrough > state.getAppliedPosition(slot)) {
-          state.dropSlot(slot);
-          state.ensureStreamReaches(slot, completeThrough);
-        }
-      }
-    }
     pendingBatch = batch;
     nextRecordIndex = 0;
     continueBatch(batch);

@@ -165,7 +165,6 @@ final class OutboxFeed {
           batch.historyId(),
           batch.after(),
           batch.completeThrough(),
-          batch.everyKey(),
           batch.records().stream()
               .filter(record -> slots.contains(record.key().getSlot()))
               .toList());

@@ -55,16 +55,13 @@ final class OutboxThrottle {
   }
 
   private OutboxBatch chargePrefix(OutboxBatch batch) {
-    if (batch.everyKey() && batch.completeThrough() > ceiling && credit <= 0) {
-      return new OutboxBatch(batch.historyId(), batch.after(), batch.after(), false, List.of());
-    }
     List<OutboxRecord> records = batch.records();
     long chargedPosition = ceiling;
     for (int index = 0; index < records.size(); index++) {
       long position = records.get(index).position();
       if (position > chargedPosition && credit <= 0) {
         List<OutboxRecord> prefix = List.copyOf(records.subList(0, index));
-        return new OutboxBatch(batch.historyId(), batch.after(), position - 1, false, prefix);
+        return new OutboxBatch(batch.historyId(), batch.after(), position - 1, prefix);
       }
       if (position > ceiling) {
         chargedPosition = position;

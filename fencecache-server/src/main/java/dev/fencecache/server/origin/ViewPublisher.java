@@ -70,8 +70,7 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
   }
 
   void loadViewIfWritten(OutboxBatch batch) {
-    if (batch.everyKey()
-        || batch.records().stream().anyMatch(record -> record.coversKey(ClusterView.ROW_KEY))) {
+    if (batch.records().stream().anyMatch(record -> record.coversKey(ClusterView.ROW_KEY))) {
       loadView();
     }
     if (batch.after() <= checkedPosition) {

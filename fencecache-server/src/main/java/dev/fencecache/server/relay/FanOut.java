@@ -93,8 +93,7 @@ final class FanOut {
       return;
     }
     if (slots.size() == 0) {
-      subscription.sendBatch(
-          new OutboxBatch(log.getHistoryId(), after, log.getHead(), false, List.of()));
+      subscription.sendBatch(new OutboxBatch(log.getHistoryId(), after, log.getHead(), List.of()));
     } else if (after < log.getStart()) {
       String detail = "after=" + after + " precedes the oldest retained position=" + log.getStart();
       table.failSubscription(subscription, RequestError.of(ErrorCode.TRUNCATED, detail));

@@ -22,7 +22,6 @@ final class LogSegment {
   private static final int NO_RECORD = -1;
 
   private final long after;
-  private final boolean everyKey;
   private final long receivedAtNanos;
   private final short[] slots;
   private final long[] positions;
@@ -37,7 +36,6 @@ final class LogSegment {
     List<OutboxRecord> records = batch.records();
     int recordCount = records.size();
     this.after = batch.after();
-    this.everyKey = batch.everyKey();
     this.receivedAtNanos = receivedAtNanos;
     this.slots = new short[recordCount];
     this.positions = new long[recordCount];
@@ -66,10 +64,6 @@ final class LogSegment {
 
   long getAfter() {
     return after;
-  }
-
-  boolean isEveryKey() {
-    return everyKey;
   }
 
   long getReceivedAtNanos() {

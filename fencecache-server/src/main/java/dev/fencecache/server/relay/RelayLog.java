@@ -8,7 +8,6 @@ import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.message.StreamMessage;
 import dev.fencecache.core.runtime.Clock;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -59,7 +58,7 @@ final class RelayLog {
     }
     long nowNanos = clock.readNanos();
     head = batch.completeThrough();
-    if (head > batch.after() && (batch.everyKey() || !batch.records().isEmpty())) {
+    if (head > batch.after() && !batch.records().isEmpty()) {
       var segment = new LogSegment(batch, nowNanos);
       segments.put(head, segment);
       byteCount += segment.getByteCount();
@@ -111,17 +110,13 @@ final class RelayLog {
     int scannedCount = 0;
     for (Map.Entry<Long, LogSegment> entry : segments.tailMap(after, false).entrySet()) {
       LogSegment segment = entry.getValue();
-      if (segment.isEveryKey() && scannedCount == 0) {
-        return new OutboxBatch(historyId, after, entry.getKey(), true, List.of());
-      }
-      if (segment.isEveryKey()
-          || scannedCount >= MAX_SCANNED_RECORD_COUNT
+      if (scannedCount >= MAX_SCANNED_RECORD_COUNT
           || records.size() >= settings.maxBatchRecordCount()) {
-        return new OutboxBatch(historyId, after, segment.getAfter(), false, records);
+        return new OutboxBatch(historyId, after, segment.getAfter(), records);
       }
       segment.copyRecords(after, slots, records);
       scannedCount += segment.getRecordCount();
     }
-    return new OutboxBatch(historyId, after, head, false, records);
+    return new OutboxBatch(historyId, after, head, records);
   }
 }

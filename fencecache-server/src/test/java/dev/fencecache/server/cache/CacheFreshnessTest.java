@@ -106,14 +106,15 @@ class CacheFreshnessTest {
   }
 
   @Test
-  void rejectsFillAndDropsEntriesAfterEveryKeyBatch() {
+  void rejectsFillAndDropsEntriesAfterEmptyPrefix() {
     node.fillWithoutLease(OTHER_KEY, 1);
     var holder = node.sendGet(KEY, 1);
-    upstream.everyKey = true;
-    commitAndDeliver(KEY, "v2");
+    PrefixKeys.createKeys(new byte[0]).forEach(key -> upstream.commitWrite(key, null));
+    fixture.deliverStream();
+    node.fillWithoutLease(KEY, holder.getLease().leaseFloor());
 
-    assertFirstVersionIsRejected(holder);
-    assertThat(node.sendGet(OTHER_KEY, 0).getLease().leaseFloor()).isEqualTo(2);
+    assertThat(node.sendGet(KEY, 0).getLease().leaseFloor()).isGreaterThan(1);
+    assertThat(node.sendGet(OTHER_KEY, 0).getLease().leaseFloor()).isGreaterThan(1);
   }
 
   @Test

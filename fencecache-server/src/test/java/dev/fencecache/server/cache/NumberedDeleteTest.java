@@ -70,7 +70,7 @@ class NumberedDeleteTest {
 
   @Test
   void doesNotAdvanceWhileGapReadFails() {
-    upstream.everyKey = true;
+    upstream.refusesGapReads = true;
     upstream.commitWrite(KEY, "v2");
     sendHeartbeats(30);
 

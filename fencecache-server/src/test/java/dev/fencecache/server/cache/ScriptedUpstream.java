@@ -32,7 +32,7 @@ final class ScriptedUpstream implements ConnectionHandler {
   long historyId = 7;
   long releasedPosition;
   long truncatedPosition;
-  boolean everyKey;
+  boolean refusesGapReads;
   int gapReadCount;
 
   private static final class Subscription {
@@ -88,11 +88,9 @@ final class ScriptedUpstream implements ConnectionHandler {
       }
       List<OutboxRecord> selected =
           records.subList((int) after, (int) releasedPosition).stream()
-              .filter(
-                  record ->
-                      !everyKey && subscription.request.slots().contains(record.key().getSlot()))
+              .filter(record -> subscription.request.slots().contains(record.key().getSlot()))
               .toList();
-      var batch = new OutboxBatch(historyId, after, releasedPosition, everyKey, selected);
+      var batch = new OutboxBatch(historyId, after, releasedPosition, selected);
       subscription.connection.send(new StreamMessage.StreamBatch(callId, batch));
       subscription.position = releasedPosition;
     }
@@ -136,7 +134,7 @@ final class ScriptedUpstream implements ConnectionHandler {
   }
 
   private void sendSlotRecords(Connection connection, OriginMessage.SlotRecordsRequest request) {
-    if (everyKey) {
+    if (refusesGapReads) {
       sendTruncated(connection, request.callId());
       return;
     }

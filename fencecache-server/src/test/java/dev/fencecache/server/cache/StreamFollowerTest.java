@@ -66,7 +66,6 @@ class StreamFollowerTest {
         state.getHistoryId(),
         after,
         completeThrough,
-        false,
         LongStream.rangeClosed(after + 1, completeThrough)
             .mapToObj(
                 position ->

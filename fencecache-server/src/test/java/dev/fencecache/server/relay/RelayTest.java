@@ -18,7 +18,6 @@ import dev.fencecache.server.origin.RecordingPeer;
 import dev.fencecache.simulatedruntime.SimulatedProcess;
 import dev.fencecache.simulatedruntime.database.CommittedWrite;
 import dev.fencecache.simulatedruntime.database.PositionModel;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -176,18 +175,6 @@ class RelayTest {
     assertThat(subscriber.getErrorCodes()).containsExactly(ErrorCode.HISTORY_MISMATCH);
     assertThat(subscribe("relay-1", SlotSet.ALL).getRecords())
         .containsExactly(new OutboxRecord(2, Key.of("after-fork"), 1));
-  }
-
-  @Test
-  void keepsEveryKeyBatchSeparateFromItsNeighbors() {
-    commitRows(1);
-    cluster.group.commitBulkWrites(List.of());
-    commitRows(1);
-    cluster.startRelays();
-
-    assertThat(subscribe("relay-1", SlotSet.ALL).getMessages(StreamBatch.class))
-        .extracting(message -> message.batch().everyKey())
-        .containsExactly(false, true, false);
   }
 
   private RecordingPeer subscribe(String relayId, SlotSet slots) {

@@ -136,16 +136,11 @@ public final class SimulatedDatabaseGroup {
     return new Receipt(history.getHistoryId(), position, exact, versions, sequences);
   }
 
-  /** Commits {@code writes} with "every key" or a prefix in place of their outbox records. */
+  /** Commits {@code writes} with a prefix in place of their outbox records. */
   public void commitBulkWrites(List<Write> writes) {
     long position = Math.max(head, lastWritePosition) + 1;
-    if (random.nextBoolean()) {
-      history.markEveryKey(position);
-      Arrays.setAll(slotCounts, slot -> slotCounts[slot] + 1);
-    } else {
-      for (Key key : PrefixKeys.createKeys(findCommonPrefix(writes))) {
-        appendWrite(new Write(key, null, Write.ANY_VERSION), position, ++slotCounts[key.getSlot()]);
-      }
+    for (Key key : PrefixKeys.createKeys(findCommonPrefix(writes))) {
+      appendWrite(new Write(key, null, Write.ANY_VERSION), position, ++slotCounts[key.getSlot()]);
     }
     writes.forEach(write -> appendWrite(write, position, OutboxRecord.UNNUMBERED));
     advanceHead(position);

@@ -4,13 +4,11 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +20,6 @@ public final class SimulatedHistory {
   private final List<CommittedWrite> writes = new ArrayList<>();
   private final Map<Key, List<CommittedWrite>> writesByKey = new HashMap<>();
   private final NavigableMap<Long, List<CommittedWrite>> writesByPosition = new TreeMap<>();
-  // The outbox says "every key" at these positions. Each counts as one write to every slot.
-  private final TreeSet<Long> everyKeyPositions = new TreeSet<>();
 
   public SimulatedHistory(long historyId) {
     this.historyId = historyId;
@@ -63,13 +59,8 @@ public final class SimulatedHistory {
     return null;
   }
 
-  void markEveryKey(long position) {
-    everyKeyPositions.add(position);
-  }
-
   long[] countSlotWrites(long position) {
     long[] counts = new long[Key.SLOT_COUNT];
-    Arrays.fill(counts, everyKeyPositions.headSet(position, true).size());
     for (CommittedWrite write : writes) {
       if (write.position() <= position && write.slotSequence() != OutboxRecord.UNNUMBERED) {
         counts[write.key().getSlot()]++;
@@ -87,27 +78,21 @@ public final class SimulatedHistory {
         .toList();
   }
 
-  OutboxBatch readBatch(long after, long head, int maxRecordCount) {
-    Long everyKeyPosition = everyKeyPositions.higher(after);
-    if (everyKeyPosition != null && everyKeyPosition == after + 1 && after < head) {
-      return new OutboxBatch(historyId, after, after + 1, true, List.of());
-    }
-    long through = everyKeyPosition == null ? head : Math.min(head, everyKeyPosition - 1);
+  OutboxBatch readBatch(long after, long through, int maxRecordCount) {
     var records = new ArrayList<OutboxRecord>();
     for (var entry : writesByPosition.subMap(after, false, through, true).entrySet()) {
       if (!records.isEmpty() && records.size() + entry.getValue().size() > maxRecordCount) {
-        return new OutboxBatch(historyId, after, entry.getKey() - 1, false, records);
+        return new OutboxBatch(historyId, after, entry.getKey() - 1, records);
       }
       entry.getValue().forEach(write -> records.add(write.toRecord()));
     }
-    return new OutboxBatch(historyId, after, through, false, records);
+    return new OutboxBatch(historyId, after, through, records);
   }
 
   /** Returns a new history whose log equals this one's through {@code position}. */
   public SimulatedHistory continueHistory(long newHistoryId, long position) {
     var child = new SimulatedHistory(newHistoryId);
     findWrites(0, position).forEach(child::addWrite);
-    child.everyKeyPositions.addAll(everyKeyPositions.headSet(position, true));
     return child;
   }
 

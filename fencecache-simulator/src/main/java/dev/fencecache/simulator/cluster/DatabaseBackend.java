@@ -42,7 +42,7 @@ public interface DatabaseBackend {
   /** Commits as a program that bypasses the cache and sends no delete. */
   void commitWrites(List<Write> writes);
 
-  /** Like {@link #commitWrites}, with an "every key" batch if the database has them. */
+  /** Like {@link #commitWrites}, with prefix records if the database has them. */
   void commitBulkWrites(List<Write> writes);
 
   /** Discards the whole outbox and collects all tombstones. */

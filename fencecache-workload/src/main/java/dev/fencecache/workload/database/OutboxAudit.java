@@ -6,6 +6,7 @@ import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.PrefixKeys;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.database.Callback;
@@ -190,7 +191,7 @@ public final class OutboxAudit {
             batch.completeThrough(),
             Arrays.copyOf(ids, count),
             Arrays.copyOf(positions, count)));
-    if (batch.everyKey()) {
+    if (batch.records().stream().anyMatch(record -> PrefixKeys.findPrefix(record.key()) != null)) {
       gapFree = false;
     }
     position = new LogPosition(batch.historyId(), batch.completeThrough());
