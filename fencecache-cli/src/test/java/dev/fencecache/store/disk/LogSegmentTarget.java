@@ -20,7 +20,7 @@ public final class LogSegmentTarget implements FuzzTarget {
   public LogSegmentTarget(Path directory) throws IOException {
     this.directory = directory;
     this.segment = directory.resolve("log_inprogress_0");
-    Files.writeString(directory.resolve("raft-meta"), "term=1\n");
+    Files.writeString(directory.resolve("raft-meta"), "term=1\nvotedFor=\n");
   }
 
   @Override
