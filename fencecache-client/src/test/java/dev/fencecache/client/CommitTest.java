@@ -97,7 +97,7 @@ class CommitTest {
   void offersValueToBothCopiesOnlyWithExactReceipt(boolean exact) {
     cluster.database.receiptOffset = exact ? 0 : 2;
     cluster.commitText(client, "a", "new");
-    cluster.advanceMillis(450);
+    cluster.advanceMillis(160);
 
     assertThat(cluster.listReceived(CacheMessage.Replace.class)).hasSize(exact ? 2 : 0);
     assertThat(cluster.listReceived(CacheMessage.Delete.class)).hasSize(exact ? 2 : 4);

@@ -24,9 +24,9 @@ public final class CacheUpdater {
   private static final int URGENT_WRITE_BURST_COUNT = 200;
 
   // How long a message waits for a read to the same node. The second copy serves only hedges. A
-  // node without values serves nothing yet, and takes a delete to be lost after a second.
+  // node without values serves nothing yet, and takes a delete to be lost after 200 ms.
   private static final long OTHER_COPY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long FENCES_ONLY_DELAY_NANOS = Duration.ofMillis(400).toNanos();
+  private static final long FENCES_ONLY_DELAY_NANOS = Duration.ofMillis(150).toNanos();
 
   private final Router router;
   private final TokenBucket urgentWrites;
