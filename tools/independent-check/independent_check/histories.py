@@ -55,7 +55,11 @@ def remove_connection_reports(violations: list[Violation], record: Record) -> li
     remaining = []
     for violation in violations:
         call = violation.call
-        started = [change for change in record.history_changes if change.start <= call.end]
+        started = [
+            change
+            for change in record.history_changes
+            if change.retained_before < change.start <= call.end
+        ]
         if call.error and call.history_scope == call.actor and started:
             report = (call.opened_at, started[-1])
             if report not in reports and connection_predates(call, started[-1], record):
@@ -89,13 +93,20 @@ def narrow_histories(
     calls_since_error: list[Call] = []
     for call in calls:
         if call.error == "HISTORYCHANGED":
-            started_count = sum(change.start <= call.end for change in changes)
-            if min_index >= started_count:
-                detail = f"no history follows history={min_index}"
+            # A crash retains every commit, and must fail no session.
+            lossy_indexes = [
+                index
+                for index, change in enumerate(changes)
+                if index >= min_index and change.retained_before < change.start <= call.end
+            ]
+            if not lossy_indexes:
+                detail = f"no commit has been lost since history={min_index}"
                 violations.append(Violation("history_change_reported_once", call, detail))
                 continue
-            limit_histories(calls_since_error, started_count - 1, histories)
-            min_index += 1
+            # A chain of tokens can get the error of the gateway connection that carries it.
+            if call.history_scope != call.actor or call.opened_at is None:
+                limit_histories(calls_since_error, lossy_indexes[-1], histories)
+            min_index = lossy_indexes[0] + 1
             calls_since_error = []
         elif call in histories:
             possible = {index for index in histories[call] if index >= min_index}

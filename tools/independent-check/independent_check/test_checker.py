@@ -194,6 +194,11 @@ class CheckerTest(unittest.TestCase):
             self.add_call(start, keys=[KEY], answers=answers, history_scope="session")
         self.assert_violations("version_matches_value")
 
+    def test_session_fails_after_crash(self) -> None:
+        self.add_history_change(retained_before=20)
+        self.add_call(23, error="HISTORYCHANGED", history_scope="session")
+        self.assert_violations("history_change_reported_once")
+
     def test_session_fails_twice(self) -> None:
         self.add_history_change(retained_before=5)
         self.add_read(22, "new", actor="reader", history_scope="session")
