@@ -1,10 +1,8 @@
 package dev.fencecache.gateway.command;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.client.exception.FenceCacheException;
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
@@ -19,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class CommitCommand extends Command {
   /** The approximate heap size of a write's objects, beyond its key and value. */
   private static final int WRITE_OVERHEAD_BYTES = 96;
-
-  private static final byte[] RESERVED_PREFIX = ClusterView.RESERVED_PREFIX.getBytes(UTF_8);
 
   private final Transaction transaction;
   private final Set<Key> countedKeys;
@@ -49,11 +45,7 @@ public final class CommitCommand extends Command {
       throw new IllegalArgumentException(
           "a transaction with an ID cannot count deleted rows when it is repeated; use DB.DELETE");
     }
-    // The gateway's own credential may write the roster.
-    if (writes.stream().anyMatch(write -> write.key().startsWith(RESERVED_PREFIX))) {
-      throw new IllegalArgumentException(
-          "the key prefix " + ClusterView.RESERVED_PREFIX + " is reserved");
-    }
+
     this.countedKeys = countedKeys;
     this.transaction =
         new Transaction(

@@ -5,6 +5,8 @@ import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.RequestRejectedException;
+import dev.fencecache.core.cluster.GatewayRosterRow;
+import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
@@ -95,7 +97,12 @@ final class CommitGroup {
   }
 
   private void commitTransaction(Transaction transaction, ResultCallback<Receipt> callback) {
-    if (queue.getFloor().isOutdated()) {
+    if (transaction.writes().stream().anyMatch(write -> write.key().equals(GatewayRosterRow.KEY))) {
+      // The origin would accept it, because it sees the gateway's own credential.
+      callback.onFailure(
+          new RequestRejectedException(
+              ErrorCode.PERMISSION_DENIED, "key=" + GatewayRosterRow.KEY + " is reserved"));
+    } else if (queue.getFloor().isOutdated()) {
       // The writes can depend on versions that no longer exist, so the caller learns that first.
       queue
           .getFloor()
