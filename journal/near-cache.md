@@ -1,5 +1,7 @@
 # The near cache
 
+[The hot-set feed](hot-set-feed.md) has since replaced the relay subscription, the polls, the refresher and the fence array below. 31cc311 has them.
+
 ## Problem
 
 With 80 cache nodes and 16 clients on one machine, a read that leaves the process costs about 50 µs at the node and 40 µs in the client's event loop, nearly all of it system calls and cold CPU caches. At 400,000 reads/s that is 36 cores. Batching cannot remove it, because each of the 1,280 connections carries only 300 reads/s. Most reads have to stay in the process.
@@ -137,6 +139,8 @@ Before the polls, a lagging stream left only revalidation. Commit 63d84dd reused
 
 ## Why not Caffeine
 
-An earlier measurement on a million entries put a Caffeine hit at 1.55 µs of process CPU and a `ConcurrentHashMap` hit at 0.69 µs. Here only the event loop writes, most stream records look up absent keys, an entry must be detached before it leaves the table, and the simulator needs exact replay. A chained table does that. The two were not compared inside the client.
+An earlier measurement on a million entries put a Caffeine hit at 1.55 µs of process CPU and a `ConcurrentHashMap` hit at 0.69 µs. Here only the event loop writes, most stream records look up absent keys, an entry must be detached before it leaves the table, and the simulator needs exact replay. A chained table does that.
+
+Commit 71815b4 put Caffeine inside the client, with maintenance on the calling thread. `bench peers --comparisons client_near_cache --rows 300000` ran three times each in alternation: 1.86, 1.87 and 2.16 µs per read with our table, and 2.46, 2.38 and 2.40 with Caffeine, at the same 80% of local reads. Ours stays.
 
 Fences are a fixed array indexed by key hash. Each cell has the fence of its last written key and one that its other keys share, so none is ever forgotten, and a false rejection only makes the entry a revalidating one.

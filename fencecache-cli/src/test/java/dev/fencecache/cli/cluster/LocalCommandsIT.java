@@ -11,7 +11,6 @@ import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.launcher.status.NodeSummary;
-import dev.fencecache.server.admin.KeyStatistics;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -124,13 +124,19 @@ class LocalCommandsIT {
     try (FenceCacheClient client =
         cluster.loadDeployment().createClientBuilder(Permission.READ).build()) {
       client.getAll(IntStream.range(0, 1000).mapToObj(index -> "cold:" + index).toList());
-      for (int index = 0; index < 200_000; index++) {
-        client.get("hot");
-      }
 
-      KeyStatistics.HotKey hottest = cluster.fetchStatus().keys().hottest().getFirst();
+      // The samples travel in the feed, to which the client subscribes after sustained reads.
+      BooleanSupplier isHottest =
+          () -> {
+            for (int index = 0; index < 200_000; index++) {
+              client.get("hot");
+            }
+            return cluster.fetchStatus().keys().hottest().stream()
+                .limit(1)
+                .anyMatch(key -> key.key().equals("hot"));
+          };
+      assertThat(Polling.waitUntil(Duration.ofSeconds(60), isHottest)).isTrue();
 
-      assertThat(hottest.key()).isEqualTo("hot");
       assertThat(client.getStatistics().nearCacheHitCount()).isGreaterThan(100_000);
     }
   }
