@@ -139,3 +139,17 @@ With one connection per node, a 100 B read took 984 µs at the median beside the
 | With the primary group down, all 355,825 refusals were 2 s timeouts. | `overload.json` | After 2.5 s without a probe reply, a read that needs one waits only 50 ms. |
 | After a total cold start, reads timed out walking eight slow nodes that all refused. | `overload.json` | Go to an origin after 100 ms and two nodes. Send a restarted node no reads until it answers a ping. |
 | A hot key whose database reads failed was retried at network speed: 7,524 reads in the stampede scenario. | `FailureScenarioTest` | A failed bypass read collects further callers for 50 ms before it reports. |
+
+## What was removed
+
+For small clients on separate machines, a packet costs tens of microseconds, and the gains above of a few percent of 3 µs do not pay for their code. These went, and were not timed again; 31cc311 has them all: blocking reads sent from the caller's thread, `FailurePaths`, polling for commits, one clock reading per batch, the array of calls, the intrusive heap of deadlines, and sharing a request among reads of one key.
+
+## A blocked event loop
+
+Timeouts ran only on the event loop, so one blocking dependent action suspended them all. An error thrown while a batch started also left the rest of the batch, and every later call, unstarted.
+
+`CompletableFuture.orTimeout` takes a lock per call and completes all futures on one shared thread, which the next blocking action would stop. `CallWatchdog` costs one enqueue per remote call, and fails each overdue future on a thread of an unbounded pool.
+
+## Lincheck
+
+The first tests passed although nothing was checked. Lincheck takes an object that only a lambda captures to be thread-local, and never switches threads at it. A control that must find a known race showed this; the tests now publish their state in a static field.
