@@ -10,6 +10,7 @@ import dev.fencecache.simulator.cluster.DatabaseBackend;
 import dev.fencecache.simulator.cluster.DatabaseKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -34,6 +35,21 @@ class HistoryChangeTest {
         .containsOnly("kept");
     assertThat(scenario.getCount("client reads_total result miss")).isZero();
     assertThat(scenario.getCount("replica replica_snapshot_copies_total")).isEqualTo(copyCount);
+  }
+
+  /**
+   * A client and a cache node in different histories send every read to the database. The backoff
+   * of reconnections causes some skew, so this bounds its mean.
+   */
+  @Test
+  void cacheNodesAdoptNewHistoryTogetherWithClients() {
+    double meanSkewMillis =
+        LongStream.of(1000, 1130, 1260, 1390, 2000)
+            .map(HistoryChangeTest::measureAdoptionSkew)
+            .average()
+            .orElseThrow();
+
+    assertThat(meanSkewMillis).isLessThan(150);
   }
 
   @Test
@@ -109,5 +125,24 @@ class HistoryChangeTest {
   private static void restoreDatabase(Scenario scenario, DatabaseBackend.Backup backup) {
     scenario.faults.crashProcesses(backup.restoreDatabase()).run();
     scenario.runMillis(2000);
+  }
+
+  /** Returns the milliseconds between the first and the last adoption after a restart. */
+  private static long measureAdoptionSkew(long outageMillis) {
+    var scenario = new Scenario(DatabaseKind.STORE);
+    Runnable restartAction =
+        scenario.faults.crashProcesses(scenario.cluster.getNodeIds(Role.PRIMARY_GROUP));
+    scenario.runMillis(outageMillis);
+    restartAction.run();
+    var adoptionCounts = new ArrayList<Long>();
+    for (int millis = 0; millis < 5000; millis++) {
+      scenario.runMillis(1);
+      adoptionCounts.add(
+          scenario.getCount("cache history_changes_total")
+              + scenario.getCount("client history_changes_total"));
+    }
+    long finalCount = adoptionCounts.getLast();
+    assertThat(finalCount).isGreaterThan(scenario.cluster.getNodeIds(Role.CACHE).size());
+    return adoptionCounts.stream().filter(count -> count > 0 && count < finalCount).count();
   }
 }

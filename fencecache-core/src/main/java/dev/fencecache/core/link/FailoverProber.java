@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class FailoverProber implements ProbeSource {
   private static final long ROUND_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MAX_ROUND_COUNT = 35;
+  private static final int OUTAGE_ROUND_COUNT = 3;
   private static final int MIN_RELAY_ROUND_COUNT = 10;
   private static final int MAX_RELAY_ROUND_COUNT = 16;
   private static final long RESEND_NANOS = Duration.ofMillis(400).toNanos();
@@ -56,6 +57,7 @@ public final class FailoverProber implements ProbeSource {
   private List<List<Member>> tiers = List.of();
   private @Nullable Member preferredMember;
   private @Nullable Timer roundTimer;
+  private Runnable outageListener = () -> {};
   private Lineage lineage = Lineage.NONE;
   private volatile String refusalSuffix = "";
   private int activeTierCount;
@@ -98,6 +100,15 @@ public final class FailoverProber implements ProbeSource {
   /** Returns the lineage of the latest reply: within a probe's callback, that of its result. */
   public Lineage getLineage() {
     return lineage;
+  }
+
+  /**
+   * Registers a listener that runs repeatedly while a probe is unanswered for 300 ms. If it calls
+   * {@link HistoryTracker#verifyHistory}, the first reply after an outage is the one from which a
+   * new history is adopted, so that all processes adopt it at about the same time.
+   */
+  public void setOutageListener(Runnable listener) {
+    outageListener = listener;
   }
 
   public void updateView(ClusterView view) {
@@ -175,6 +186,9 @@ public final class FailoverProber implements ProbeSource {
   private void runRound() {
     roundCount++;
     askNextTier();
+    if (!callers.isEmpty() && roundCount - callers.getFirst().firstRound() >= OUTAGE_ROUND_COUNT) {
+      outageListener.run();
+    }
     failCallers(
         caller -> roundCount - caller.firstRound() >= MAX_ROUND_COUNT,
         "no member answered a probe among roles=" + tierRoles);

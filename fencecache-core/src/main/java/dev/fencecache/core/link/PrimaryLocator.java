@@ -56,6 +56,11 @@ public final class PrimaryLocator implements ProbeSource {
     prober.probe(callback);
   }
 
+  /** See {@link FailoverProber#setOutageListener}. */
+  public void setOutageListener(Runnable outageListener) {
+    prober.setOutageListener(outageListener);
+  }
+
   /** See {@link FailoverProber#getLineage}. */
   public Lineage getLineage() {
     return prober.getLineage();

@@ -62,6 +62,8 @@ public final class CacheNode implements ConnectionHandler {
     control = new ControlService(context, view, prober, prober::getLineage);
     status = new StatusPublisher(context, this::findCopiedSlots);
     historyTracker = new HistoryTracker(context, prober, this::adoptHistory);
+    prober.setOutageListener(historyTracker::verifyHistory);
+    relayProber.setOutageListener(historyTracker::verifyHistory);
     context.getMetrics().registerGauge("memory_limit_bytes", () -> (double) memory.byteSize());
   }
 

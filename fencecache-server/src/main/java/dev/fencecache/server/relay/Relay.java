@@ -70,6 +70,7 @@ public final class Relay implements ConnectionHandler {
     this.locator = new PrimaryLocator(context, view, this::followPrimary);
     this.cacheNodeProbes = new ProbeBatcher(context, locator, CACHE_NODE_PROBE_INTERVAL);
     this.history = new HistoryTracker(context, locator, _ -> adoptHistory(locator.getLineage()));
+    locator.setOutageListener(history::verifyHistory);
     this.control = new ControlService(context, view, locator, locator::getLineage);
     this.subscriptions = new SubscriptionTable(context);
     this.freshness = new FreshnessMonitor(context, locator, this::hasReached);

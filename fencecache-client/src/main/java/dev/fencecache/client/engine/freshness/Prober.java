@@ -57,6 +57,7 @@ public final class Prober {
     this.intervalNanos = interval.toNanos();
     this.source = new FailoverProber(context, ClusterView.EMPTY, SOURCE_ROLES);
     this.historyTracker = new HistoryTracker(context, this::probeUnlessClosed, this::adoptHistory);
+    source.setOutageListener(historyTracker::verifyHistory);
   }
 
   public ProbeWindow getWindow() {
