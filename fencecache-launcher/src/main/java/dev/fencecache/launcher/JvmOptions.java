@@ -91,6 +91,7 @@ public final class JvmOptions {
                   "-XX:ActiveProcessorCount=1");
         });
     if (role == Role.CACHE) {
+      options.addAll(FAST_COMPILATION_OPTIONS);
       options.addAll(AotCache.getOptions(TRAINING_OPTIONS, config.tls()));
       options.add(
           "-D"

@@ -10,9 +10,9 @@ final class ReadSizer extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int READS_PER_TURN = 2;
   private static final int GROWTH_FACTOR = 4;
   private static final int MIN_READ_BYTES = 4096;
-  private static final int MAX_READ_BYTES = 256 * 1024;
+  private static final int MAX_READ_BYTES = 64 * 1024;
 
-  private int maxReadBytes = 64 * 1024;
+  private int maxReadBytes = MAX_READ_BYTES;
 
   void setMaxTurnBytes(int byteCount) {
     maxMessagesPerRead(READS_PER_TURN);

@@ -18,10 +18,14 @@ import org.jspecify.annotations.Nullable;
  * back by the connection attempt or an injected fault. Confined to the event loop.
  */
 final class SendQueue {
-  private static final int INITIAL_CHUNK_BYTES = 2048;
+  /** The buffer limit counts bytes and not capacity, so a chunk starts small. */
+  private static final int INITIAL_CHUNK_BYTES = 128;
 
-  /** A longer hit is written in slices, between which the loop serves its other connections. */
-  private static final int MAX_CHUNK_BYTES = 128 * 1024;
+  /**
+   * A longer hit is written in slices, between which the loop serves its other connections. It is
+   * below a power of two, to which a growing chunk is rounded up.
+   */
+  private static final int MAX_CHUNK_BYTES = 112 * 1024;
 
   private record Chunk(ByteBuf frames, boolean sliced, long dueNanos) {}
 

@@ -20,8 +20,8 @@ import javax.net.ssl.SSLException;
 final class TlsRecordCodec extends ChannelDuplexHandler {
   private static final int MAX_CONTENT_BYTES = 16 * 1024;
 
-  /** Fits a record's header and tag, and the session tickets or key update that can precede it. */
-  private static final int MAX_OVERHEAD_BYTES = 1024;
+  /** Fits a record's header and tag, and a key update before it. */
+  private static final int MAX_OVERHEAD_BYTES = 128;
 
   private final ReferenceCountedOpenSslEngine engine;
 
