@@ -33,7 +33,9 @@ to order them.
 
 ## Bulk writes
 
-A batch of over 50,000 writes invalidates every key, so recording the rest was wasted. The trigger now stops there and leaves a marker
+The limit has since [risen to 3 million keys](postgres-table-isolation.md).
+
+A batch of over 50,000 writes invalidated every key, so recording the rest was wasted. The trigger stops there and leaves a marker
 that changes the table's fingerprint, which reuses the handling of `TRUNCATE`. It counts its transaction's rows only at every 4,099th
 write number. A counter in the `WHEN` clause would avoid the remaining calls too, but would also count updates of uncached columns.
 

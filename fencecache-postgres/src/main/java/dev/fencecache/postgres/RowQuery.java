@@ -66,7 +66,8 @@ final class RowQuery {
                 FROM fencecache.view_version WHERE key = head.key_prefix || w.primary_key
               UNION ALL
               SELECT write_number, 1, false, NOT fencecache.is_sequenced(transaction_id, head.snapshot)
-                FROM fencecache.outbox WHERE is_view AND key = head.key_prefix || w.primary_key) writes
+                FROM fencecache.outbox
+               WHERE is_view AND key COLLATE "POSIX" = head.key_prefix || w.primary_key) writes
       """;
   private static final String KEEP_SQL =
       Sql.wrapInTransaction(

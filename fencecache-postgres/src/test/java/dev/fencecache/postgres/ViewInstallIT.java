@@ -5,14 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.DefinitionCheck;
 import dev.fencecache.postgres.schema.Installer;
 import dev.fencecache.postgres.schema.TableCatalog;
 import dev.fencecache.postgres.schema.TableOptions;
 import dev.fencecache.postgres.schema.ViewFile;
 import dev.fencecache.postgres.schema.ViewSuggester;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -108,6 +111,26 @@ class ViewInstallIT extends ViewFixture {
 
     assertThatThrownBy(() -> installer.runScript(script))
         .hasMessageContaining("run the command again");
+  }
+
+  @Test
+  void waitsForWriterThatLocksTablesInOppositeOrder() throws Exception {
+    Connection writer = beginTransaction("UPDATE variant SET price = 1");
+    var installer = new Installer(openSession());
+    var installation =
+        new FutureTask<Void>(
+            () -> {
+              installer.installTables(TableOptions.of("product"), TableOptions.of("variant"));
+              return null;
+            });
+    Thread.ofPlatform().start(installation);
+    waitForBlockedSession();
+
+    Sql.runStatements(writer, "UPDATE product SET title = 'New'");
+    writer.commit();
+
+    installation.get();
+    assertThat(startPrimaryOrigin().readText("product:42")).contains("New");
   }
 
   @Test

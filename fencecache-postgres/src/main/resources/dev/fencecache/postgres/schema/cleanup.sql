@@ -59,7 +59,8 @@ DECLARE
 BEGIN
   DELETE FROM fencecache.view_version v
    WHERE key = ANY (absent_keys) AND absent_since < oldest_open_id
-     AND NOT EXISTS (SELECT FROM fencecache.outbox WHERE is_view AND key = v.key OFFSET 0);
+     AND NOT EXISTS (SELECT FROM fencecache.outbox
+                      WHERE is_view AND key COLLATE "POSIX" = v.key OFFSET 0);
   GET DIAGNOSTICS deleted_row_count = ROW_COUNT;
   UPDATE fencecache.view_version SET absent_since = pg_current_xact_id()
    WHERE key = ANY (absent_keys) AND absent_since IS NULL AND write_number + write_count <= last_number;

@@ -37,7 +37,9 @@ ALTER TABLE fencecache.outbox
   DROP CONSTRAINT outbox_pkey, REPLICA IDENTITY FULL,
   ALTER key TYPE text COLLATE "C", ADD is_view boolean NOT NULL DEFAULT false;
 CREATE INDEX outbox_order ON fencecache.outbox (transaction_id, write_number, key);
-CREATE UNIQUE INDEX outbox_view_keys ON fencecache.outbox (key, transaction_id) WHERE is_view;
+-- Lookups by key use this collation. While the outbox is empty, the planner could otherwise choose
+-- a scan of all of outbox_order, and keep that plan.
+CREATE UNIQUE INDEX outbox_view_keys ON fencecache.outbox (key COLLATE "POSIX", transaction_id) WHERE is_view;
 
 -- Sums up the deleted outbox rows of a view's key. Its version is that of the highest write number
 -- plus the number of writes, over this row and the outbox, so it rises in any order of commits.

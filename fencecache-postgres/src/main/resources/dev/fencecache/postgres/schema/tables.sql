@@ -17,7 +17,7 @@ CREATE TABLE fencecache.cached_table (
   column_names name[],       -- NULL: every column, including those added later.
   value_column name,         -- NULL: the value is the row as JSON.
   trigger_function name NOT NULL,
-  fingerprint text,          -- compute_fingerprint() as of the last batch.
+  fingerprint text,          -- The catalog's state as of the last batch.
   version_offset bigint NOT NULL DEFAULT 0,
   sweep_after_key text COLLATE "C"  -- Cursor of the search for orphaned key_version rows.
 );
