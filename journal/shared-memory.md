@@ -1,5 +1,7 @@
 # Shared memory between processes of one host
 
+Removed after 0b3ffb8; see [transport.md](transport.md).
+
 ## Problem
 
 With 16 reads in flight per connection, a cache node served 1.2 to 1.4 times Valkey's hits per core, and the kernel took 51% of its time. In the flash sale on one machine, the kernel took a third of the time of the nodes' and clients' event loops.

@@ -69,17 +69,14 @@ final class RoleFactory {
     if (role == Role.REPLICA) {
       return StoreNode.startReplica(environment.runtime(), view, settings);
     }
-    StoreNode member =
-        StoreNode.startGroupMember(
-            environment.runtime(),
-            view,
-            settings,
-            RaftSettings.inDirectory(
-                environment.dataDirectory(),
-                Duration.ofMillis(environment.getConfig().storeFailureTimeoutMs()),
-                minLog == null ? null : minLog.byteCount()),
-            NodeMain::haltProcess);
-    CommitWarmUp.scheduleRun(environment.runtime(), member);
-    return member;
+    return StoreNode.startGroupMember(
+        environment.runtime(),
+        view,
+        settings,
+        RaftSettings.inDirectory(
+            environment.dataDirectory(),
+            Duration.ofMillis(environment.getConfig().storeFailureTimeoutMs()),
+            minLog == null ? null : minLog.byteCount()),
+        NodeMain::haltProcess);
   }
 }
