@@ -6,6 +6,7 @@ import dev.fencecache.core.codec.MalformedMessageException;
 import dev.fencecache.core.codec.MessageCodec;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.UnknownMessage;
+import dev.fencecache.gateway.shared.GatewayMessageCodec;
 import dev.fencecache.store.StoreCodec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -18,7 +19,13 @@ import java.util.SplittableRandom;
 final class WireCodecTarget implements FuzzTarget {
   private static final int SEED_ATTEMPT_COUNT = 3000;
 
-  private final MessageCodec codec = StoreCodec.createCodec();
+  private final MessageCodec codec = createCodec();
+
+  static MessageCodec createCodec() {
+    MessageCodec codec = StoreCodec.createCodec();
+    GatewayMessageCodec.registerTypes(codec);
+    return codec;
+  }
 
   /** Searches sparse random bodies for a valid message of each type, so new types need no seed. */
   @Override
