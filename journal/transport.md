@@ -42,9 +42,9 @@ A fixed limit of 10,000 connections let 1,500 idle callers take the descriptors 
 
 ## The class loader
 
-A heap dump showed three references to a closed client's loader: Netty's listener in the flight recorder, Netty's thread-local map in the thread that had loaded the certificates, and soft references from the JDK's `ObjectMethods` to the last record class compared. The JVM clears the last kind by itself, after a delay.
+A heap dump showed three references to a closed client's loader: Netty's listener in the flight recorder, Netty's thread-local map in the thread that had loaded the certificates, and the JDK's `ObjectMethods`, which caches the last record class whose generated methods were linked. We first ignored the last, because it is a soft reference on JDK 25, but on JDK 17 the loader stayed even with soft references cleared. The two records that the client compares now declare `equals` and `hashCode`.
 
-Removing the first two exposed two faults that the leak had hidden, because native libraries now get unloaded:
+Removing them exposed two faults that the leak had hidden, because native libraries now get unloaded:
 
 - BoringSSL leaves a destructor in each thread that used it. The application's thread then crashed the JVM when it exited. Certificates are now loaded on a short-lived thread. Calling `FastThreadLocal.removeAll()`, our first fix, freed the loader and caused this crash.
 - Netty's `JNI_OnUnload` looks its classes up in the system class loader, and unregistered the native methods of a second copy there. A client that sees such a copy uses the JDK's sockets and TLS.

@@ -101,9 +101,6 @@ class ClassLoaderIT {
       Process process =
           new ProcessBuilder(
                   Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                  // The JDK's method handle caches refer softly to the last record class that was
-                  // compared.
-                  "-XX:SoftRefLRUPolicyMSPerMB=0",
                   "-cp",
                   serverHasItsOwnCopy ? classPath : testClasses.toString(),
                   ApplicationServer.class.getName(),
