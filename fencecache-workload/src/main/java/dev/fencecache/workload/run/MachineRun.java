@@ -94,6 +94,7 @@ public final class MachineRun implements AutoCloseable {
       long position = database.probePrimary(CATCH_UP_TIMEOUT).join().position();
       var behind = new ArrayList<>(deployment.config().members());
       behind.removeIf(member -> member.role() == Role.GATEWAY);
+      long lossNanos = System.nanoTime() + StartBarrier.LOSS_TIMEOUT.toNanos();
       BooleanSupplier caughtUp =
           () -> {
             Map<String, NodeStatus> statuses = adminClient.fetchStatuses(behind, CATCH_UP_TIMEOUT);
@@ -102,6 +103,10 @@ public final class MachineRun implements AutoCloseable {
                     statuses.containsKey(member.id())
                         && statuses.get(member.id()).getMetric("applied_position")
                             >= (double) position);
+            if (System.nanoTime() - lossNanos > 0) {
+              behind.removeIf(
+                  member -> member.role() == Role.CACHE && !statuses.containsKey(member.id()));
+            }
             return behind.isEmpty();
           };
       if (!Polling.waitUntil(CATCH_UP_TIMEOUT, caughtUp)) {

@@ -37,13 +37,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Starts the machines of a run together, through rows in the database. Each machine writes a row
- * per process that is ready, and the first client's machine then writes the start time. That time
+ * per process that is ready, and the first member's machine then writes the start time. That time
  * is an uptime of the first group member, so the machines' wall clocks need not agree.
  */
 final class StartBarrier implements AutoCloseable {
   private static final String START_ROW = "start";
   private static final Duration STOP_DELAY = Duration.ofSeconds(5);
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  /**
+   * Once some processes have reported, the others count as lost after this long without a report.
+   */
+  static final Duration LOSS_TIMEOUT = Duration.ofSeconds(30);
+
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration START_DELAY = Duration.ofSeconds(10);
@@ -75,14 +81,16 @@ final class StartBarrier implements AutoCloseable {
 
   /** Waits for the server machines, since a client treats a node that starts late as restarted. */
   void waitForNodes() {
-    if (startTime == null) {
+    if (startTime == null) { // That machine reports after it has loaded the table.
+      waitForProcesses(List.of(getReference().id()), LOSS_TIMEOUT);
       waitForProcesses(
           Stream.concat(
                   deployment.config().members().stream()
                       .filter(member -> member.role() != Role.GATEWAY)
                       .map(MemberConfig::id),
                   ServerAddress.readList(deployment).stream().map(ServerAddress::id))
-              .toList());
+              .toList(),
+          LOSS_TIMEOUT);
     }
   }
 
@@ -91,13 +99,14 @@ final class StartBarrier implements AutoCloseable {
     if (startTime == null) {
       writeRows(processIds, new byte[0], TIMEOUT).join();
     }
-    if (processIds.contains(TargetResolver.formatClientId(0))) {
+    if (processIds.contains(
+        startTime == null ? getReference().id() : TargetResolver.formatClientId(0))) {
       publishStart();
     }
     ClockSample sample = sampleClock();
     byte[] value;
     while ((value = readRows(List.of(START_ROW)).get(START_ROW)) == null) {
-      waitToRetry(() -> "the machine of client 1 did not start the run");
+      waitToRetry(() -> "no machine started the run");
       if (System.nanoTime() - sample.receivedAtNanos() > SAMPLE_INTERVAL.toNanos()) {
         sample = sampleClock();
       }
@@ -125,7 +134,8 @@ final class StartBarrier implements AutoCloseable {
     waitForProcesses(
         IntStream.range(0, workload.topology().clientCount())
             .mapToObj(StartBarrier::formatFinishedRow)
-            .toList());
+            .toList(),
+        LOSS_TIMEOUT.multipliedBy(2));
     Polling.sleep(STOP_DELAY);
   }
 
@@ -147,7 +157,8 @@ final class StartBarrier implements AutoCloseable {
       waitForProcesses(
           IntStream.range(0, workload.topology().clientCount())
               .mapToObj(TargetResolver::formatClientId)
-              .toList());
+              .toList(),
+          LOSS_TIMEOUT);
     }
     // Until the row exists, the machines keep their clock samples recent.
     Polling.sleep(computeStartDelay().minus(START_DELAY));
@@ -160,11 +171,22 @@ final class StartBarrier implements AutoCloseable {
     writeRows(List.of(START_ROW), Json.formatCompact(start), TIMEOUT).join();
   }
 
-  private void waitForProcesses(List<String> processIds) {
+  private MemberConfig getReference() {
+    return deployment.config().getMembers(Role.PRIMARY_GROUP).getFirst();
+  }
+
+  private void waitForProcesses(List<String> processIds, Duration lossTimeout) {
+    long lastReportNanos = 0;
     var missingIds = new ArrayList<>(processIds);
     while (!missingIds.isEmpty()) {
       List<String> polledIds = missingIds.stream().limit(MAX_POLLED_ROW_COUNT).toList();
-      if (!missingIds.removeAll(readRows(polledIds).keySet())) {
+      if (missingIds.removeAll(readRows(polledIds).keySet())) {
+        lastReportNanos = System.nanoTime();
+      } else if (missingIds.size() < processIds.size()
+          && System.nanoTime() - lastReportNanos > lossTimeout.toNanos()) {
+        System.err.println("Continuing without " + missingIds);
+        return;
+      } else {
         waitToRetry(() -> "no machine reported " + polledIds);
       }
     }
@@ -172,7 +194,7 @@ final class StartBarrier implements AutoCloseable {
 
   /** Returns the sample with the shortest round trip of several. */
   private ClockSample sampleClock() {
-    MemberConfig reference = deployment.config().getMembers(Role.PRIMARY_GROUP).getFirst();
+    MemberConfig reference = getReference();
     var samples = new ArrayList<ClockSample>();
     // An admin port accepts fewer connections than a run can have machines.
     try (var adminClient = new AdminClient(deployment)) {
