@@ -9,17 +9,16 @@ from collections import deque
 from contextlib import suppress
 
 from .cluster import BUSY_GATEWAY, DRIVERS, GATEWAYS, Cluster
-from .connections import Connection, JavaConnection, expand_body
+from .connections import Connection, JavaConnection
 from .postgres import Postgres
 from .record import UNCACHED_PREFIX, Call, Record, Write
+from .values import expand_body, list_derived_keys
 
 HOT_KEYS = [f"product:{index}" for index in range(8)]
 COLD_KEYS = [f"product:{index}" for index in range(8, 250)]
 UNCACHED_KEYS = [f"{UNCACHED_PREFIX}{index}" for index in range(6)]
 ALL_KEYS = HOT_KEYS + COLD_KEYS + UNCACHED_KEYS
 UNWRITTEN_KEYS = [f"product:{index}" for index in range(500, 650)]
-# The built-in store remembers a request id for 75 s, and PostgreSQL for 2 minutes.
-MAX_RESEND_AGE_S = 30
 
 Endpoint = tuple[str, str]
 JAVA_ENDPOINTS = [("java", driver) for driver in DRIVERS]
@@ -85,7 +84,7 @@ class ClientActor(Actor):
         self.endpoints = endpoints
         self.connection: Connection | None = None
         self.versions: dict[str, int] = {}
-        self.resendable_commits: deque[Call] = deque(maxlen=8)
+        self.resendable_commits: list[Call] = []
 
     def run_step(self) -> None:
         try:
@@ -110,13 +109,10 @@ class ClientActor(Actor):
         key_count = self.random.choice([1, 1, 1, 4])
         if self.random.random() < self.write_share:
             max_write_count = 1 if connection.interface == "http" else key_count
-            if (
-                self.cluster.accepts_resends
-                and self.resendable_commits
-                and self.random.random() < 0.2
-            ):
-                first = self.random.choice(self.resendable_commits)
-                is_recent = time.monotonic() - first.start < MAX_RESEND_AGE_S
+            if self.resendable_commits and self.random.random() < 0.2:
+                first_index = self.random.choice([-8, -8, -8, 0])
+                first = self.random.choice(self.resendable_commits[first_index:])
+                is_recent = time.monotonic() - first.start < self.cluster.max_resend_age_s
                 if is_recent and (len(first.writes) == 1 or connection.interface != "http"):
                     return Call(writes=first.writes, transaction_id=first.transaction_id)
             call = self.create_commit(max_write_count, self.versions)
@@ -126,11 +122,19 @@ class ClientActor(Actor):
             return call
         # MGET takes neither options nor a token.
         is_resp = connection.interface == "resp"
-        call = Call(keys=self.choose_keys(1 if is_resp and connection.token else key_count))
+        call = self.create_read(self.choose_keys(1 if is_resp and connection.token else key_count))
         if not (is_resp and len(call.keys) > 1) and self.random.random() < 0.15:
             call.max_staleness_ms = self.random.choice([None, 0, 50, 300, 1000, 3000])
             call.primary = call.max_staleness_ms is None
         return call
+
+    def create_read(self, row_keys: list[str]) -> Call:
+        """Reads half of the rows that have derived keys through one of those."""
+        keys = set()
+        for key in row_keys:
+            is_derived = self.cluster.has_views and self.random.random() < 0.5
+            keys.add(self.random.choice(list_derived_keys(key) or [key]) if is_derived else key)
+        return Call(keys=sorted(keys))
 
     def execute_calls(self, connection: Connection, calls: list[Call]) -> None:
         for call in calls:
@@ -150,11 +154,11 @@ class CachedReadActor(ClientActor):
     mean_delay_s = 0.03
 
     def create_call(self, connection: Connection) -> Call:
-        return Call(keys=[self.random.choice(HOT_KEYS + COLD_KEYS[:24])])
+        return self.create_read([self.random.choice(HOT_KEYS + COLD_KEYS[:24])])
 
 
 class BackgroundLoadActor(ClientActor):
-    """Reads enough that its client follows the stream and polls fences.
+    """Reads enough that its client subscribes to the feed.
 
     Nobody writes its keys, so its calls are checked here and not recorded.
     """
@@ -272,6 +276,7 @@ class SqlActor(Actor):
     def __init__(self, name: str, record: Record, postgres: Postgres) -> None:
         super().__init__(name, record)
         self.postgres = postgres
+        self.writes_in_bulk = True
         self.first_bulk_id = 1_000_000 * self.random.randrange(1, 2000)
 
     def run_step(self) -> None:
@@ -301,7 +306,7 @@ class SqlActor(Actor):
             f"INSERT INTO product SELECT {self.first_bulk_id} + generate_series(1, {row_count})"
             " ON CONFLICT (id) DO UPDATE SET body = random()"
         )
-        return [sql] if row_count else []
+        return [sql] if row_count and self.writes_in_bulk else []
 
     @staticmethod
     def format_statement(write: Write) -> str:
@@ -312,6 +317,28 @@ class SqlActor(Actor):
             f"INSERT INTO {table} VALUES ({row_id}, '{expand_body(write.key, write.body)}')"
             " ON CONFLICT (id) DO UPDATE SET body = excluded.body"
         )
+
+
+class SyncActor(ClientActor):
+    """Writes in plain SQL, and reads the written rows after a DB.SYNC."""
+
+    def __init__(
+        self, name: str, record: Record, cluster: Cluster, endpoint: Endpoint, postgres: Postgres
+    ) -> None:
+        super().__init__(name, record, cluster, [endpoint])
+        self.writer = SqlActor(f"{name}-writer", record, postgres)
+        self.writer.writes_in_bulk = False
+
+    def run_step(self) -> None:
+        try:
+            connection = self.select_connection()
+        except OSError:
+            return
+        self.writer.run_step()
+        read = self.create_read(list(self.writer.recent_keys)[-3:])
+        for call in (Call(is_sync=True), read):
+            if not connection.is_closed():
+                self.execute_calls(connection, [call])
 
 
 def create_actors(record: Record, cluster: Cluster, postgres: Postgres | None) -> list[Actor]:
@@ -336,4 +363,8 @@ def create_actors(record: Record, cluster: Cluster, postgres: Postgres | None) -
     ]
     if postgres:
         actors += [SqlActor(f"SqlActor-{index}", record, postgres) for index in range(2)]
+        actors += [
+            SyncActor(f"SyncActor-{index}", record, cluster, endpoint, postgres)
+            for index, endpoint in enumerate(BUSY_ENDPOINTS + HTTP_ENDPOINTS[1:])
+        ]
     return actors

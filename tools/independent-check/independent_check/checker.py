@@ -7,6 +7,7 @@ and a reported age is only a claim to check.
 
 import math
 from collections import Counter, defaultdict
+from itertools import permutations
 
 from .histories import assign_histories
 from .record import STALENESS_BOUND_S, Answer, Call, Record, Violation, Write
@@ -15,8 +16,9 @@ from .states import REFUSALS, Floor, FloorTimeline, History, State, is_refused
 READ_ERRORS = {None, "OVERLOADED", "UNAVAILABLE", "HISTORYCHANGED", "DISCONNECTED"}
 COMMIT_ERRORS = READ_ERRORS | REFUSALS | {"INDETERMINATE"}
 
-# Indexed by promise, session and key.
-SessionTimelines = defaultdict[tuple[str, str, str], FloorTimeline]
+# Indexed by promise, session, key and derived key. A commit's floor covers all derived keys of its
+# row, and a read's floor only the key that was read.
+SessionTimelines = defaultdict[tuple[str, str, str, str], FloorTimeline]
 
 
 def list_sessions(call: Call) -> list[tuple[str, float, float]]:
@@ -51,6 +53,8 @@ class Checker:
             self.apply_replies(histories[-1], calls)
             self.check_writes(histories[-1])
             self.check_sessions(histories[-1], calls)
+            self.check_sessions_near_change(histories[-1], index)
+        self.check_unique_versions()
         for call in self.record.calls:
             self.check_error(call, histories)
             if len(possible := self.call_histories.get(call, set())) > 1:
@@ -166,16 +170,69 @@ class Checker:
                 (
                     "read_your_writes",
                     write.key,
+                    "",
                     history.states[call.transaction_id, write.key].get_floor(),
                 )
                 for write in call.writes
             ] + [
-                ("monotonic_reads", answer.key, self.check_answer(history, timelines, call, answer))
+                (
+                    "monotonic_reads",
+                    answer.key,
+                    answer.derived_key,
+                    self.check_answer(history, timelines, call, answer),
+                )
                 for answer in call.answers
             ]
-            for promise, key, floor in floors:
+            for promise, key, derived_key, floor in floors:
                 for session, _, end in list_sessions(call):
-                    timelines[promise, session, key].add_floor(end, floor)
+                    timelines[promise, session, key, derived_key].add_floor(end, floor)
+            self.check_view_snapshots(history, call)
+
+    def check_view_snapshots(self, history: History, call: Call) -> None:
+        """A view's key that shows one write of a transaction must reflect its other writes."""
+        for shown, other in permutations((a for a in call.answers if a.derived_key), 2):
+            if shown.derived_key != other.derived_key or shown.body is None:
+                continue
+            for state in history.find_states(shown.key, shown.body, call.end):
+                transaction_id = state.transaction.attempts[0].transaction_id
+                if written := history.states.get((transaction_id, other.key)):
+                    states = history.find_states(other.key, other.body, call.end)
+                    holds = any(state.meets_floor(written.get_floor()) for state in states)
+                    self.check_promise("view_is_snapshot", holds, call, shown, other)
+
+    def check_sessions_near_change(self, history: History, index: int) -> None:
+        """Until its HISTORYCHANGED, a session has P3 and P4 in whichever history it reads."""
+        floors: defaultdict[tuple[str, str, str], Floor] = defaultdict(Floor)
+        for call, possible in self.call_histories.items():
+            if not call.history_scope or min(possible) != index:
+                continue
+            for write in call.writes if len(possible) == 1 else []:
+                floor = history.states[call.transaction_id, write.key].get_floor()
+                name = call.history_scope, write.key, "commit"
+                floors[name] = floors[name].merge_floor(floor)
+            for answer in call.answers:
+                name = call.history_scope, answer.key, answer.derived_key
+                floor = floors[name].merge_floor(floors[call.history_scope, answer.key, "commit"])
+                states = [
+                    state
+                    for state in history.find_states(answer.key, answer.body, call.end)
+                    # A resend can commit a lost transaction again.
+                    if state.meets_floor(floor) or len(state.transaction.attempts) > 1
+                ]
+                if len(possible) > 1:
+                    self.check_promise("session_holds_near_change", bool(states), call, answer)
+                if len(states) == 1:
+                    floors[name] = floor.merge_floor(states[0].get_floor())
+
+    def check_unique_versions(self) -> None:
+        """A version of a key has one value, also across the histories that lost commits."""
+        bodies: dict[tuple[str, str, int], str | None] = {}
+        for call in self.record.calls:
+            written = [Answer(w.key, w.body, v) for w, v in zip(call.writes, call.versions)]
+            for answer in written + call.answers:
+                if version := answer.version or answer.derived_version:
+                    body = bodies.setdefault((answer.key, answer.derived_key, version), answer.body)
+                    self.check_promise("version_is_unique", body == answer.body, call, answer, body)
 
     def list_time_floors(
         self, history: History, call: Call, answer: Answer
@@ -186,6 +243,8 @@ class Checker:
             times["reported_age"] = call.start - answer.age_s
         if call.opened_at is not None:
             times["new_connection_is_current"] = call.opened_at
+        if call.synced_at is not None:
+            times["sync_covers_commits"] = call.synced_at
         if not any(
             pause.name == call.process and pause.start < call.end and call.start < pause.end
             for pause in self.record.pauses
@@ -207,9 +266,10 @@ class Checker:
             and (writer := states[0].transaction.attempts[0]).actor == call.actor
         ):
             self.check_promise("pipeline_order", writer.index < call.index, call, answer)
+        derived_keys = {"read_your_writes": "", "monotonic_reads": answer.derived_key}
         floors = self.list_time_floors(history, call, answer) + [
-            (promise, timelines[promise, session, answer.key].get_floor_before(start))
-            for promise in ("read_your_writes", "monotonic_reads")
+            (promise, timelines[promise, session, answer.key, derived_key].get_floor_before(start))
+            for promise, derived_key in derived_keys.items()
             for session, start, _ in list_sessions(call)
         ]
         for promise, floor in floors:

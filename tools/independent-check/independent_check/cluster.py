@@ -49,7 +49,9 @@ class Cluster:
         self.directory = directory
         self.settings = settings
         self.checkout = PROJECT_DIRECTORY
-        self.accepts_resends = True
+        # A request id lasts 10 minutes, and a resend can wait 85 s in a paused process.
+        self.max_resend_age_s = 500
+        self.has_views = False
         self.data_directory = directory / "cluster"
         self.nodes: dict[str, dict[str, Any]] = {}
         self.drivers: dict[str, subprocess.Popen[bytes]] = {}

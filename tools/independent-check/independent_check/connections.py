@@ -9,13 +9,12 @@ import time
 from abc import ABC, abstractmethod
 from typing import Any
 
-from .record import Answer, Call, Write
+from .record import Call, Write
+from .values import decode_answers, encode_value
 
 HOST = "127.0.0.1"
 # Longer than the longest pause.
 SOCKET_TIMEOUT_S = 110
-# Values of about 1 KB, 60 KB and 500 KB.
-BODY_REPETITIONS = {"product:6": 32, "product:7": 2000, "product:8": 16_000}
 JAVA_ERROR_CODES = {
     "CommitOutcomeUnknownException": "INDETERMINATE",
     "FreshnessUnprovenException": "UNAVAILABLE",
@@ -24,25 +23,6 @@ JAVA_ERROR_CODES = {
     "UnavailableException": "UNAVAILABLE",
     "VersionConflictException": "CONFLICT",
 }
-
-
-def expand_body(key: str, body: str) -> str:
-    """Repeats `body` for a large key, so that a value mixed from two writes matches neither."""
-    return "~".join([body] * BODY_REPETITIONS.get(key, 1))
-
-
-def encode_value(key: str, body: str) -> str:
-    """Returns the row as PostgreSQL's row_to_json prints it."""
-    return f'{{"id":{key.partition(":")[2]},"body":"{expand_body(key, body)}"}}'
-
-
-def decode_body(key: str, value: bytes | None) -> str | None:
-    """Inverts encode_value. Any other bytes give a body that no write has."""
-    if value is None:
-        return None
-    text = value.decode(errors="replace")
-    body = text.rpartition(':"')[2][:-2].partition("~")[0]
-    return body if encode_value(key, body) == text else f"malformed value={text}"
 
 
 class Connection(ABC):
@@ -56,6 +36,7 @@ class Connection(ABC):
         self.opened_at: float | None = time.monotonic()
         self.name = f"{process}/{self.interface}/{self.opened_at}"
         self.token: str | None = None
+        self.synced_at: float | None = None
         self.socket = socket.create_connection((HOST, port), SOCKET_TIMEOUT_S)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self.reader = self.socket.makefile("rb")
@@ -69,12 +50,14 @@ class Connection(ABC):
         """Pipelines `calls`. After a disconnect or timeout, the connection is closed."""
         start = time.monotonic()
         for call in calls:
-            call.start = start
+            call.start, call.synced_at = start, self.synced_at
         try:
             self.socket.sendall("".join(map(self.encode_call, calls)).encode())
             for call in calls:
                 self.receive_reply(call)
                 call.end = time.monotonic()
+                if call.is_sync and not call.error:
+                    self.synced_at = start
         except OSError as error:
             self.close()
             for call in calls:
@@ -142,7 +125,9 @@ class JavaConnection(Connection):
 
     def encode_call(self, call: Call) -> str:
         words: list[object]
-        if call.keys:
+        if call.is_sync:
+            words = ["OBSERVE_COMMITS"]
+        elif call.keys:
             words = ["READ", "PRIMARY" if call.primary else call.max_staleness_ms, *call.keys]
         else:
             words = ["COMMIT", call.transaction_id if call.sends_request_id else None]
@@ -159,11 +144,11 @@ class JavaConnection(Connection):
                     call.error = JAVA_ERROR_CODES.get(name, name)
             elif call.writes:
                 call.versions.append(int(result))
-            else:
-                key = call.keys[index]
-                value, version, age_nanos = result.split(" ")
-                body = decode_body(key, None if value == "-" else base64.b64decode(value))
-                call.answers.append(Answer(key, body, int(version), int(age_nanos) / 1e9))
+            elif call.keys:
+                text, version, age_nanos = result.split(" ")
+                value = None if text == "-" else base64.b64decode(text)
+                age_s = int(age_nanos) / 1e9
+                call.answers += decode_answers(call.keys[index], value, int(version), age_s)
 
 
 class RespError(str):
@@ -183,7 +168,9 @@ class RespConnection(Connection):
         raise RuntimeError(f"DB.TOKEN failed with reply={reply}")
 
     def encode_call(self, call: Call) -> str:
-        if call.keys:
+        if call.is_sync:
+            commands = [["DB.SYNC"]]
+        elif call.keys:
             commands = [self.create_read_command(call)]
         else:
             commands = [self.create_write_command(write) for write in call.writes]
@@ -240,11 +227,10 @@ class RespConnection(Connection):
             call.versions = [int(version) for version in elements]
         elif len(call.keys) == 1 and isinstance(reply, list):
             value, version, age_ms, _ = reply
-            key = call.keys[0]
-            call.answers = [Answer(key, decode_body(key, value), version, age_ms / 1000)]
-        else:
-            pairs = zip(call.keys, elements, strict=True)
-            call.answers = [Answer(key, decode_body(key, value)) for key, value in pairs]
+            call.answers = decode_answers(call.keys[0], value, version, age_ms / 1000)
+        elif call.keys:
+            for key, value in zip(call.keys, elements, strict=True):
+                call.answers += decode_answers(key, value)
 
 
 class HttpConnection(Connection):
@@ -255,7 +241,9 @@ class HttpConnection(Connection):
         if self.token:
             headers["Fencecache-Token"] = self.token
         body = ""
-        if call.writes:
+        if call.is_sync:
+            target = "POST /v1/sync"
+        elif call.writes:
             (write,) = call.writes
             target = f"{'DELETE' if write.body is None else 'PUT'} /v1/keys/{write.key}"
             if write.body is not None:
@@ -282,7 +270,9 @@ class HttpConnection(Connection):
         status = int(self.read_line().split(" ")[1])
         headers = http.client.parse_headers(self.reader)
         content = self.read_bytes(int(headers.get("Content-Length", 0)))
-        version = int(headers.get("ETag", "0").strip('"'))
+        # The ETag of a view with references is a hash.
+        is_expanded = any(key.startswith("page:") for key in call.keys)
+        version = 0 if is_expanded else int(headers.get("ETag", "0").strip('"'))
         if self.token is not None:
             self.token = headers.get("Fencecache-Token", self.token)
         if status >= 400 and (error := json.loads(content))["error"] != "NOROW":
@@ -292,18 +282,17 @@ class HttpConnection(Connection):
         elif len(call.keys) > 1:
             for key, result in zip(call.keys, json.loads(content)["results"], strict=True):
                 self.add_batch_result(call, key, result)
-        else:
-            body = decode_body(call.keys[0], content if status == 200 else None)
+        elif call.keys:
+            value = content if status == 200 else None
             age_ms = headers.get("Fencecache-Age-Ms")
             age_s = None if age_ms is None else int(age_ms) / 1000
-            call.answers = [Answer(call.keys[0], body, version, age_s)]
+            call.answers = decode_answers(call.keys[0], value, version, age_s)
 
     @staticmethod
     def add_batch_result(call: Call, key: str, result: dict[str, Any]) -> None:
         if "error" not in result:
-            body = decode_body(
-                key, base64.b64decode(result["value_base64"]) if result["found"] else None
-            )
-            call.answers.append(Answer(key, body, result.get("version"), result["age_ms"] / 1000))
+            value = base64.b64decode(result["value_base64"]) if result["found"] else None
+            age_s = result["age_ms"] / 1000
+            call.answers += decode_answers(key, value, result.get("version"), age_s)
         elif call.error != "HISTORYCHANGED":
             call.error, call.message = result["error"], result["message"]

@@ -6,16 +6,19 @@ import signal
 import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import partial
 
 from .cluster import BUSY_GATEWAY, DRIVERS, GATEWAYS, Cluster, wait_until
 from .postgres import Postgres
-from .record import HistoryChange, Interval, Record
+from .record import Call, HistoryChange, Interval, Record
 
 # Longer than the staleness bound, so that a source which ignored the bound would exceed it.
 FAULT_DURATION_S = 7
-# How long the outbox, tombstones and request ids are kept.
+# How long the outbox and tombstones are kept.
 RETENTION_S = 75
 READERS = DRIVERS + GATEWAYS
+# No actor reads these, and they outnumber the cached copies of all other keys.
+IDLE_KEYS = [f"product:{index}" for index in range(10_000, 14_000)]
 
 Phases = dict[str, Callable[[], object]]
 
@@ -46,6 +49,7 @@ class FaultInjector:
             "isolate_readers": self.isolate_readers_and_step_clocks,
             "cut_invalidations": self.cut_invalidations,
             "separate_gateways": self.separate_gateways,
+            "cut_feed": self.cut_feed,
             "backlog_and_lag": self.restart_caches_during_backlog,
             "random_links": self.disturb_random_links,
             "change_members": self.change_members,
@@ -60,14 +64,16 @@ class FaultInjector:
                 "wipe_primary": lambda: self.kill_processes([find_primary()], wipe=True),
                 "kill_successor": self.kill_successor_of_paused_primary,
                 "restore_old_disk": self.restore_old_disk,
-                "kill_primary_group": lambda: self.kill_processes(self.members),
+                "kill_primary_group": self.kill_primary_group,
+                "restore_backup": lambda: self.change_history(self.restore_backup),
+                "copy_files_back": lambda: self.change_history(self.copy_files_back),
             }
         return phases | {
             "crash_standby": lambda: postgres.restart_server("standby", "immediate"),
             "exclude_standby": lambda: self.exclude_standby(postgres),
             "restart_postgres": lambda: postgres.restart_server("primary", "fast"),
-            "crash_postgres": lambda: self.change_history(postgres.crash_primary),
-            "promote_standby": lambda: self.change_history(postgres.promote_standby),
+            "crash_postgres": lambda: self.crash_postgres(postgres),
+            "promote_standby": lambda: self.promote_standby(postgres),
             "bulk_write": lambda: self.write_in_bulk(postgres),
             "disable_trigger": lambda: self.disable_trigger(postgres),
             "rewrite_table": lambda: self.rewrite_table(postgres),
@@ -132,11 +138,72 @@ class FaultInjector:
                 self.record.pauses.append(Interval(process, start, time.monotonic()))
 
     def pause_beyond_retention(self) -> None:
-        # A repeated request that waits in a paused process would outlive its request id.
-        self.cluster.accepts_resends = False
-        time.sleep(4)
         self.pause_processes(self.choose_one_per_role(), RETENTION_S + 10)
-        self.cluster.accepts_resends = True
+
+    @contextmanager
+    def require_kept_caches(self) -> Iterator[None]:
+        """Fails if the cache nodes lose IDLE_KEYS, which are cached first."""
+        connection = self.cluster.open_connection("java", DRIVERS[-1])
+
+        def cache_keys(keys: list[str]) -> bool:
+            call = Call(keys=keys)
+            connection.execute_calls([call])
+            return not call.error
+
+        for index in range(0, len(IDLE_KEYS), 100):
+            wait_until(partial(cache_keys, IDLE_KEYS[index : index + 100]), "reads of IDLE_KEYS")
+        connection.close()
+        time.sleep(1)
+        yield
+        entry_count = sum(self.cluster.read_metric(node, "entries") for node in self.caches)
+        if entry_count < len(IDLE_KEYS):
+            raise RuntimeError(f"entry_count={entry_count} must be at least {len(IDLE_KEYS)}")
+
+    def kill_primary_group(self) -> None:
+        with self.require_kept_caches():
+            self.kill_processes(self.members)
+            time.sleep(FAULT_DURATION_S)
+
+    def crash_postgres(self, postgres: Postgres) -> None:
+        """A crash loses no commit, so the checker is not told of the new history."""
+        with self.require_kept_caches():
+            postgres.restart_server(postgres.primary, "immediate")
+            time.sleep(FAULT_DURATION_S + 3)
+
+    def promote_standby(self, postgres: Postgres) -> None:
+        with self.require_kept_caches():
+            self.change_history(postgres.promote_standby)
+
+    def restore_backup(self) -> HistoryChange:
+        path = self.cluster.directory / "store.backup"
+        retained_before = time.monotonic()
+        self.cluster.run_command("backup", str(path))
+        lost_after = time.monotonic()
+        time.sleep(3)
+        self.cluster.run_command("stop", *self.members)
+        stopped_at = time.monotonic()
+        self.cluster.run_command("restore", str(path))
+        self.cluster.run_command("up")
+        path.unlink()
+        return HistoryChange(stopped_at, stopped_at, retained_before, lost_after)
+
+    def copy_files_back(self) -> HistoryChange:
+        """Restores all members by hand, while one process of each other role is paused."""
+        directories = [self.cluster.data_directory / "nodes" / node for node in self.members]
+        self.cluster.run_command("stop", *self.members)
+        copied_at = time.monotonic()
+        for directory in directories:
+            shutil.copytree(directory, directory.with_suffix(".backup"))
+        self.cluster.run_command("start", *self.members)
+        time.sleep(FAULT_DURATION_S)
+        with self.keep_paused(self.choose_one_per_role()):
+            self.cluster.run_command("stop", *self.members)
+            stopped_at = time.monotonic()
+            for directory in directories:
+                shutil.rmtree(directory)
+                directory.with_suffix(".backup").rename(directory)
+            self.cluster.run_command("start", *self.members)
+        return HistoryChange(stopped_at, stopped_at, copied_at, copied_at)
 
     def kill_successor_of_paused_primary(self) -> None:
         """The next election needs the vote of a member that has just learned that it is deposed."""
@@ -219,6 +286,13 @@ class FaultInjector:
         with self.inject_faults(faults):
             time.sleep(FAULT_DURATION_S + 3)
 
+    def cut_feed(self) -> None:
+        """In a backlog, each cache node in turn loses its feed links to the other cache nodes."""
+        with self.inject_faults({node: {"outbox_records_per_second": 3} for node in self.origins}):
+            for node_id in self.caches:
+                with self.inject_faults({node_id: {"blocked_peer_ids": self.caches}}):
+                    time.sleep(random.choice([0.3, 1, 4]))
+
     def restart_caches_during_backlog(self) -> None:
         faults: dict[str, dict[str, object]] = {
             node_id: {"outbox_records_per_second": 3} for node_id in self.origins
@@ -245,8 +319,7 @@ class FaultInjector:
                 time.sleep(FAULT_DURATION_S)
 
     def write_in_bulk(self, postgres: Postgres) -> None:
-        """Each plain SQL transaction is so large that the trigger skips its last writes."""
-        self.record.versions_raised_at = min(self.record.versions_raised_at, time.monotonic())
+        """Each plain SQL transaction is so large that its batch spans several positions."""
         postgres.bulk_row_count = 70_000
         time.sleep(2 * FAULT_DURATION_S)
         postgres.bulk_row_count = 0
@@ -255,7 +328,8 @@ class FaultInjector:
     def disable_trigger(self, postgres: Postgres) -> None:
         """Plain SQL writes continue, and cause no invalidation."""
         self.record.versions_raised_at = min(self.record.versions_raised_at, time.monotonic())
-        postgres.run_sql(postgres.primary, "ALTER TABLE product DISABLE TRIGGER USER", "shop")
+        sql = "ALTER TABLE product DISABLE TRIGGER USER, ENABLE TRIGGER mirror_product"
+        postgres.run_sql(postgres.primary, sql, "shop")
         time.sleep(FAULT_DURATION_S)
         postgres.install_triggers()
         time.sleep(3)

@@ -8,7 +8,8 @@ from typing import Any, ClassVar, NamedTuple
 from urllib.parse import quote
 
 from .cluster import Cluster
-from .connections import HOST, SOCKET_TIMEOUT_S, RespConnection, RespError, encode_value
+from .connections import HOST, SOCKET_TIMEOUT_S, RespConnection, RespError
+from .values import encode_value
 
 # The other gateway has the default mode, in which it rejects SET and DEL.
 COMMIT_MODE_GATEWAY = "gateway-2"

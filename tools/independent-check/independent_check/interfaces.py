@@ -159,6 +159,18 @@ class PostgresChecks(CommonChecks):
             expected = [body and create_value(key, body) for key, body in zip(keys, bodies)]
             self.assertEqual(self.resp.execute_command("MGET", *keys), expected)
 
+    def test_reads_return_what_user_triggers_committed(self) -> None:
+        other = self.open_resp(COMMIT_MODE_GATEWAY)
+        for command, expected in [
+            (["DB.PUT", "document:1", "draft"], b"published"),
+            (["DB.PUT", "document:1", "edited"], b"edited"),
+            (["DB.DELETE", "document:1"], b"deleted"),
+        ]:
+            version = self.resp.execute_command(*command)
+            for client in (self.resp, other):
+                reply = client.execute_command("DB.GET", "document:1")
+                self.assertEqual(reply[:2], [expected, version])
+
     def test_key_in_another_form_is_absent_and_cannot_be_written(self) -> None:
         self.commit_body(self.key, "v1")
         for key in [self.key.replace(":", ":0"), self.key + " OR true", self.key + "\0"]:

@@ -11,8 +11,13 @@ from .cluster import FENCECACHE, find_free_port, wait_until
 from .connections import HOST
 from .record import HistoryChange
 
-TABLES = ["product", "stock"]
-TABLE_OPTIONS = [f"--table={table}" for table in TABLES]
+PACKAGE_DIRECTORY = Path(__file__).resolve().parent
+TABLE_OPTIONS = ["--table=product", "--table=stock"]
+INSTALL_OPTIONS = [
+    [*TABLE_OPTIONS, f"--views={PACKAGE_DIRECTORY / 'views.json'}"],
+    ["--table=mirror", "--columns=body"],
+    ["--table=document", "--value-column=body"],
+]
 APPLY_DELAYS = {"standby": "0", "delayed_standby": "8s"}
 
 
@@ -67,8 +72,7 @@ class Postgres:
         self.run_program("initdb", "primary", "-U", "postgres", "-A", "trust", "-E", "UTF8", "-N")
         self.start_server("primary")
         self.run_sql("primary", "CREATE ROLE shop LOGIN; ALTER DATABASE postgres OWNER TO shop")
-        for table in TABLES:
-            self.run_sql("primary", f"CREATE TABLE {table} (id int PRIMARY KEY, body text)", "shop")
+        self.run_sql("primary", (PACKAGE_DIRECTORY / "schema.sql").read_text(), "shop")
         for name in APPLY_DELAYS:
             source = f"postgresql://postgres@{HOST}:{self.ports['primary']}"
             self.run_program("pg_basebackup", "-d", source, "-D", name, "-R", "-N", "-c", "fast")
@@ -84,9 +88,8 @@ class Postgres:
 
     def install_triggers(self) -> None:
         url = self.format_url(self.primary)
-        subprocess.run(
-            [FENCECACHE, "postgres", "install", "--url", url, *TABLE_OPTIONS], check=True
-        )
+        for options in INSTALL_OPTIONS:
+            subprocess.run([FENCECACHE, "postgres", "install", "--url", url, *options], check=True)
 
     def stop_servers(self) -> None:
         for name in self.ports:
@@ -97,16 +100,9 @@ class Postgres:
     def stop_server(self, name: str, shutdown_mode: str) -> None:
         self.run_program("pg_ctl", "stop", "-D", name, "-m", shutdown_mode)
 
-    def restart_server(self, name: str, shutdown_mode: str) -> float:
-        """Returns a time at which the server was down."""
+    def restart_server(self, name: str, shutdown_mode: str) -> None:
         self.stop_server(name, shutdown_mode)
-        stopped_at = time.monotonic()
         self.start_server(name)
-        return stopped_at
-
-    def crash_primary(self) -> HistoryChange:
-        stopped_at = self.restart_server(self.primary, "immediate")
-        return HistoryChange(stopped_at, stopped_at, stopped_at, stopped_at)
 
     def promote_standby(self) -> HistoryChange:
         """Promotes a standby that lacks the last 2 s of commits. The old primary keeps running."""

@@ -24,11 +24,14 @@ class Answer:
     body: str | None
     version: int | None = None
     age_s: float | None = None
+    # The view or trigger-maintained row that showed the row `key`, and its own version.
+    derived_key: str = ""
+    derived_version: int | None = None
 
 
 @dataclass(eq=False)
 class Call:
-    """A read of `keys`, or one attempt to commit `writes`."""
+    """A read of `keys`, one attempt to commit `writes`, or a DB.SYNC."""
 
     keys: list[str] = field(default_factory=list)
     max_staleness_ms: int | None = None
@@ -36,6 +39,7 @@ class Call:
     writes: list[Write] = field(default_factory=list)
     transaction_id: str = ""
     sends_request_id: bool = True
+    is_sync: bool = False
 
     interface: str = ""
     process: str = ""
@@ -49,6 +53,8 @@ class Call:
     history_scope: str = ""
     # When the gateway connection was opened.
     opened_at: float | None = None
+    # When the session's last successful DB.SYNC began.
+    synced_at: float | None = None
     start: float = 0.0
     end: float = 0.0
 
@@ -80,7 +86,7 @@ class Interval:
 
 @dataclass(frozen=True)
 class HistoryChange:
-    """A crash or promotion of PostgreSQL, which took effect between `start` and `end`."""
+    """A promotion or restore, which took effect between `start` and `end`."""
 
     start: float
     end: float

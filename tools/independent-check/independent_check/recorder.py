@@ -26,6 +26,7 @@ def record_run(
             postgres = Postgres()
             stack.callback(postgres.stop_servers)
             options = postgres.start_servers()
+            cluster.has_views = True
         stack.callback(cluster.stop_processes)
         cluster.start_nodes(*options)
         for driver in DRIVERS:

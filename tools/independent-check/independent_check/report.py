@@ -39,6 +39,7 @@ def report_record(record: Record) -> bool:
         print(
             f"interface={interface} call_count={len(calls)}"
             f" answer_count={sum(len(call.answers) for call in calls)}"
+            f" derived_count={sum(bool(a.derived_key) for call in calls for a in call.answers)}"
             f" commit_count={sum(call.is_acknowledged() for call in calls)}"
         )
     print("checks:", *(f"{name}={count}" for name, count in sorted(checker.check_counts.items())))

@@ -5,6 +5,7 @@ from typing import Any
 
 from .checker import Checker
 from .record import Answer, Call, HistoryChange, Interval, Record, Write
+from .values import decode_answers, encode_value
 
 KEY = "product:1"
 
@@ -118,11 +119,11 @@ class CheckerTest(unittest.TestCase):
 
     def test_value_has_wrong_version(self) -> None:
         self.add_call(11, answers=[Answer(KEY, "old", 2)])
-        self.assert_violations("version_matches_value")
+        self.assert_violations("version_matches_value", "version_is_unique")
 
     def test_version_is_reused(self) -> None:
         self.add_commit(11, "next", 2)
-        self.assert_violations("versions_rise")
+        self.assert_violations("versions_rise", "version_is_unique")
 
     def test_request_id_commits_twice(self) -> None:
         self.add_commit(11, "old", 1)
@@ -193,6 +194,50 @@ class CheckerTest(unittest.TestCase):
             answers = [Answer(KEY, "new", version)]
             self.add_call(start, keys=[KEY], answers=answers, history_scope="session")
         self.assert_violations("version_matches_value")
+
+    def test_session_misses_lost_write_and_ends_without_error(self) -> None:
+        self.add_history_change(retained_before=12)
+        self.add_commit(19, "lost", 3, history_scope="session")
+        self.add_read(22, "lost", history_scope="session")
+        self.assert_violations()
+        self.add_read(23, "new", history_scope="session")
+        self.assert_violations("session_holds_near_change")
+
+    def test_version_of_lost_commit_is_reused(self) -> None:
+        self.add_history_change(retained_before=5)
+        self.add_commit(30, "next", 2)
+        self.assert_violations("version_is_unique")
+
+    def test_sync_misses_commit(self) -> None:
+        self.add_read(11, "old", synced_at=9.9)
+        self.assert_violations()
+        self.add_read(11, "old", synced_at=10.1)
+        self.assert_violations("sync_covers_commits")
+
+    def test_view_misses_own_write(self) -> None:
+        self.add_call(11, answers=[Answer(KEY, "old", derived_key="item:1")], actor="writer")
+        self.assert_violations("read_your_writes")
+
+    def test_view_goes_backward(self) -> None:
+        for body, derived_key in [("new", "item:1"), ("old", "shelf:0")]:
+            self.add_call(11, answers=[Answer(KEY, body, derived_key=derived_key)], actor="reader")
+        self.assert_violations()
+        self.add_call(12, answers=[Answer(KEY, "old", derived_key="item:1")], actor="reader")
+        self.assert_violations("monotonic_reads")
+
+    def test_view_has_two_values_with_one_version(self) -> None:
+        for body in ("old", "new"):
+            self.add_call(11, answers=decode_answers("item:1", encode_value(KEY, body).encode(), 7))
+        self.assert_violations("version_is_unique")
+
+    def test_list_shows_part_of_transaction(self) -> None:
+        self.add_commit(11, "both", None, writes=[Write(KEY, "a"), Write("product:2", "b")])
+        self.add_call(12, answers=decode_answers("shelf:0", b'[{"id":1,"body":"a"}]'))
+        self.assert_violations("view_is_snapshot")
+
+    def test_reference_is_dangling(self) -> None:
+        self.add_call(11, answers=decode_answers("page:0", b'{"rows":[{"id":1,"item":null}]}'))
+        self.assert_violations("answer_is_committed")
 
     def test_session_fails_after_crash(self) -> None:
         self.add_history_change(retained_before=20)

@@ -80,6 +80,8 @@ def main() -> int:
     except subprocess.CalledProcessError:
         parser.error(f"commit={arguments.commit} cannot be exported")
     cluster = UpgradedCluster(directory, {})
+    # Early releases keep a request id for 75 s.
+    cluster.max_resend_age_s = 30
     # Both builds are complete before the load starts.
     cluster.select_checkout(PROJECT_DIRECTORY)
     cluster.select_checkout(directory / "earlier")

@@ -74,6 +74,10 @@ public final class ClientDriver {
         case "READ" -> readKeys(parseOptions(words.get(1)), words.subList(2, words.size()));
         case "COMMIT" -> commitWrites(words.get(1), words.subList(2, words.size()));
         case "EXPORT_TOKEN" -> session.exportToken();
+        case "OBSERVE_COMMITS" -> {
+          session.observeDatabaseCommits();
+          yield "OK";
+        }
         case "RESUME" -> {
           session = client.resumeSession(words.get(1));
           yield "OK";
