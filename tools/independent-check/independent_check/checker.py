@@ -191,7 +191,7 @@ class Checker:
     def check_view_snapshots(self, history: History, call: Call) -> None:
         """A view's key that shows one write of a transaction must reflect its other writes."""
         for shown, other in permutations((a for a in call.answers if a.derived_key), 2):
-            if shown.derived_key != other.derived_key or shown.body is None:
+            if shown.derived_key != other.derived_key or shown.key == other.key or not shown.body:
                 continue
             for state in history.find_states(shown.key, shown.body, call.end):
                 transaction_id = state.transaction.attempts[0].transaction_id
