@@ -72,6 +72,7 @@ final class BatchLog {
   private final Outbox outbox;
   private LogPosition head;
   private Cursor cursor;
+  private long lastPrefixPosition;
 
   BatchLog(Lineage lineage, long checkpointPosition, long[] slotCounts) {
     this.lineage = lineage;
@@ -87,6 +88,11 @@ final class BatchLog {
   /** Returns the position of the last durable batch. */
   LogPosition getHead() {
     return head;
+  }
+
+  /** Returns the last position at which all keys with some prefix count as written, or 0. */
+  long getLastPrefixPosition() {
+    return lastPrefixPosition;
   }
 
   Cursor getCursor() {
@@ -135,6 +141,7 @@ final class BatchLog {
       }
     }
     for (String prefix : page.prefixes) {
+      lastPrefixPosition = position;
       PrefixKeys.createKeys(prefix.getBytes(UTF_8))
           .forEach(key -> outbox.addRecord(position, key, false));
     }

@@ -2,6 +2,7 @@ package dev.fencecache.postgres;
 
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.postgres.jdbc.Row;
@@ -19,8 +20,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Applies a group of API transactions in one database transaction and one round trip. */
 final class CommitStatement {
@@ -36,8 +41,14 @@ final class CommitStatement {
    * The result of one transaction. The arrays are parallel to its writes.
    *
    * @param hasSameValues whether reads return exactly the bytes that were written
+   * @param indirectKeyHashes see {@link Receipt}
    */
-  record Result(Outcome outcome, long[] writeNumbers, long[] versions, boolean hasSameValues) {}
+  record Result(
+      Outcome outcome,
+      long[] writeNumbers,
+      long[] versions,
+      boolean hasSameValues,
+      long @Nullable [] indirectKeyHashes) {}
 
   /**
    * A {@code fencecache.api_write}.
@@ -82,7 +93,9 @@ final class CommitStatement {
                           ?::bytea[], ?::bigint[], ?::integer[], ?::interval[]) w))
            ORDER BY index;
           SELECT fencecache.require_current_tables(?::uuid, ?::text[]),
-                 set_config('client_min_messages', 'warning', true)
+                 set_config('client_min_messages', 'warning', true);
+          SELECT ARRAY(SELECT key FROM fencecache.outbox
+                        WHERE transaction_id = pg_current_xact_id_if_assigned() LIMIT ?) AS keys
           """);
 
   private CommitStatement() {}
@@ -130,8 +143,33 @@ final class CommitStatement {
                 .map(Duration::toString)
                 .toArray(String[]::new),
             catalog.definitionId(),
-            Arrays.stream(keyPrefixes).distinct().toArray(String[]::new));
-    return results.get(2).stream().map(CommitStatement::decodeResult).toList();
+            Arrays.stream(keyPrefixes).distinct().toArray(String[]::new),
+            writes.size() + Receipt.MAX_INDIRECT_KEY_COUNT + 1);
+    List<PlannedWrite> appliedWrites =
+        writes.stream()
+            .filter(
+                planned ->
+                    decodeOutcome(results.get(2).get(planned.transactionIndex)) == Outcome.APPLIED)
+            .toList();
+    long[] indirectKeyHashes =
+        hashIndirectKeys(appliedWrites, results.getLast().getFirst().getStrings("keys"));
+    return results.get(2).stream().map(row -> decodeResult(row, indirectKeyHashes)).toList();
+  }
+
+  /**
+   * Returns the hashes of the recorded keys that none of the applied {@code writes} names, or null
+   * if there are too many. No transaction has written another's key, or the group would have
+   * failed.
+   */
+  private static long @Nullable [] hashIndirectKeys(
+      List<PlannedWrite> writes, List<String> recordedKeys) {
+    Set<Key> indirectKeys =
+        recordedKeys.stream().map(Key::of).collect(Collectors.toCollection(HashSet::new));
+    writes.forEach(planned -> indirectKeys.remove(planned.write.key()));
+    return Math.max(indirectKeys.size(), recordedKeys.size() - writes.size())
+            > Receipt.MAX_INDIRECT_KEY_COUNT
+        ? null
+        : indirectKeys.stream().mapToLong(Key::getHash).toArray();
   }
 
   private static List<PlannedWrite> planWrites(TableCatalog catalog, List<Transaction> transactions)
@@ -171,12 +209,19 @@ final class CommitStatement {
     return address;
   }
 
-  private static Result decodeResult(Row row) {
+  private static Outcome decodeOutcome(Row row) {
+    return Outcome.valueOf(row.getString("outcome"));
+  }
+
+  /** The indirect keys of a repeated transaction are no longer known. */
+  private static Result decodeResult(Row row, long @Nullable [] indirectKeyHashes) {
+    Outcome outcome = decodeOutcome(row);
     return new Result(
-        Outcome.valueOf(row.getString("outcome")),
+        outcome,
         row.getLongs("write_numbers"),
         row.getLongs("versions"),
-        row.isTrue("has_same_values"));
+        row.isTrue("has_same_values"),
+        outcome == Outcome.APPLIED ? indirectKeyHashes : null);
   }
 
   private static byte[] computeDigest(Transaction transaction) {

@@ -98,17 +98,28 @@ final class PendingCommit {
       return;
     }
     long position = log.getHead().position();
+    boolean isIndexed = true;
     boolean isExact = result.hasSameValues();
     var slotSequences = new long[keys.size()];
     Arrays.fill(slotSequences, OutboxRecord.UNNUMBERED);
     for (int index = 0; index < keys.size(); index++) {
       SequencedWrite write = log.findWrite(result.writeNumbers()[index]);
+      isIndexed &= write != null;
       isExact &= write != null && write.isLast();
       if (write != null) {
         position = write.position();
         slotSequences[index] = write.slotSequence();
       }
     }
-    callback.onSuccess(new Receipt(historyId, position, isExact, result.versions(), slotSequences));
+    // A trigger's TRUNCATE of another table records no key.
+    boolean hasOnlyRecordedWrites = isIndexed && log.getLastPrefixPosition() < position;
+    callback.onSuccess(
+        new Receipt(
+            historyId,
+            position,
+            isExact,
+            result.versions(),
+            slotSequences,
+            hasOnlyRecordedWrites ? result.indirectKeyHashes() : null));
   }
 }

@@ -98,7 +98,13 @@ class CommitIT extends PostgresFixture {
     closeResource(origin);
     origin = startPrimaryOrigin();
 
-    assertThat(origin.startCommit(transaction).join()).usingRecursiveComparison().isEqualTo(first);
+    Receipt repeated = origin.startCommit(transaction).join();
+    assertThat(repeated)
+        .usingRecursiveComparison()
+        .ignoringFields("indirectKeyHashes")
+        .isEqualTo(first);
+    assertThat(first.indirectKeyHashes()).isEmpty();
+    assertThat(repeated.indirectKeyHashes()).isNull();
     var otherWrites =
         new Transaction(transaction.requestId(), List.of(createWrite("product:3", null)));
     assertThatThrownBy(() -> origin.startCommit(otherWrites).join())

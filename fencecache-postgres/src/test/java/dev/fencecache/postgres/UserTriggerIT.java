@@ -84,6 +84,7 @@ class UserTriggerIT extends PostgresFixture {
     assertThat(receipt.versions()).containsExactly(origin.read("page:1").version());
     assertThat(origin.startCommit(transaction).join())
         .usingRecursiveComparison()
+        .ignoringFields("indirectKeyHashes")
         .isEqualTo(receipt);
     assertThat(origin.commit(createWrite("page:1", "other")).exact()).isTrue();
   }

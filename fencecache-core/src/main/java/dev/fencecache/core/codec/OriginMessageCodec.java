@@ -6,6 +6,7 @@ import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.message.OriginMessage;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Wire encodings of {@link OriginMessage}, with type ids from 32. */
@@ -127,7 +128,12 @@ final class OriginMessageCodec {
         .writeLong(receipt.position())
         .writeBoolean(receipt.exact())
         .writeVarLongs(receipt.versions())
-        .writeVarLongs(receipt.slotSequences());
+        .writeVarLongs(receipt.slotSequences())
+        .writeBoolean(receipt.indirectKeyHashes() != null);
+    if (receipt.indirectKeyHashes() != null) {
+      out.writeList(
+          LongStream.of(receipt.indirectKeyHashes()).boxed().toList(), WireWriter::writeLong);
+    }
   }
 
   private static Receipt readReceipt(WireReader in) {
@@ -136,6 +142,11 @@ final class OriginMessageCodec {
         in.readLong(),
         in.readBoolean(),
         in.readVarLongs(Limits.MAX_TRANSACTION_ROW_COUNT),
-        in.readVarLongs(Limits.MAX_TRANSACTION_ROW_COUNT));
+        in.readVarLongs(Limits.MAX_TRANSACTION_ROW_COUNT),
+        in.readBoolean()
+            ? in.readList(Receipt.MAX_INDIRECT_KEY_COUNT, WireReader::readLong).stream()
+                .mapToLong(Long::longValue)
+                .toArray()
+            : null);
   }
 }

@@ -1,5 +1,7 @@
 package dev.fencecache.core.data;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * The result of a durable commit. The arrays are parallel to the transaction's writes.
  *
@@ -8,9 +10,25 @@ package dev.fencecache.core.data;
  *     keys at it; only then may the written values be offered as fills
  * @param versions the version of each write, deletes included
  * @param slotSequences the {@link OutboxRecord#slotSequence} of each write
+ * @param indirectKeyHashes has the hash of each other key that the commit wrote, through a view,
+ *     trigger or cascade; null if that can be any key
  */
 public record Receipt(
-    long historyId, long position, boolean exact, long[] versions, long[] slotSequences) {
+    long historyId,
+    long position,
+    boolean exact,
+    long[] versions,
+    long[] slotSequences,
+    long @Nullable [] indirectKeyHashes) {
+  public static final int MAX_INDIRECT_KEY_COUNT = 1000;
+  private static final long[] NO_KEY_HASHES = new long[0];
+
+  /** Creates the receipt of a commit that wrote only its transaction's keys. */
+  public Receipt(
+      long historyId, long position, boolean exact, long[] versions, long[] slotSequences) {
+    this(historyId, position, exact, versions, slotSequences, NO_KEY_HASHES);
+  }
+
   /** Returns the invalidation for {@code write}, the transaction's write at {@code index}. */
   public OutboxRecord toRecord(int index, Write write) {
     return new OutboxRecord(position, write.key(), slotSequences[index]);

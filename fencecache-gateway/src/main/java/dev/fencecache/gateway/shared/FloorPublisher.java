@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,12 +111,23 @@ final class FloorPublisher implements ConnectionHandler {
 
   /** Returns whether the state that was written at or before {@code position} is settled. */
   boolean trySettle(long keyHash, long position) {
+    return trySettleAllKeys(position) || settled.coversState(keyHash, position);
+  }
+
+  /** Like {@link #trySettle} for each of {@code keyHashes}, or for all keys if that is null. */
+  boolean trySettleKeys(long @Nullable [] keyHashes, long position) {
+    return keyHashes == null
+        ? trySettleAllKeys(position)
+        : LongStream.of(keyHashes).allMatch(keyHash -> trySettle(keyHash, position));
+  }
+
+  private boolean trySettleAllKeys(long position) {
     highestPosition = Math.max(highestPosition, position);
     if (leases.isEmpty()) {
       commonBaseFloor = highestPosition;
       return true;
     }
-    return settled.coversState(keyHash, position);
+    return position <= settled.getBaseFloor();
   }
 
   boolean canPublish() {
@@ -123,8 +135,8 @@ final class FloorPublisher implements ConnectionHandler {
   }
 
   /** Sends floors that were passed to {@link #trySettle}. Requires {@link #canPublish}. */
-  void publishFloors(List<KeyFloor> keyFloors) {
-    long baseFloor = Math.max(commonBaseFloor, settled.getAgedPosition());
+  void publishFloors(long minBaseFloor, List<KeyFloor> keyFloors) {
+    long baseFloor = Math.max(minBaseFloor, Math.max(commonBaseFloor, settled.getAgedPosition()));
     pendingPublication = new Publication(baseFloor, keyFloors);
     publishedCounter.add(keyFloors.size());
     leases.values().forEach(lease -> lease.sendUpdate(baseFloor, keyFloors));

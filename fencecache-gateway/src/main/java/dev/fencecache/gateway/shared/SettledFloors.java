@@ -21,6 +21,10 @@ final class SettledFloors {
   private long baseFloor;
   private long agedPosition;
 
+  long getBaseFloor() {
+    return baseFloor;
+  }
+
   boolean coversState(long keyHash, long position) {
     return position <= baseFloor || position <= keyFloors.getOrDefault(keyHash, 0L);
   }

@@ -29,9 +29,9 @@ public final class SharedSession implements ConnectionHandler {
   private static final Duration SETTLEMENT_TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_LEAVE_TICK_COUNT = 20;
 
-  /** A reply that waits until the states of {@code keys} at {@code position} are settled. */
+  /** A reply that waits until the states of {@code keyHashes} at {@code position} are settled. */
   private record PendingReply(
-      List<Key> keys,
+      long @Nullable [] keyHashes,
       LogPosition position,
       long createdAtNanos,
       Runnable sender,
@@ -116,14 +116,18 @@ public final class SharedSession implements ConnectionHandler {
         && current.publisher.trySettle(key.getHash(), position);
   }
 
-  /** Runs {@code sender} once the gateway may reply with the states of {@code keys}. */
+  /**
+   * Runs {@code sender} once the gateway may reply with the states of the keys with {@code
+   * keyHashes}, or of all keys if that is null.
+   */
   void settleStates(
-      List<Key> keys,
+      long @Nullable [] keyHashes,
       LogPosition position,
       Runnable sender,
       Consumer<FenceCacheException> failureHandler) {
     pendingReplies.add(
-        new PendingReply(keys, position, context.getClock().readNanos(), sender, failureHandler));
+        new PendingReply(
+            keyHashes, position, context.getClock().readNanos(), sender, failureHandler));
     if (term != null && term.publisher.canPublish() && !releaseScheduled) {
       releaseScheduled = true;
       context.execute(
@@ -150,31 +154,37 @@ public final class SharedSession implements ConnectionHandler {
     Deadline now = readClocks();
     Term current = findMemberTerm(now);
     var keyFloors = new LinkedHashSet<KeyFloor>();
+    long baseFloor = 0;
     List<PendingReply> replies = pendingReplies;
     pendingReplies = new ArrayList<>();
     var completions = new ArrayList<Runnable>();
     for (PendingReply reply : replies) {
       long position = reply.position().position();
+      long[] keyHashes = reply.keyHashes();
       if (!client.getLineage().containsPosition(reply.position())) {
         var error =
             new HistoryChangedException(
                 "the database started history_id=" + client.getLineage().historyId());
         completions.add(() -> reply.failureHandler().accept(error));
-      } else if (current != null
-          && reply.keys().stream()
-              .allMatch(key -> current.publisher.trySettle(key.getHash(), position))) {
+      } else if (current != null && current.publisher.trySettleKeys(keyHashes, position)) {
         completions.add(reply.sender());
       } else if (now.nanos() - reply.createdAtNanos() > SETTLEMENT_TIMEOUT.toNanos()) {
         completions.add(() -> reply.failureHandler().accept(createTimeoutError(current != null)));
       } else {
         pendingReplies.add(reply);
-        if (keyFloors.size() + reply.keys().size() <= GatewayMessage.MAX_KEY_FLOOR_COUNT) {
-          reply.keys().forEach(key -> keyFloors.add(new KeyFloor(key.getHash(), position)));
+        if (keyHashes == null) {
+          baseFloor = Math.max(baseFloor, position);
+        } else if (keyFloors.size() + keyHashes.length <= GatewayMessage.MAX_KEY_FLOOR_COUNT) {
+          for (long keyHash : keyHashes) {
+            keyFloors.add(new KeyFloor(keyHash, position));
+          }
         }
       }
     }
-    if (current != null && current.publisher.canPublish() && !keyFloors.isEmpty()) {
-      current.publisher.publishFloors(List.copyOf(keyFloors));
+    if (current != null
+        && current.publisher.canPublish()
+        && (baseFloor > 0 || !keyFloors.isEmpty())) {
+      current.publisher.publishFloors(baseFloor, List.copyOf(keyFloors));
     }
     completions.forEach(Runnable::run);
   }

@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /** A client whose reads and commits take part in the {@link SharedSession}. */
 public final class SharedSessionClient implements ClusterClient {
@@ -118,7 +119,7 @@ public final class SharedSessionClient implements ClusterClient {
       callback.onAnswer(fresh);
     } else {
       session.settleStates(
-          List.of(key),
+          new long[] {key.getHash()},
           new LogPosition(answer.historyId(), answer.validFrom()),
           () -> callback.onAnswer(fresh),
           callback::onFailure);
@@ -128,8 +129,12 @@ public final class SharedSessionClient implements ClusterClient {
   private void settleCommit(
       Transaction transaction, Receipt receipt, ResultCallback<Receipt> callback) {
     var requestId = new UUID(transaction.requestId().high(), transaction.requestId().low());
+    LongStream keyHashes = transaction.writes().stream().map(Write::key).mapToLong(Key::getHash);
+    long[] indirectKeyHashes = receipt.indirectKeyHashes();
     session.settleStates(
-        transaction.writes().stream().map(Write::key).toList(),
+        indirectKeyHashes == null
+            ? null
+            : LongStream.concat(keyHashes, LongStream.of(indirectKeyHashes)).toArray(),
         new LogPosition(receipt.historyId(), receipt.position()),
         () -> callback.onResult(receipt),
         error ->

@@ -228,6 +228,14 @@ public final class CommitOperation extends Operation {
         nearCache.applyWrite(write, index, reply.receipt());
         session.raiseKeyFloor(write.key().getHash(), position, window);
       }
+      long[] indirectKeyHashes = reply.receipt().indirectKeyHashes();
+      if (indirectKeyHashes == null) {
+        session.raiseBaseFloor(position);
+      } else {
+        for (long keyHash : indirectKeyHashes) {
+          session.raiseKeyFloor(keyHash, position, window);
+        }
+      }
       counters.commits.increment();
       callback.onResult(reply.receipt());
     }
