@@ -12,7 +12,8 @@ those, but cannot accept a new enum label while it notices a renamed one, or acc
 facts, and the round classifies the difference. That difference is also the cause in the log.
 
 Content loses one thing that `xmin` caught: a column that is renamed, written and renamed back in one transaction. The trigger now
-marks such a transaction itself. The trigger's own row is still compared by `xmin`.
+marks such a transaction itself. The trigger's own row is still compared by `xmin`. That missed two columns that swap names and
+swap back, as a later test showed. A column's `xmin` therefore counts again, unless a change to its settings explains it.
 
 A partition counts as harmless only if it is empty when the round sees it. We found no way to tell `CREATE TABLE ... PARTITION OF` from
 a table that is created, filled and attached in one transaction. `VACUUM FULL` still invalidates its table, because its new file looks

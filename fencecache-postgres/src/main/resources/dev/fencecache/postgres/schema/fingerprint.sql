@@ -52,7 +52,10 @@ DECLARE
   item record;
 BEGIN
   FOR item IN
-    SELECT attrelid, attname, attnum, atttypid, attcollation, attgenerated,
+    SELECT attrelid, attname, attnum, atttypid, attcollation, attgenerated, xmin AS row_version,
+           hashtext(concat_ws(':', attacl, attnotnull, atttypmod, attstattarget, attoptions, attstorage,
+             attcompression, attidentity, CASE WHEN atthasdef THEN
+               (SELECT oid FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum) END)) AS settings,
            source.key_types[array_position(source.key_columns, attname)] AS key_type
       FROM pg_attribute
      WHERE attrelid = (SELECT oid FROM pg_class WHERE relname = source.table_name AND relnamespace =
@@ -63,7 +66,9 @@ BEGIN
     table_ids := ARRAY[item.attrelid];
     missing_columns := array_remove(missing_columns, item.attname);
     facts := facts || format('column=%I of %s#%s:%s:%s',
-                             item.attname, subject, item.attnum, item.atttypid, item.attcollation);
+                             item.attname, subject, item.attnum, item.atttypid, item.attcollation)
+                   || format('the catalog row of column=%I of %s#%s:%s',
+                             item.attname, subject, item.settings, item.row_version);
     IF item.atttypid <> ALL ('{bool,int2,int4,int8,float4,float8,numeric,text,varchar,bpchar,bytea,
                                uuid,date,timestamp,timestamptz,json,jsonb}'::regtype[]) THEN
       facts := facts || fencecache.describe_type(
@@ -144,6 +149,8 @@ END $$;
 
 -- Returns the differences that can have changed a value, or NULL. A new enum label is in no cached
 -- value. A new partition that is empty now adds no row, whatever it held when it was attached.
+-- A column's catalog row that changed while its settings did not can have been renamed and renamed
+-- back, and the trigger can have read another column under its name meanwhile.
 CREATE OR REPLACE FUNCTION fencecache.describe_change(old_facts text[], new_facts text[]) RETURNS text
 LANGUAGE sql AS $$
   SELECT coalesce(
@@ -151,12 +158,14 @@ LANGUAGE sql AS $$
     CASE WHEN fencecache.find_problem(old_facts) IS NOT NULL THEN 'its writes are recorded again'
          WHEN cardinality(old_facts) = 1 THEN 'a change to ' || rtrim(old_facts[1], '#') END,
     (SELECT left('a change to ' || string_agg(DISTINCT substring(fact FROM '^(.*)#'), ', '), 500)
-       FROM ((SELECT unnest(old_facts) EXCEPT SELECT unnest(new_facts))
+       FROM (SELECT fact FROM (SELECT unnest(old_facts) EXCEPT SELECT unnest(new_facts)) removed (fact)
+              WHERE NOT starts_with(fact, 'the catalog row ')
+                 OR rtrim(fact, '0123456789') IN (SELECT rtrim(unnest(new_facts), '0123456789'))
              UNION ALL
              SELECT fact FROM (SELECT unnest(new_facts) EXCEPT SELECT unnest(old_facts)) added (fact)
               WHERE CASE WHEN fact ~ '^the (storage|trigger) '
                          THEN NOT fencecache.is_empty_partition(substring(fact FROM '^.*#([0-9]+)')::oid)
-                         ELSE NOT starts_with(fact, 'enum label ') END) changed (fact)))
+                         ELSE fact !~ '^(enum label|the catalog row) ' END) changed (fact)))
 $$;
 
 -- Stores the new fingerprints, and raises the versions of the key prefixes whose values may have
