@@ -29,6 +29,8 @@ public final class LocalServer implements AutoCloseable {
       List.of(
           "listen_addresses = '127.0.0.1'",
           "unix_socket_directories = ''",
+          // Each base backup's checkpoint would remove the WAL that a concurrent one starts from.
+          "wal_keep_size = 64MB",
           // A killed server would leave the default kind of segment behind in /dev/shm.
           "dynamic_shared_memory_type = mmap");
 
