@@ -142,6 +142,21 @@ class UnlistedStandbyIT extends PostgresFixture {
   }
 
   @Test
+  void doesNotTakeNewStandbyForPromotedOneWithSameName() throws Exception {
+    TestOrigin origin = startShopOrigin(true);
+    LocalServer promoted = startStandbyWithoutSlot(server);
+    String name = waitForCandidate(origin);
+    promoted.runSql("SELECT pg_promote()");
+    waitUntil(() -> countRecords("sender_ids = '{}'") == 1);
+
+    startStandbyWithoutSlot(server);
+
+    waitUntil(() -> countRecords("sender_ids <> '{}'") == 1);
+    assertThat(countRecords("true")).isEqualTo(2);
+    assertThatThrownBy(origin::probe).hasMessageContaining("standby=" + name + " may");
+  }
+
+  @Test
   void deletesRecordOnceStandbyIsListed() throws Exception {
     TestOrigin origin = startShopOrigin(true);
     LocalServer standby = startStandbyWithoutSlot(server);

@@ -8,7 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The ends of physical replication connections on one server. */
-record ReplicationStatus(long timeline, List<Sender> senders, @Nullable Receiver receiver) {
+record ReplicationStatus(
+    long timeline, long walEndLsn, List<Sender> senders, @Nullable Receiver receiver) {
   /** What a WAL sender's client is. Only a role with {@code pg_read_all_stats} can always tell. */
   enum ClientKind {
     STANDBY,
@@ -22,6 +23,7 @@ record ReplicationStatus(long timeline, List<Sender> senders, @Nullable Receiver
    * @param id unique across servers and their restarts
    * @param name the client's name for operators, which stays the same when it reconnects
    * @param slotName empty without a permanent replication slot
+   * @param startLsn where the client began to stream, or {@link #HIDDEN_LSN}
    * @param sentLsn no later WAL has been sent; {@link #HIDDEN_LSN} if the role may not read {@code
    *     acknowledgedLsn}
    */
@@ -31,8 +33,15 @@ record ReplicationStatus(long timeline, List<Sender> senders, @Nullable Receiver
       String name,
       String applicationName,
       String slotName,
+      long startLsn,
       long sentLsn,
-      long acknowledgedLsn) {}
+      long acknowledgedLsn) {
+    /** A standby from a later base backup begins in a later WAL segment. */
+    boolean mayContinue(UnlistedStandby standby) {
+      return name.equals(standby.name())
+          && (startLsn == HIDDEN_LSN ? !slotName.isEmpty() : startLsn <= standby.disconnectLsn());
+    }
+  }
 
   /**
    * A WAL receiver process.
@@ -48,17 +57,22 @@ record ReplicationStatus(long timeline, List<Sender> senders, @Nullable Receiver
 
   static final long HIDDEN_LSN = -1;
 
+  private static final String WAL_END =
+      """
+      CASE WHEN pg_is_in_recovery() THEN greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn())
+           ELSE pg_current_wal_flush_lsn() END
+      """;
+
   // A logical sender has a database. Backup tools and pg_receivewal report no replay position.
   private static final String QUERY =
       """
       BEGIN ISOLATION LEVEL READ COMMITTED;
       SELECT s.pid, a.application_name, coalesce(slot_name, '') AS slot_name,
              coalesce(slot_name, concat_ws('@', a.application_name, host(a.client_addr))) AS name,
-             coalesce(CASE WHEN s.state IS NOT NULL OR slot_name IS NOT NULL THEN coalesce(
-               s.sent_lsn,
-               CASE WHEN pg_is_in_recovery()
-                    THEN greatest(pg_last_wal_receive_lsn(), pg_last_wal_replay_lsn())
-                    ELSE pg_current_wal_flush_lsn() END) END - '0/0', -1) AS sent_lsn,
+             coalesce(substring(a.query FROM '^START_REPLICATION.* ([0-9A-F]+/[0-9A-F]+)')::pg_lsn
+                      - '0/0', -1) AS start_lsn,
+             coalesce(CASE WHEN s.state IS NOT NULL OR slot_name IS NOT NULL
+                           THEN coalesce(s.sent_lsn, %1$s) END - '0/0', -1) AS sent_lsn,
              coalesce(coalesce(s.write_lsn, restart_lsn) - '0/0', -1) AS acknowledged_lsn,
              CASE WHEN s.replay_lsn IS NOT NULL OR a.application_name = 'walreceiver' THEN 'STANDBY'
                   WHEN a.application_name IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal')
@@ -68,13 +82,15 @@ record ReplicationStatus(long timeline, List<Sender> senders, @Nullable Receiver
                   ELSE 'UNKNOWN' END AS kind
         FROM pg_stat_get_wal_senders() s CROSS JOIN pg_stat_get_activity(s.pid) a
         LEFT JOIN pg_replication_slots ON active_pid = s.pid AND NOT temporary
-       WHERE a.datid IS NULL
+       WHERE a.datid IS NULL AND s.state IS DISTINCT FROM 'startup'
          AND (s.state IS NULL OR s.replay_lsn IS NOT NULL OR a.application_name = 'walreceiver');
+      SELECT %1$s - '0/0' AS wal_end_lsn;
       SELECT pid, current_setting('primary_slot_name') AS slot_name,
              substring(conninfo FROM 'application_name=([^ ]*)') AS application_name
         FROM pg_stat_wal_receiver;
       COMMIT
-      """;
+      """
+          .formatted(WAL_END);
 
   static ReplicationStatus fetch(Connection connection, String nodeId) throws SQLException {
     ServerStatus server = ServerStatus.fetch(connection);
@@ -82,6 +98,7 @@ record ReplicationStatus(long timeline, List<Sender> senders, @Nullable Receiver
     List<List<Row>> results = Sql.runStatements(connection, QUERY);
     return new ReplicationStatus(
         server.timeline(),
+        results.get(1).getFirst().getLong("wal_end_lsn"),
         results.getFirst().stream().map(row -> decodeSender(idPrefix, row)).toList(),
         results.getLast().isEmpty()
             ? null
@@ -101,6 +118,7 @@ record ReplicationStatus(long timeline, List<Sender> senders, @Nullable Receiver
         row.getString("name").replaceAll("[^\\w.:@-]|^[@-]|^$", "_"),
         row.getString("application_name"),
         row.getString("slot_name"),
+        row.getLong("start_lsn"),
         row.getLong("sent_lsn"),
         row.getLong("acknowledged_lsn"));
   }

@@ -48,7 +48,7 @@ final class StandbyMatcher {
         standby -> standby.isConnected() && unclassifiedIds.containsAll(standby.senderIds()));
 
     int surplusCount = senders.size() - snapshot.listReceivers().size();
-    removeEndedSenders(standbys, collectIds(senders), surplusCount);
+    removeEndedSenders(standbys, collectIds(senders), surplusCount, snapshot.findWalEndLsn());
     removeListedStandbys(standbys, senders, snapshot, surplusCount);
     if (addNewSenders(standbys, senders, snapshot, surplusCount)) {
       baseline = snapshot;
@@ -85,13 +85,15 @@ final class StandbyMatcher {
 
   /** A standby that may have used an ended sender stays connected only if no sender is missing. */
   private static void removeEndedSenders(
-      List<UnlistedStandby> standbys, Set<String> senderIds, int surplusCount) {
+      List<UnlistedStandby> standbys, Set<String> senderIds, int surplusCount, long walEndLsn) {
     boolean isSenderMissing = surplusCount < countConnected(standbys);
     standbys.replaceAll(
         standby -> {
           var remainingIds = new HashSet<>(standby.senderIds());
           boolean hasEndedSender = remainingIds.retainAll(senderIds);
-          return standby.withSenderIds(hasEndedSender && isSenderMissing ? Set.of() : remainingIds);
+          return hasEndedSender && (isSenderMissing || remainingIds.isEmpty())
+              ? standby.withDisconnection(walEndLsn)
+              : standby.withSenderIds(remainingIds);
         });
     standbys.removeIf(standby -> standby.isExcluded() && !standby.isConnected());
   }
@@ -168,7 +170,7 @@ final class StandbyMatcher {
                 connectStandby(
                     standbys,
                     snapshot,
-                    sender.name(),
+                    sender,
                     ambiguousIds.contains(sender.id()) ? ambiguousIds : Set.of(sender.id())));
     return unmatchedCount <= 0 || undecidedCount == 0;
   }
@@ -186,13 +188,13 @@ final class StandbyMatcher {
   private static void connectStandby(
       List<UnlistedStandby> standbys,
       ReplicationSnapshot snapshot,
-      String name,
+      Sender sender,
       Set<String> senderIds) {
     // The sender may serve the unreachable instance, and then proves nothing about another standby.
     boolean canReconnect = !snapshot.failures().containsValue(Failure.UNREACHABLE);
     for (int index = 0; canReconnect && index < standbys.size(); index++) {
       UnlistedStandby standby = standbys.get(index);
-      if (!standby.isConnected() && standby.name().equals(name)) {
+      if (!standby.isConnected() && sender.mayContinue(standby)) {
         standbys.set(index, standby.withSenderIds(senderIds));
         return;
       }
@@ -200,11 +202,12 @@ final class StandbyMatcher {
     var usedIds = new HashSet<>(snapshot.statuses().keySet());
     usedIds.addAll(snapshot.failures().keySet());
     standbys.forEach(standby -> usedIds.add(standby.id()));
+    String name = sender.name();
     String id = name;
     for (int number = 2; usedIds.contains(id); number++) {
       id = name + "/" + number;
     }
-    standbys.add(new UnlistedStandby(id, name, senderIds, false));
+    standbys.add(new UnlistedStandby(id, name, senderIds, false, 0));
   }
 
   private static long countConnected(List<UnlistedStandby> standbys) {

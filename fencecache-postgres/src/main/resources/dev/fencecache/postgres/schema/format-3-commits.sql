@@ -15,7 +15,8 @@ CREATE TABLE fencecache.unlisted_standby (
   id text COLLATE "C" PRIMARY KEY,
   name text NOT NULL,
   sender_ids text[] NOT NULL,  -- One of these WAL senders serves it. Empty while it is disconnected.
-  is_excluded boolean NOT NULL DEFAULT false
+  is_excluded boolean NOT NULL DEFAULT false,
+  disconnect_lsn bigint NOT NULL DEFAULT 0  -- While it is disconnected, it has no later WAL.
 );
 
 -- The ancestors of the history, newest first, each with the last position that it shares.

@@ -73,7 +73,7 @@ class StandbyMatcherTest {
   }
 
   private void scanWithReceiver(String receiverId, String... senderIds) {
-    var replica = new ReplicationStatus(1, List.of(), new Receiver(receiverId, null, ""));
+    var replica = new ReplicationStatus(1, 0, List.of(), new Receiver(receiverId, null, ""));
     applySnapshot(Map.of("primary-1", createPrimary(senderIds), "replica-1", replica), Map.of());
   }
 
@@ -89,8 +89,10 @@ class StandbyMatcherTest {
   private static ReplicationStatus createPrimary(String... senderIds) {
     return new ReplicationStatus(
         1,
+        0,
         Stream.of(senderIds)
-            .map(id -> new Sender(id, ClientKind.STANDBY, "walreceiver", "walreceiver", "", 0, 0))
+            .map(
+                id -> new Sender(id, ClientKind.STANDBY, "walreceiver", "walreceiver", "", 0, 0, 0))
             .toList(),
         null);
   }
