@@ -18,6 +18,14 @@ final class CacheMessageCodec {
         (out, message) -> out.writeLong(message.callId()),
         in -> new CacheMessage.StreamWait(in.readLong()));
     codec.registerType(
+        23,
+        CacheMessage.ForwardedGet.class,
+        (out, message) ->
+            out.writeString(message.targetId())
+                .writeLong(message.delayNanos())
+                .writeObject(message.get(), ReadCodec::writeGet),
+        in -> new CacheMessage.ForwardedGet(in.readString(), in.readLong(), ReadCodec.readGet(in)));
+    codec.registerType(
         121,
         CacheMessage.LargeValue.class,
         (out, message) -> out.writeLong(message.callId()),

@@ -65,6 +65,25 @@ public sealed interface CacheMessage extends Message {
     }
   }
 
+  /**
+   * Asks a node to pass {@code get} on to the cache node {@code targetId}. The request and its
+   * reply each wait up to {@code delayNanos} to share a packet. The reply is a {@link Hit} or a
+   * failure.
+   */
+  record ForwardedGet(String targetId, long delayNanos, Get get)
+      implements CacheMessage, ReaderMessage {
+    public static final long MAX_DELAY_NANOS = Duration.ofMillis(8).toNanos();
+
+    public ForwardedGet {
+      Limits.checkRange("delay_nanos", delayNanos, 0, MAX_DELAY_NANOS);
+    }
+
+    @Override
+    public long callId() {
+      return get.callId();
+    }
+  }
+
   /** An answer from an entry, or from the fill that the reader waited for. */
   record Hit(long callId, Answer answer) implements CacheMessage {}
 

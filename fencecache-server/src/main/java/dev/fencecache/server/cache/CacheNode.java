@@ -41,6 +41,7 @@ public final class CacheNode implements ConnectionHandler {
   private final FailoverProber relayProber;
   private final ControlService control;
   private final StatusPublisher status;
+  private final ReadForwarder forwarder;
   private final HistoryTracker historyTracker;
   private final FreshnessMonitor freshness;
   private @Nullable CacheService service;
@@ -60,6 +61,7 @@ public final class CacheNode implements ConnectionHandler {
             this::probeForMonitoring,
             position -> service != null && service.hasReached(position));
     control = new ControlService(context, view, prober, prober::getLineage);
+    forwarder = new ReadForwarder(context, control::getView);
     status = new StatusPublisher(context, this::findCopiedSlots);
     historyTracker = new HistoryTracker(context, prober, this::adoptHistory);
     prober.setOutageListener(historyTracker::verifyHistory);
@@ -103,6 +105,8 @@ public final class CacheNode implements ConnectionHandler {
   public void onMessage(Connection connection, Message message) {
     if (message instanceof CacheMessage.Request request) {
       handleRequest(connection, request);
+    } else if (message instanceof CacheMessage.ForwardedGet request) {
+      forwarder.forwardRead(connection, request);
     } else if (message instanceof FeedMessage request
         && service != null
         && request.historyId() == service.getHistoryId()) {

@@ -32,6 +32,8 @@ final class MessageChecker implements UnreliableLinks.Interceptor {
     switch (message) {
       case CacheMessage.Get get ->
           recordRequest(new CallId(senderId, receiverId, get.callId()), List.of(get.key()));
+      case CacheMessage.ForwardedGet request ->
+          interceptMessage(senderId, receiverId, request.get());
       case OriginMessage.ReadRequest read ->
           recordRequest(new CallId(senderId, receiverId, read.callId()), read.keys());
       case CacheMessage.Hit hit ->

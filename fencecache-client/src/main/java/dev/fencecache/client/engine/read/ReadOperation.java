@@ -108,14 +108,22 @@ final class ReadOperation extends RoutedOperation {
         resumeAfter(Math.max(cacheWaitNanos, OVERLOADED_CACHE_WAIT_NANOS / 5), "no reply arrived");
       }
       pendingAttemptCount++;
-      var call = new GetCall(cacheNode, floor, priority);
-      if (reader.largeKeys.containsKey(key)) {
-        cacheNode.sendLargeCall(call);
-      } else {
-        cacheNode.sendCall(call);
-      }
+      sendGet(cacheNode, floor, priority);
     } else if (!directReadPending && !tryFallBackOnNearCache()) {
       bypassCacheNodes(floor, priority);
+    }
+  }
+
+  private void sendGet(Peer target, LogPosition floor, ReadPriority priority) {
+    if (reader.largeKeys.containsKey(key)) {
+      target.sendLargeCall(new GetCall(target, target, floor, priority));
+    } else if (isFirstAttempt()) {
+      router
+          .getBatcher()
+          .sendRead(
+              new GetCall(router.selectFirstHop(key, target), target, floor, priority), target);
+    } else {
+      target.sendCall(new GetCall(target, target, floor, priority));
     }
   }
 
@@ -263,12 +271,14 @@ final class ReadOperation extends RoutedOperation {
   }
 
   private final class GetCall extends Call implements Callback<Answer> {
+    private final Peer target;
     private final LogPosition floor;
     private final ReadPriority priority;
     private boolean hedgeRefused;
 
-    GetCall(Peer cacheNode, LogPosition floor, ReadPriority priority) {
-      super(cacheNode);
+    GetCall(Peer firstHop, Peer target, LogPosition floor, ReadPriority priority) {
+      super(firstHop);
+      this.target = target;
       this.floor = floor;
       this.priority = priority;
     }
@@ -276,8 +286,15 @@ final class ReadOperation extends RoutedOperation {
     @Override
     protected Message createRequest() {
       int maxValueBytes = large ? Limits.MAX_VALUE_BYTES : LargeValueLink.MAX_SMALL_VALUE_BYTES;
-      boolean hitOnly = isWarmUpRead(peer);
+      boolean hitOnly = isWarmUpRead(target);
       long position = hitOnly ? Math.max(floor.position(), findWarmUpFloor()) : floor.position();
+      if (!peer.equals(target)) {
+        var get =
+            new CacheMessage.Get(
+                callId, key, floor.historyId(), position, maxValueBytes, /* hitOnly= */ true);
+        return new CacheMessage.ForwardedGet(
+            target.member.id(), router.getBatcher().getDelayNanos(), get);
+      }
       return new CacheMessage.Get(
           callId, key, floor.historyId(), position, maxValueBytes, hitOnly, isAwaitingStream());
     }
@@ -302,12 +319,12 @@ final class ReadOperation extends RoutedOperation {
         if (large && !LargeValueLink.isLarge(hit.answer())) {
           reader.largeKeys.removeKey(key);
         }
-        offerAnswer(hit.answer(), peer);
+        offerAnswer(hit.answer(), target);
         scheduler.refillPipeline(peer);
       } else if (reply instanceof CacheMessage.LargeValue && !large) {
         reader.largeKeys.addKey(key);
         if (!isFinished()) {
-          peer.sendLargeCall(new GetCall(peer, floor, priority));
+          peer.sendLargeCall(new GetCall(peer, peer, floor, priority));
         }
       } else if (reply instanceof CacheMessage.LeaseGrant grant) {
         if (isBypass(grant)) {
@@ -331,6 +348,10 @@ final class ReadOperation extends RoutedOperation {
     @Override
     protected void onError(RequestError error) {
       pendingAttemptCount--;
+      if (!peer.equals(target) && pendingAttemptCount == 0) {
+        // Only a direct request can obtain a lease or a large value.
+        forgetTriedNodes();
+      }
       if (error.code() == ErrorCode.HISTORY_MISMATCH) {
         prober.reportHistoryMismatch();
       }

@@ -60,6 +60,10 @@ abstract class RoutedOperation extends Operation {
     return floor == ProbeWindow.NO_FLOOR ? window.getNewestPosition() : floor;
   }
 
+  final boolean isFirstAttempt() {
+    return sentAttemptCount == 1;
+  }
+
   final void forgetTriedNodes() {
     triedRanks = 0;
   }

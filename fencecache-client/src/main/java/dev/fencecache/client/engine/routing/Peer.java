@@ -188,6 +188,14 @@ public final class Peer implements ConnectionHandler {
     largeLink.sendMessage(call.createRequest());
   }
 
+  long getHedgeDelayNanos() {
+    return hedgeDelay.getDelayNanos();
+  }
+
+  long takeQueueNanos() {
+    return health.takeQueueNanos();
+  }
+
   public int getCallCount() {
     return calls.size();
   }
@@ -270,7 +278,7 @@ public final class Peer implements ConnectionHandler {
       (call.large ? largeHedgeDelay : hedgeDelay)
           .recordLatency(nowNanos - call.sentAtNanos, nowNanos);
       if (!call.large) {
-        health.recordLatency(nowNanos - call.sentAtNanos);
+        health.recordLatency(nowNanos - call.sentAtNanos, nowNanos);
       }
     }
     if (message instanceof ControlMessage.Failure failure) {

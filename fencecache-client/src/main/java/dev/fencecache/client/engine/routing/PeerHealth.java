@@ -22,6 +22,9 @@ final class PeerHealth {
 
   private static final long MAX_USEFUL_LATENCY_NANOS = Duration.ofMillis(600).toNanos();
 
+  /** The base latency rises by this fraction of elapsed time, to follow a change of route. */
+  private static final long BASE_LATENCY_AGING_DIVISOR = 1024;
+
   /** Any reply returns the peer to {@link #AVAILABLE}. */
   private enum State {
     AVAILABLE,
@@ -40,6 +43,9 @@ final class PeerHealth {
   private long latencyNanos;
   private long pingIntervalNanos = MIN_PING_INTERVAL_NANOS;
   private long pingedAtNanos;
+  private long baseLatencyNanos = Integer.MAX_VALUE;
+  private long sampledAtNanos;
+  private long queueNanos = -1;
 
   PeerHealth(NodeContext context, Peer peer, HedgeDelay hedgeDelay) {
     this.clock = context.getClock();
@@ -48,6 +54,7 @@ final class PeerHealth {
     pingCounter = context.getMetrics().getCounter("pings_total");
     unavailableCounter = context.getMetrics().getCounter("suspected_peers_total");
     pingedAtNanos = clock.readNanos();
+    sampledAtNanos = pingedAtNanos;
   }
 
   long getLatencyNanos() {
@@ -72,9 +79,25 @@ final class PeerHealth {
   }
 
   /** The estimate falls at once but at most doubles, so that one outlier diverts no read. */
-  void recordLatency(long sampleNanos) {
+  void recordLatency(long sampleNanos, long nowNanos) {
+    baseLatencyNanos =
+        Math.min(
+            sampleNanos,
+            baseLatencyNanos + (nowNanos - sampledAtNanos) / BASE_LATENCY_AGING_DIVISOR);
+    sampledAtNanos = nowNanos;
+    queueNanos = sampleNanos - baseLatencyNanos;
     latencyNanos =
         Math.min(sampleNanos, 2 * Math.max(latencyNanos, hedgeDelay.getDelayNanos() / 2));
+  }
+
+  /**
+   * Returns by how much the latest reply was slower than the fastest, or -1 if there was none since
+   * the last call.
+   */
+  long takeQueueNanos() {
+    long nanos = queueNanos;
+    queueNanos = -1;
+    return nanos;
   }
 
   void recordReply() {

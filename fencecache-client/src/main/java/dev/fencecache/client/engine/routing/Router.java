@@ -11,6 +11,7 @@ import dev.fencecache.core.link.PrimaryLocator;
 import dev.fencecache.core.runtime.NodeContext;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class Router {
   private final Reconnector reconnector;
   private final PrimaryLocator locator;
   private final HedgeBudget hedgeBudget;
+  private final ReadBatcher batcher;
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
   private ClusterView view = ClusterView.EMPTY;
   private SlotAssignment assignment = new SlotAssignment(ClusterView.EMPTY);
@@ -54,6 +56,7 @@ public final class Router {
     this.cacheHedgeDelay = new HedgeDelay(minHedgeDelay);
     this.replicaHedgeDelay = new HedgeDelay(minHedgeDelay);
 
+    this.batcher = new ReadBatcher(context, deadlines);
     this.reconnector = new Reconnector(context);
     this.locator = new PrimaryLocator(context, ClusterView.EMPTY, this::changePrimary);
   }
@@ -66,12 +69,17 @@ public final class Router {
     return hedgeBudget;
   }
 
+  public ReadBatcher getBatcher() {
+    return batcher;
+  }
+
   public void updateView(ClusterView newView) {
     view = newView;
     assignment = new SlotAssignment(newView);
     preferenceLists = new Peer[Key.SLOT_COUNT][];
 
     cacheNodes = assignment.getCacheNodes().stream().map(this::connectPeer).toArray(Peer[]::new);
+    batcher.setNodes(cacheNodes);
     replicas =
         newView.getMembers(Role.REPLICA).stream()
             .map(member -> new ReplicaState(connectPeer(member)))
@@ -166,6 +174,12 @@ public final class Router {
       }
     }
     return NO_RANK;
+  }
+
+  /** Returns the node to which a read for {@code target}, one of the key's nodes, is sent. */
+  public Peer selectFirstHop(Key key, Peer target) {
+    int rank = Arrays.asList(getPreferenceList(key)).indexOf(target);
+    return batcher.selectFirstHop(assignment.getPreferenceList(key.getSlot())[rank]);
   }
 
   public HedgeDelay getReplicaHedgeDelay() {

@@ -1,0 +1,148 @@
+package dev.fencecache.client.engine.routing;
+
+import dev.fencecache.client.engine.loop.DeadlineQueue;
+import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.runtime.NodeContext;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * Shares packets among reads once their cost has saturated the cache nodes. Reads then wait for a
+ * common timer. If the client's connections are too sparse for that to fill packets, the nodes form
+ * a grid: a read goes to the node in the client's row and the target's column, which batches it
+ * with other clients' reads. Confined to the event loop.
+ */
+public final class ReadBatcher extends DeadlineQueue.Entry {
+  private static final long INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** With fewer nodes, readers that wait for one slow fill could be a majority. */
+  private static final int MIN_NODE_COUNT = 6;
+
+  // Batching starts once most nodes have had the longer queue for this many intervals, and its
+  // delay then rises while most have the shorter one.
+  private static final int START_INTERVAL_COUNT = 5;
+  private static final long START_QUEUE_NANOS = Duration.ofMillis(6).toNanos();
+  private static final long TARGET_QUEUE_NANOS = 2_500_000;
+  private static final long DELAY_STEP_NANOS = Duration.ofMillis(1).toNanos();
+  private static final long MAX_DIRECT_DELAY_NANOS = Duration.ofMillis(20).toNanos();
+
+  /** At a lower rate per destination, waiting would save few packets. */
+  private static final double MIN_READS_PER_SECOND = 150;
+
+  /** A second hop adds packets and latency, so it needs a higher rate per forwarder. */
+  private static final double MIN_FORWARDED_READS_PER_SECOND = 250;
+
+  /** One read in this many is not forwarded, and so measures its node. */
+  private static final int READS_PER_DIRECT_READ = 32;
+
+  private final DeadlineQueue deadlines;
+  private final int rowSeed;
+  private final Counter batchedCounter;
+  private final ArrayDeque<Call> calls = new ArrayDeque<>();
+  private Peer[] nodes = {};
+  private int columnCount = 1;
+  private long intervalStartNanos;
+  private int readCount;
+  private double readsPerSecond;
+  private int congestedIntervalCount;
+  private long delayNanos;
+  private boolean forwarding;
+
+  ReadBatcher(NodeContext context, DeadlineQueue deadlines) {
+    this.deadlines = deadlines;
+    rowSeed = context.getRandom().nextInt(Integer.MAX_VALUE);
+    batchedCounter = context.getMetrics().getCounter("batched_reads_total");
+    intervalStartNanos = deadlines.clock.readNanos();
+  }
+
+  void setNodes(Peer[] cacheNodes) {
+    nodes = cacheNodes;
+    columnCount = Math.max(1, (int) Math.sqrt(nodes.length));
+  }
+
+  public long getDelayNanos() {
+    return delayNanos;
+  }
+
+  /** Returns the node to which a read for the node at {@code nodeIndex} is sent. */
+  Peer selectFirstHop(int nodeIndex) {
+    if (!forwarding || readCount % READS_PER_DIRECT_READ == 0) {
+      return nodes[nodeIndex];
+    }
+    Peer forwarder =
+        nodes[rowSeed % (nodes.length / columnCount) * columnCount + nodeIndex % columnCount];
+    forwarder.checkHealth();
+    return forwarder.isResponsive() && !forwarder.mayLackDeletes() ? forwarder : nodes[nodeIndex];
+  }
+
+  /** Sends the first attempt of a read for {@code target}: at once, unless nodes are congested. */
+  public void sendRead(Call call, Peer target) {
+    readCount++;
+    long nowNanos = deadlines.clock.readNanos();
+    if (nowNanos - intervalStartNanos >= INTERVAL_NANOS) {
+      updateDelay(nowNanos);
+    }
+    call.measured = call.peer.equals(target);
+    if (delayNanos == 0) {
+      call.peer.sendCall(call);
+      return;
+    }
+    batchedCounter.increment();
+    calls.add(call);
+    if (calls.size() == 1) {
+      deadlines.schedule(this, nowNanos + delayNanos);
+    }
+  }
+
+  @Override
+  protected void onDeadline() {
+    List<Call> batch = List.copyOf(calls);
+    calls.clear();
+    for (Call call : batch) {
+      if (!call.peer.isConnected()) {
+        call.onLoss("node=" + call.peer.member.id() + " is disconnected");
+      } else if (call.measured) {
+        call.peer.sendCall(call);
+      } else {
+        call.peer.sendCall(call, 2 * (delayNanos + call.peer.getHedgeDelayNanos()));
+      }
+    }
+  }
+
+  private void updateDelay(long nowNanos) {
+    int sampleCount = 0;
+    int queuedCount = 0;
+    for (Peer node : nodes) {
+      long queueNanos = node.takeQueueNanos();
+      sampleCount += queueNanos >= 0 ? 1 : 0;
+      queuedCount +=
+          queueNanos > (delayNanos == 0 ? START_QUEUE_NANOS : TARGET_QUEUE_NANOS) ? 1 : 0;
+    }
+    readsPerSecond +=
+        (readCount * 1e9 / (double) (nowNanos - intervalStartNanos) - readsPerSecond) / 4;
+
+    boolean congested =
+        sampleCount >= MIN_NODE_COUNT
+            && 2 * queuedCount > sampleCount
+            && readsPerSecond >= MIN_FORWARDED_READS_PER_SECOND * columnCount;
+    congestedIntervalCount = congested ? congestedIntervalCount + 1 : 0;
+    boolean sparse = readsPerSecond < MIN_READS_PER_SECOND * nodes.length;
+    if (!congested) {
+      delayNanos =
+          Math.max(
+              0,
+              delayNanos - (nowNanos - intervalStartNanos) / INTERVAL_NANOS * DELAY_STEP_NANOS / 2);
+    } else if (delayNanos > 0 || congestedIntervalCount >= START_INTERVAL_COUNT) {
+      delayNanos += DELAY_STEP_NANOS;
+    }
+    delayNanos =
+        Math.min(
+            delayNanos,
+            sparse ? CacheMessage.ForwardedGet.MAX_DELAY_NANOS : MAX_DIRECT_DELAY_NANOS);
+    forwarding = sparse && delayNanos > 0;
+    intervalStartNanos = nowNanos;
+    readCount = 0;
+  }
+}
