@@ -61,6 +61,18 @@ class RoutingTest {
   }
 
   @Test
+  void doesNotAvoidANodeWhoseFirstPingWasSlow() {
+    FakeNode owner = cluster.getOwner("a", 0);
+    owner.replyDelay = Duration.ofMillis(100);
+    FenceCacheClient newClient = cluster.startClient();
+    owner.replyDelay = Duration.ZERO;
+
+    cluster.readText(newClient, "a");
+
+    assertThat(owner.listReceived(CacheMessage.Get.class)).hasSize(1);
+  }
+
+  @Test
   void sharesOneReplicaReadWhenNoCacheNodeIsReachable() {
     cluster.listNodes(Role.CACHE).forEach(node -> node.process.kill());
 

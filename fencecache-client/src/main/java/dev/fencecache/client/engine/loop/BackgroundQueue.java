@@ -2,8 +2,6 @@ package dev.fencecache.client.engine.loop;
 
 import dev.fencecache.core.runtime.NodeContext;
 import java.util.ArrayDeque;
-import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * Runs work that no read waits for, in order and in a small part of each event loop iteration.
@@ -14,7 +12,6 @@ import java.util.function.Consumer;
  */
 public final class BackgroundQueue {
   private static final int MIN_COST_PER_ITERATION = 256;
-  private static final int CHUNK_SIZE = 128;
 
   /**
    * An iteration runs at least this fraction of the queue, which therefore keeps up with any rate.
@@ -40,14 +37,6 @@ public final class BackgroundQueue {
     if (!scheduled) {
       scheduled = true;
       context.execute(iterationTask);
-    }
-  }
-
-  /** Passes consecutive parts of {@code elements}, each of cost 1, to {@code action}. */
-  public <T> void addChunks(List<T> elements, Consumer<List<T>> action) {
-    for (int index = 0; index < elements.size(); index += CHUNK_SIZE) {
-      List<T> chunk = elements.subList(index, Math.min(elements.size(), index + CHUNK_SIZE));
-      addTask(chunk.size(), () -> action.accept(chunk));
     }
   }
 

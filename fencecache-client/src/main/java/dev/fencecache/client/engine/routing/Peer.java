@@ -30,6 +30,7 @@ public final class Peer implements ConnectionHandler {
   private static final double LOAD_FACTOR_PER_CALL = 1.0 / 32;
   private static final double MAX_LOAD_FACTOR = 2.25;
   private static final double WARM_UP_COST = 1.5;
+  private static final double COPYING_COST = 8;
   private static final double SUSPICION_COST = 3;
 
   public final Member member;
@@ -102,7 +103,7 @@ public final class Peer implements ConnectionHandler {
     }
     return health.computeRelativeLatency()
             * Math.min(MAX_LOAD_FACTOR, 1 + LOAD_FACTOR_PER_CALL * calls.size())
-        + (warmUp.isWarmFor(key) ? 0 : WARM_UP_COST)
+        + (warmUp.isWarmFor(key) ? 0 : warmUp.isCopying() ? COPYING_COST : WARM_UP_COST)
         + (health.isSuspected() ? SUSPICION_COST : 0);
   }
 
@@ -113,7 +114,7 @@ public final class Peer implements ConnectionHandler {
     }
     health.checkPeer();
     if (warmUp.isCopying() && health.computePingAgeNanos() > STATUS_INTERVAL_NANOS) {
-      health.sendPing();
+      health.requestStatus();
     }
   }
 
@@ -246,7 +247,7 @@ public final class Peer implements ConnectionHandler {
   public void onOpen(Connection connection) {
     connected = true;
     reconnector.recordOpen(link);
-    health.sendPing();
+    health.requestStatus();
   }
 
   @Override

@@ -132,17 +132,25 @@ final class PeerHealth {
     return clock.readNanos() - pingedAtNanos;
   }
 
-  void sendPing() {
-    pingedAtNanos = clock.readNanos();
-    pingCounter.increment();
+  /** Sends a ping that is not timed, because a starting client would measure its own delays. */
+  void requestStatus() {
+    peer.sendBackgroundCall(new PingCall(/* timed= */ false));
+  }
+
+  private void sendPing() {
     peer.sendCall(
-        new PingCall(),
+        new PingCall(/* timed= */ true),
         Math.max(MIN_PING_TIMEOUT_NANOS, 2 * Math.max(latencyNanos, hedgeDelay.getDelayNanos())));
   }
 
   private final class PingCall extends Call {
-    PingCall() {
+    private final boolean timed;
+
+    PingCall(boolean timed) {
       super(PeerHealth.this.peer);
+      this.timed = timed;
+      pingedAtNanos = clock.readNanos();
+      pingCounter.increment();
       // Pings go mostly to slow peers, which must not raise the delay that excludes them.
       measured = false;
     }
@@ -154,7 +162,9 @@ final class PeerHealth {
 
     @Override
     protected void onReply(Message reply) {
-      latencyNanos = clock.readNanos() - sentAtNanos;
+      if (timed) {
+        latencyNanos = clock.readNanos() - sentAtNanos;
+      }
       if (isResponsive()) {
         pingIntervalNanos = MIN_PING_INTERVAL_NANOS;
       }

@@ -20,7 +20,7 @@ class BackgroundQueueTest {
     List<Integer> expected = IntStream.range(0, 25_000).boxed().toList();
     var applied = new ArrayList<Integer>();
 
-    queue.addChunks(expected, applied::addAll);
+    expected.forEach(element -> queue.addTask(1, () -> applied.add(element)));
     network.runUntil(() -> !applied.isEmpty(), Duration.ofSeconds(1));
 
     assertThat(applied).hasSizeBetween(256, 1000);
