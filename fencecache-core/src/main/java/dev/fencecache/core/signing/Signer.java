@@ -6,8 +6,10 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Signature;
 import dev.fencecache.core.data.SignedAnswer;
+import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
-import java.security.MessageDigest;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 
 /**
  * Signs and verifies answers and invalidations with the secret that only nodes hold. Not
@@ -15,31 +17,33 @@ import java.security.MessageDigest;
  */
 public final class Signer {
   public static final int SECRET_BYTES = 32;
-  private static final String KEY_DIGEST_ALGORITHM = "SHA-256";
+  private static final String ALGORITHM = "HmacSHA256";
   private static final byte ANSWER_DOMAIN = 1;
   private static final byte INVALIDATION_DOMAIN = 2;
-  private final SipHash mac;
+  private final Mac mac;
+  private final ByteBuffer word = ByteBuffer.allocate(Long.BYTES);
 
   public Signer(byte[] secret) {
     Limits.checkRange("signing_secret_bytes", secret.length, SECRET_BYTES, 1024);
     try {
-      mac = new SipHash(MessageDigest.getInstance(KEY_DIGEST_ALGORITHM).digest(secret));
+      mac = Mac.getInstance(ALGORITHM);
+      mac.init(new SecretKeySpec(secret, ALGORITHM));
     } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("algorithm=" + KEY_DIGEST_ALGORITHM + " is unavailable", e);
+      throw new IllegalStateException("algorithm=" + ALGORITHM + " is unavailable", e);
     }
   }
 
   public SignedAnswer signAnswer(Key key, Answer answer) {
     byte[] value = answer.value();
     startHeader(ANSWER_DOMAIN, answer.historyId(), key);
-    mac.addWord(answer.version());
-    mac.addWord(answer.validFrom());
-    mac.addWord(answer.validThrough());
-    mac.addWord(value == null ? -1 : value.length);
+    addWord(answer.version());
+    addWord(answer.validFrom());
+    addWord(answer.validThrough());
+    addWord(value == null ? -1 : value.length);
     if (value != null) {
-      mac.addPaddedBytes(value);
+      mac.update(value);
     }
-    return new SignedAnswer(answer, mac.finishMessage());
+    return new SignedAnswer(answer, finishSignature());
   }
 
   public boolean verifyAnswer(Key key, SignedAnswer signed) {
@@ -48,9 +52,9 @@ public final class Signer {
 
   public Signature signInvalidation(long historyId, OutboxRecord record) {
     startHeader(INVALIDATION_DOMAIN, historyId, record.key());
-    mac.addWord(record.position());
-    mac.addWord(record.slotSequence());
-    return mac.finishMessage();
+    addWord(record.position());
+    addWord(record.slotSequence());
+    return finishSignature();
   }
 
   public boolean verifyInvalidation(long historyId, OutboxRecord record, Signature signature) {
@@ -58,11 +62,21 @@ public final class Signer {
   }
 
   private void startHeader(byte domain, long historyId, Key key) {
-    mac.startMessage();
-    mac.addWord(domain);
-    mac.addWord(historyId);
-    mac.addWord(key.getBytes().length);
-    mac.addPaddedBytes(key.getBytes());
+    mac.reset();
+    addWord(domain);
+    addWord(historyId);
+    addWord(key.getBytes().length);
+    mac.update(key.getBytes());
+  }
+
+  private void addWord(long value) {
+    mac.update(word.putLong(0, value).array());
+  }
+
+  /** Returns the first 128 bits of the MAC. */
+  private Signature finishSignature() {
+    ByteBuffer digest = ByteBuffer.wrap(mac.doFinal());
+    return new Signature(digest.getLong(), digest.getLong());
   }
 
   private static boolean isEqualInConstantTime(Signature first, Signature second) {
