@@ -29,3 +29,22 @@ Its first version required a median queue of 4 ms. On four nodes with 120 client
 
 That version also took waits for a slow fill as queueing, and delayed a hot key's readers on an idle node. `HotKeyTest` failed on it. Pings, which never wait for a fill, must now be queued as well.
 With both changes, the same small cluster had 99.3% at 20,000, 99.6% at 26,000 and 98.0% at 34,000, where the load generators themselves ran late.
+
+## Sparse connections
+
+With 100 small clients and 80 nodes, that controller ran with no fault and made 6% of reads late. A connection had 34 reads a second, so even 20 ms filled no packet. `ReadBatcher` replaced it. It waits only if the client's rate would fill packets, and it has the second hop that was dismissed above. On a grid, both hops have about √N connections per sender, so neither is sparse.
+
+`read_ramp.json` on separate machines with TLS, 80 nodes and 100 clients, one run each, without and with it:
+
+| Reads/s per node | Within 50 ms, % | Within 10 ms on load machines under 5% steal time | Their packets per key | Node µs per key | Reads forwarded |
+|---|---|---|---|---|---|
+| 4,000 | 95.8, 99.6 | 96.2, 95.5 | 2.36, 2.36 | 59, 61 | 5% |
+| 6,000 | 96.2, 99.3 | 86.7, 89.7 | 2.17, 2.12 | 42, 44 | 8% |
+| 8,000 | 95.6, 98.7 | 66.6, 72.5 | 2.08, 1.77 | 34, 36 | 23% |
+| 10,000 | 95.1, 97.5 | 37.4, 47.3 | 1.98, 1.42 | 27, 30 | 39% |
+
+Mean steal time was 9% in the first run and 7% in the second, so the hosts explain part of the second column.
+
+In the flash sale it forwarded a fifth of the remote reads and gained nothing: 96.1% on time against 96.6% on the quiet machines, and 47% of listings against 61% on all, with more steal time. Those clients have about 200 reads/s per forwarder, so the minimum was raised from 150 to 250. The runs were not repeated with it.
+
+Forwarding every multi-key read through one node was not built. It would save about a sixth of a client's read packets, but the listing would still wait for its slowest node, and for one more round trip.

@@ -27,6 +27,26 @@ Simulated, 30 nodes and 20 clients of 1,000 reads/s, 3 or 4 s per phase:
 
 One behavior is gone. A node that is slower than the others, but within twice the normal latency, keeps its reads unless a client has about 32 more calls in progress there.
 
+## Real processes
+
+31cc311 and a740fc5 alternately, three times each, at `--scale 0.1 --cache-count 16` with shortened warm-ups. `gray_failures.json`, with 8 clients, and `zone_failures.json` ran together on 16 cores each. The old runner confined starting JVMs and the new one does not, so the restart phases compare more than routing.
+
+| Phase | % on time before | After |
+|---|---|---|
+| `paused_caches` | 99.93-99.96 | 99.95-99.99 |
+| `slow_caches` | 99.99-100 | 100 |
+| `lost_deletes` | 99.91-99.93 | 99.46-99.52, with up to 0.08% errors |
+| `rolling_restart` | 99.99-100 | 99.90-99.96 |
+| `zone_frozen` | 99.97-99.99 | 99.94-99.97 |
+| `zone_slow` | 99.60-99.62 | 99.68 |
+| `lost_replies` | 99.99 | 99.99 |
+| `flapping_caches` | 99.97-99.98 | 99.96 |
+| `zone_restart` | 99.99 | 99.62-99.71 |
+
+Two defects were found afterwards, and their fixes were not timed. `lost_deletes` restarts clients, and a new client took its first pings, timed by its own cold JVM, as the nodes' latencies. And a node that was still copying cost less than the running nodes that had taken over its slots.
+
+In the first 15 s of `total_cold_start` at scale 0.1, 65a9523 had 74.8% to 75.6% on time against 75.1% to 76.6%, refused 18% of reads against 20%, and its refusals took 232 to 254 ms at p99 against 233 to 424. Its 80 unconfined JVMs saturated the machine, and made the generator up to 295 ms late. A read can wait for a new JVM's lease and only then be refused, so it now waits 25 ms for cache nodes while most reads are refused. That was tested in simulated time only.
+
 ## Traffic that grew with clients times nodes
 
 | Option | Decision |

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A send delay stands for a node's queue. The scenario checks every answer. */
-class ReadBatchingTest {
+class ReadBatchingIT {
   private static final int NODE_COUNT = 16;
 
   private final Scenario scenario =
