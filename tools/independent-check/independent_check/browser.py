@@ -67,7 +67,8 @@ def load_page(url: str, directory: Path, reports: Reports) -> dict[str, str]:
 
 
 def check_browser_protection(directory: Path) -> bool:
-    cluster = Cluster(directory, {})
+    # The polls of a shared session's roster would count in reads_total.
+    cluster = Cluster(directory, {"gateway": {"shared_session": False}})
     try:
         cluster.start_nodes("--caches=1", "--replicas=0")
         gateway = cluster.nodes["gateway-1"]

@@ -12,12 +12,12 @@ from itertools import permutations
 from .histories import assign_histories
 from .record import STALENESS_BOUND_S, Answer, Call, Record, Violation, Write
 from .states import REFUSALS, Floor, FloorTimeline, History, State, is_refused
+from .values import list_derived_keys
 
 READ_ERRORS = {None, "OVERLOADED", "UNAVAILABLE", "HISTORYCHANGED", "DISCONNECTED"}
 COMMIT_ERRORS = READ_ERRORS | REFUSALS | {"INDETERMINATE"}
 
-# Indexed by promise, session, key and derived key. A commit's floor covers all derived keys of its
-# row, and a read's floor only the key that was read.
+# Indexed by promise, session, key and derived key.
 SessionTimelines = defaultdict[tuple[str, str, str, str], FloorTimeline]
 
 
@@ -27,6 +27,20 @@ def list_sessions(call: Call) -> list[tuple[str, float, float]]:
     if call.shared_session:
         sessions.append((call.shared_session, call.start, call.end))
     return sessions
+
+
+def list_written_keys(history: History, key: str, state: State) -> list[str]:
+    """Returns "" for the row `key`, and the derived keys that its write certainly changed.
+
+    Each put has a new body. A page's own key has only the ids of its rows, and a delete of an absent
+    row changes no derived key.
+    """
+    derived_keys = list_derived_keys(key)
+    if derived_keys and history.could_keep_presence(key, state):
+        derived_keys = [
+            name for name in derived_keys if state.body and not name.startswith("page:")
+        ]
+    return ["", *derived_keys]
 
 
 class Checker:
@@ -167,13 +181,7 @@ class Checker:
         timelines: SessionTimelines = defaultdict(FloorTimeline)
         for call in calls:
             floors = [
-                (
-                    "read_your_writes",
-                    write.key,
-                    "",
-                    history.states[call.transaction_id, write.key].get_floor(),
-                )
-                for write in call.writes
+                ("read_your_writes", *written) for written in self.list_commit_floors(history, call)
             ] + [
                 (
                     "monotonic_reads",
@@ -187,6 +195,18 @@ class Checker:
                 for session, _, end in list_sessions(call):
                     timelines[promise, session, key, derived_key].add_floor(end, floor)
             self.check_view_snapshots(history, call)
+
+    @staticmethod
+    def list_commit_floors(history: History, call: Call) -> list[tuple[str, str, Floor]]:
+        """Returns a floor for each row and derived key that `call` wrote."""
+        states = {
+            write.key: history.states[call.transaction_id, write.key] for write in call.writes
+        }
+        return [
+            (key, derived_key, state.get_floor())
+            for key, state in states.items()
+            for derived_key in list_written_keys(history, key, state)
+        ]
 
     def check_view_snapshots(self, history: History, call: Call) -> None:
         """A view's key that shows one write of a transaction must reflect its other writes."""
@@ -206,13 +226,13 @@ class Checker:
         for call, possible in self.call_histories.items():
             if not call.history_scope or min(possible) != index:
                 continue
-            for write in call.writes if len(possible) == 1 else []:
-                floor = history.states[call.transaction_id, write.key].get_floor()
-                name = call.history_scope, write.key, "commit"
+            written = self.list_commit_floors(history, call) if len(possible) == 1 else []
+            for key, derived_key, floor in written:
+                name = call.history_scope, key, derived_key
                 floors[name] = floors[name].merge_floor(floor)
             for answer in call.answers:
                 name = call.history_scope, answer.key, answer.derived_key
-                floor = floors[name].merge_floor(floors[call.history_scope, answer.key, "commit"])
+                floor = floors[name]
                 states = [
                     state
                     for state in history.find_states(answer.key, answer.body, call.end)
@@ -266,10 +286,10 @@ class Checker:
             and (writer := states[0].transaction.attempts[0]).actor == call.actor
         ):
             self.check_promise("pipeline_order", writer.index < call.index, call, answer)
-        derived_keys = {"read_your_writes": "", "monotonic_reads": answer.derived_key}
+        key, derived_key = answer.key, answer.derived_key
         floors = self.list_time_floors(history, call, answer) + [
-            (promise, timelines[promise, session, answer.key, derived_key].get_floor_before(start))
-            for promise, derived_key in derived_keys.items()
+            (promise, timelines[promise, session, key, derived_key].get_floor_before(start))
+            for promise in ("read_your_writes", "monotonic_reads")
             for session, start, _ in list_sessions(call)
         ]
         for promise, floor in floors:

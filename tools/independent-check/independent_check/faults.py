@@ -182,7 +182,8 @@ class FaultInjector:
         time.sleep(3)
         self.cluster.run_command("stop", *self.members)
         stopped_at = time.monotonic()
-        self.cluster.run_command("restore", str(path))
+        for node_id in self.members:
+            self.cluster.run_command("restore", str(path), "--id", node_id)
         self.cluster.run_command("up")
         path.unlink()
         return HistoryChange(stopped_at, stopped_at, retained_before, lost_after)

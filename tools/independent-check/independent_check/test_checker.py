@@ -218,6 +218,20 @@ class CheckerTest(unittest.TestCase):
         self.add_call(11, answers=[Answer(KEY, "old", derived_key="item:1")], actor="writer")
         self.assert_violations("read_your_writes")
 
+    def test_page_misses_own_insert(self) -> None:
+        self.add_commit(11, None, 3)
+        self.add_commit(12, "inserted", 4, actor="inserter")
+        self.add_commit(13, "updated", 5, actor="updater")
+        self.add_call(14, answers=[Answer(KEY, None, derived_key="page:0")], actor="updater")
+        self.assert_violations()
+        self.add_call(14, answers=[Answer(KEY, None, derived_key="page:0")], actor="inserter")
+        self.assert_violations("read_your_writes")
+
+    def test_view_misses_own_delete(self) -> None:
+        self.add_commit(11, None, 3, actor="deleter")
+        self.add_call(12, answers=[Answer(KEY, "new", derived_key="item:1")], actor="deleter")
+        self.assert_violations("read_your_writes")
+
     def test_view_goes_backward(self) -> None:
         for body, derived_key in [("new", "item:1"), ("old", "shelf:0")]:
             self.add_call(11, answers=[Answer(KEY, body, derived_key=derived_key)], actor="reader")

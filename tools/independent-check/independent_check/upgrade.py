@@ -68,7 +68,9 @@ def main() -> int:
     parser = argparse.ArgumentParser(prog="scripts/check-upgrade", description=__doc__)
     parser.add_argument("commit", help="the commit or tag to upgrade from")
     parser.add_argument(
-        "--all-at-once", action="store_true", help="stop all nodes first, for another protocol version"
+        "--all-at-once",
+        action="store_true",
+        help="stop all nodes first, for another protocol version",
     )
     arguments = parser.parse_args()
 
