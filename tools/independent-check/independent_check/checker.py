@@ -224,7 +224,7 @@ class Checker:
         """Until its HISTORYCHANGED, a session has P3 and P4 in whichever history it reads."""
         floors: defaultdict[tuple[str, str, str], Floor] = defaultdict(Floor)
         for call, possible in self.call_histories.items():
-            if not call.history_scope or min(possible) != index:
+            if not call.history_scope or min(possible) != index or call.error == "HISTORYCHANGED":
                 continue
             written = self.list_commit_floors(history, call) if len(possible) == 1 else []
             for key, derived_key, floor in written:

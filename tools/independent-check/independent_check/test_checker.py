@@ -203,6 +203,12 @@ class CheckerTest(unittest.TestCase):
         self.add_read(23, "new", history_scope="session")
         self.assert_violations("session_holds_near_change")
 
+    def test_batch_reports_change_beside_answer_of_new_history(self) -> None:
+        self.add_history_change(retained_before=12)
+        self.add_commit(19, "lost", 3, history_scope="session")
+        self.add_read(22, "new", history_scope="session", error="HISTORYCHANGED")
+        self.assert_violations()
+
     def test_version_of_lost_commit_is_reused(self) -> None:
         self.add_history_change(retained_before=5)
         self.add_commit(30, "next", 2)
