@@ -40,6 +40,13 @@ one probe to notice the change and another to adopt it, at about 200 ms each on 
 A process now starts the adopting probe during the outage. In the simulator, over five outage lengths, the time from the first adoption to the last
 fell from 100, 100, 400, 256 and 301 ms to 0, 0, 300, 100 and 0 ms. Serving hits across a fork would make the rest harmless. It was not built.
 
+A second set of three alternating runs follows. Other changes landed between a116b2e and faaa62a, so only the simulator shows this one's own gain.
+
+| | Crash: back at 99% | Its worst second | Promotion: back at 99% | Its worst second | Database reads per 1,000 keys |
+|---|---|---|---|---|---|
+| 31cc311 | 2.31, 2.48, 2.46 s | 31-38% | 2.19, 1.13, 2.17 s | 62-66% | 167-228 |
+| faaa62a | 1.32, 1.34, 1.42 s | 78-85% | 1.14, 1.21, 1.17 s | 98-99% | 12-15 |
+
 ## Violations that were the checkers'
 
 - The workload checker reported 6 violations of P4 on one row. A commit had run before the crash, and its retry got the receipt in the new history. The

@@ -15,6 +15,12 @@ Commits share a transaction, so one commit's trigger can rewrite another's row. 
 its writer never saw, and a conditional write could then overwrite it. Such a group is rolled back and its commits run alone, so tables whose triggers
 rewrite the written row lose the grouping.
 
+## Keys written indirectly
+
+Only a transaction's own keys raised session floors. On one connection, a view of the written row was outdated in 90 of 100 reads, and a row that a cascade
+had deleted in 100 of 100. Raising the floor of all keys after each commit would defeat a shared session's near cache. So the receipt lists the other keys
+that its group recorded, and the floor of all keys rises only if those are unknown or over 1,000.
+
 ## Synchronous standbys
 
 A commit is visible as soon as its wait for the standby is canceled, or its backend or server ends. A retry found the request id, wrote

@@ -32,3 +32,7 @@ The integration test with a listed and an unlisted standby of the same name time
 as disconnected. By reading, the listed one's restart had broken a pooled connection, its new sender was taken for the promoted standby's return,
 and the next scan deleted the record. A server that has just become unreachable now postpones the decision, and no record is
 reconnected while a listed server is unreachable. `StandbyMatcherTest` has that sequence.
+
+A name was at first enough to reconnect a record. So a new standby from the same address ended a promoted one's silence, and reads were stale again.
+A returning standby must now ask for WAL from no later than where the log ended at its disconnection. Requiring an operator after every reconnection
+would close the rest, and would turn each restart of the primary into an outage.
