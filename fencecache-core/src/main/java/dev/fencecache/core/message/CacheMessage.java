@@ -18,6 +18,9 @@ public sealed interface CacheMessage extends Message {
   /** The {@code leaseId} of a fill that holds no lease. */
   long NO_LEASE = 0;
 
+  /** A delete that has not arrived this long after a heartbeat counted it is taken to be lost. */
+  Duration DELETE_TIMEOUT = Duration.ofMillis(200);
+
   /** A call within one history. */
   sealed interface Request extends CacheMessage {
     long historyId();

@@ -1,6 +1,7 @@
 package dev.fencecache.server.cache;
 
 import dev.fencecache.core.data.SlotCounts;
+import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
@@ -14,8 +15,8 @@ import java.util.List;
  * position; once writers' own deletes account for that many, the slot has reached the position.
  */
 final class HeartbeatTracker {
-  // A delete that has not arrived this long after a heartbeat counted it is taken to be lost.
-  private static final long DELETE_TIMEOUT_NANOS = Duration.ofMillis(200).toNanos();
+
+  private static final long DELETE_TIMEOUT_NANOS = CacheMessage.DELETE_TIMEOUT.toNanos();
 
   // Until then a repair waits for spare capacity. The longer it waits, the more writes to one key
   // share a record and a refill.

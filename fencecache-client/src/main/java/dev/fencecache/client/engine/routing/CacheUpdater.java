@@ -10,7 +10,6 @@ import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.runtime.Clock;
-import java.time.Duration;
 
 /**
  * Keeps every copy of a key up to date with this client's commits and fills. Confined to the event
@@ -24,9 +23,9 @@ public final class CacheUpdater {
   private static final int URGENT_WRITE_BURST_COUNT = 200;
 
   // How long a message waits for a read to the same node. The second copy serves only hedges. A
-  // node without values serves nothing yet, and takes a delete to be lost after 200 ms.
-  private static final long OTHER_COPY_DELAY_NANOS = Duration.ofMillis(100).toNanos();
-  private static final long FENCES_ONLY_DELAY_NANOS = Duration.ofMillis(150).toNanos();
+  // node without values serves nothing yet, but must get each delete within its timeout.
+  private static final long OTHER_COPY_DELAY_NANOS = CacheMessage.DELETE_TIMEOUT.toNanos() / 2;
+  private static final long FENCES_ONLY_DELAY_NANOS = CacheMessage.DELETE_TIMEOUT.toNanos() * 3 / 4;
 
   private final Router router;
   private final TokenBucket urgentWrites;
