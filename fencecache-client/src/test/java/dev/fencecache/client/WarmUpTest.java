@@ -55,6 +55,29 @@ class WarmUpTest {
   }
 
   @Test
+  void sendsNoReadsOfTheOnlySlotThatIsNotCopied() {
+    publishStatus(SlotSet.ALL);
+    int missingSlot = listReceivedReads().get(0).key().getSlot();
+
+    publishStatus(SlotSet.select(slot -> slot != missingSlot));
+
+    assertThat(listReceivedReads())
+        .isNotEmpty()
+        .noneMatch(get -> get.key().getSlot() == missingSlot);
+  }
+
+  @Test
+  void answersEveryReadWhileACopyingNodeAnswersOnlyPings() {
+    keys.forEach(key -> cluster.commitText(client, key, "new"));
+    publishStatus(SlotSet.ALL);
+    node.replyFilter =
+        reply -> reply instanceof ControlMessage.Pong ? createStatus(reply.callId()) : null;
+
+    assertThat(keys).map(key -> cluster.readText(client, key)).containsOnly("new");
+    assertThat(node.listReceived(CacheMessage.Get.class)).hasSizeBetween(1, 30);
+  }
+
+  @Test
   void raisesTheShareOfKeysWithTheUptime() {
     publishStatus(SlotSet.ALL);
     assertThat(listReceivedReads()).hasSizeBetween(10, 30);

@@ -128,16 +128,16 @@ class LocalCommandsIT {
       // The samples travel in the feed, to which the client subscribes after sustained reads.
       BooleanSupplier isHottest =
           () -> {
+            long previousHitCount = client.getStatistics().nearCacheHitCount();
             for (int index = 0; index < 200_000; index++) {
               client.get("hot");
             }
-            return cluster.fetchStatus().keys().hottest().stream()
-                .limit(1)
-                .anyMatch(key -> key.key().equals("hot"));
+            return client.getStatistics().nearCacheHitCount() - previousHitCount > 100_000
+                && cluster.fetchStatus().keys().hottest().stream()
+                    .limit(1)
+                    .anyMatch(key -> key.key().equals("hot") && key.readsPerS() > 1000);
           };
       assertThat(Polling.waitUntil(Duration.ofSeconds(60), isHottest)).isTrue();
-
-      assertThat(client.getStatistics().nearCacheHitCount()).isGreaterThan(100_000);
     }
   }
 

@@ -59,6 +59,8 @@ class LongLogRestartIT {
         String lastKey = "large:" + ((HEAP_MEBIBYTES - 1) % KEY_COUNT);
         assertThat(client.get(lastKey, ReadOptions.primary()).getVersion())
             .isEqualTo(firstPosition + HEAP_MEBIBYTES);
+        assertThat(client.commitValue("last", new byte[0]).getPosition())
+            .isGreaterThan(firstPosition + HEAP_MEBIBYTES);
       }
     }
   }

@@ -138,8 +138,14 @@ public final class SessionChecker {
         && !answers.isStateShared(key, state.writeCount(), state.historyId(), historyId);
   }
 
-  /** P3 and P4 hold across a change of history for every state that survives it. */
+  /**
+   * P3 and P4 hold across a change of history for every state that survives it. No read returns to
+   * an earlier history.
+   */
   private int findMinWriteCount(Key key, State state, Answer answer) {
+    if (answers.isLaterHistory(state.historyId(), answer.historyId())) {
+      return Integer.MAX_VALUE;
+    }
     return answers.isStateShared(key, state.writeCount(), state.historyId(), answer.historyId())
         ? state.writeCount()
         : 0;

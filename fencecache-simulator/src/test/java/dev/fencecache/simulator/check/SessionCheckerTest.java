@@ -130,6 +130,18 @@ class SessionCheckerTest {
     assertViolation(Invariant.HISTORY_CHANGE_IS_REPORTED, () -> session.checkIdleSession(false));
   }
 
+  @Test
+  void rejectsLostValueAfterCommitInNewHistory() {
+    var restored = new SimulatedHistory(2);
+    restored.addWrite(new CommittedWrite(KEY, new byte[] {3}, 40, 40, 1, BOUND));
+    answers.addHistory(restored, BOUND);
+    session.checkCommit(
+        List.of(new Write(KEY, new byte[] {3}, Write.ANY_VERSION)),
+        new Receipt(2, 40, true, new long[] {40}, new long[] {1}));
+
+    assertViolation(Invariant.READ_YOUR_WRITES, () -> checkRead(SECOND_VALUE, BOUND));
+  }
+
   private void checkRead(Answer answer, long nowNanos) {
     session.checkRead(session.beginRead(KEY, BOUND, nowNanos), answer, BOUND, nowNanos);
   }

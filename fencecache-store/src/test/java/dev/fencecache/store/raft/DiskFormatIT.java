@@ -52,6 +52,7 @@ class DiskFormatIT {
             List.of(createPut("in-snapshot", "first"), createPut("deleted", "first")));
     assertThat(group.commitTransaction(firstTransaction).position()).isEqualTo(1);
     assertThat(group.commitValue("new", "value").position()).isGreaterThan(6);
+    assertThat(findFirstFork()).isEqualTo(6);
   }
 
   @Test
@@ -68,5 +69,11 @@ class DiskFormatIT {
     assertThat(group.commitValue("new", "value").position()).isGreaterThan(6);
     assertThat(group.readAt("primary-1", 6, "in-log").value()).isNull();
     assertThat(group.readAt("primary-1", 6, "padding").version()).isEqualTo(5);
+    assertThat(findFirstFork()).isEqualTo(5);
+  }
+
+  /** Returns the position at which the fixture's log ended. */
+  private long findFirstFork() {
+    return group.getLineage(group.waitForLeader()).forks().getLast().position();
   }
 }

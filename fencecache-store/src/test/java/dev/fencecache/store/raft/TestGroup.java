@@ -11,6 +11,7 @@ import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.database.Callback;
@@ -148,6 +149,10 @@ final class TestGroup implements AutoCloseable {
     return runtimes.get(id).call(nodes.get(id).getMember()::getState);
   }
 
+  Lineage getLineage(String id) {
+    return runtimes.get(id).call(nodes.get(id).getMember()::getLineage);
+  }
+
   /** Returns the object whose monitor Ratis holds while it changes the member's role. */
   Object getServerLock(String id) {
     return nodes.get(id).getRatis().getStateMachine().getDivision();
@@ -245,6 +250,9 @@ final class TestGroup implements AutoCloseable {
           .as("acknowledged write on %s", id)
           .asString(UTF_8)
           .isEqualTo(expectedValue);
+      assertThat(getLineage(id).findFork(receipt.historyId()))
+          .as("fork on %s", id)
+          .isGreaterThanOrEqualTo(receipt.position());
     }
   }
 
