@@ -171,6 +171,24 @@ class CommitTest {
   }
 
   @Test
+  void doesNotResendAfterSuspend() {
+    cluster.getPrimary().replyFilter =
+        reply -> reply instanceof OriginMessage.CommitReply ? null : reply;
+    var future = client.commitValueAsync("a", VALUE);
+    cluster.advanceMillis(10);
+    var process = cluster.network.findProcess("client-1");
+    process.suspend();
+    cluster.getPrimary().process.kill();
+    cluster.advanceMillis(80_000);
+    cluster.database.forgetRequestIds();
+    cluster.primaryId = "primary-2";
+    process.resume();
+
+    assertThat(cluster.awaitFailure(future)).isInstanceOf(CommitOutcomeUnknownException.class);
+    assertThat(cluster.database.outbox).hasSize(1);
+  }
+
+  @Test
   void keepsOutcomeUnknownWhenRetryIsRefused() {
     FakeNode primary = cluster.getPrimary();
     primary.refuseRequests(

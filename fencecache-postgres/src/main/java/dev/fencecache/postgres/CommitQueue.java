@@ -124,7 +124,10 @@ final class CommitQueue {
             newGroupCount, retryQueue == null ? 1 : MAX_GROUP_ROW_COUNT, keysInFlight);
     for (int remainingCount = entries.size(); remainingCount > 0; remainingCount--) {
       Entry entry = entries.removeFirst();
-      if (planner.tryAddCommit(entry.commit, entry.commit.getKeys(), entry.byteCount)) {
+      if (entry.commit.isExpired()) {
+        queuedBytes -= entry.byteCount;
+        entry.commit.fail(ErrorCode.UNAVAILABLE, "the commit waited too long at the origin");
+      } else if (planner.tryAddCommit(entry.commit, entry.commit.getKeys(), entry.byteCount)) {
         queuedBytes -= entry.byteCount;
       } else {
         entries.addLast(entry);

@@ -2,12 +2,15 @@ package dev.fencecache.postgres;
 
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.runtime.Clock;
+import dev.fencecache.core.runtime.ClockReading;
 import dev.fencecache.postgres.BatchLog.SequencedWrite;
 import dev.fencecache.postgres.CommitStatement.Result;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -31,21 +34,31 @@ final class PendingCommit {
   private final List<Key> keys;
   private final Callback<Receipt> callback;
   private final Sequencer sequencer;
+  private final Clock clock;
+  private final ClockReading receivedAt;
   private long historyId;
   private int failureCount;
   private boolean mayHaveCommitted;
 
-  PendingCommit(Transaction transaction, Callback<Receipt> callback, Sequencer sequencer) {
+  PendingCommit(
+      Transaction transaction, Callback<Receipt> callback, Sequencer sequencer, Clock clock) {
     this.transaction = transaction;
     this.keys = transaction.writes().stream().map(Write::key).toList();
     this.callback = callback;
     this.sequencer = sequencer;
+    this.clock = clock;
+    this.receivedAt = ClockReading.of(clock);
   }
 
   /** Returns the transaction. The attempt gets a receipt only in the history in which it starts. */
   Transaction startAttempt() {
     historyId = sequencer.getLog().getHead().historyId();
     return transaction;
+  }
+
+  /** Returns whether the request id of an earlier attempt could expire before another one. */
+  boolean isExpired() {
+    return receivedAt.isOlderThan(Limits.MAX_COMMIT_ATTEMPT_AGE, clock);
   }
 
   List<Key> getKeys() {

@@ -146,8 +146,8 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
         Callback.of(
             receipt -> acknowledgeCommit(receipt, callback),
             error -> rejectCommit(error, callback));
-    Runnable enqueueAction =
-        () -> commitQueue.addCommit(new PendingCommit(transaction, resultCallback, sequencer));
+    var commit = new PendingCommit(transaction, resultCallback, sequencer, context.getClock());
+    Runnable enqueueAction = () -> commitQueue.addCommit(commit);
     if (context.getClock().readNanos() - verifiedUntilNanos < 0) {
       enqueueAction.run();
     } else {

@@ -1,5 +1,6 @@
 package dev.fencecache.postgres;
 
+import dev.fencecache.core.data.Limits;
 import dev.fencecache.postgres.failover.Instance;
 import java.time.Duration;
 import java.util.List;
@@ -20,7 +21,7 @@ public record PostgresSettings(
 
   public static PostgresSettings withDefaults(List<Instance> instances, double readsPerSecond) {
     return new PostgresSettings(
-        instances, readsPerSecond, Duration.ofSeconds(5), Duration.ofMinutes(2));
+        instances, readsPerSecond, Duration.ofSeconds(5), Limits.CHOSEN_REQUEST_ID_RETENTION);
   }
 
   Instance getInstance(String nodeId) {

@@ -13,6 +13,9 @@ public final class Limits {
   /** A database keeps each request id that a caller chose for at least this long. */
   public static final Duration CHOSEN_REQUEST_ID_RETENTION = Duration.ofMinutes(10);
 
+  /** No process starts an attempt of a commit that it has held for longer, since ids expire. */
+  public static final Duration MAX_COMMIT_ATTEMPT_AGE = Duration.ofSeconds(30);
+
   private Limits() {}
 
   /** Throws {@link IllegalArgumentException} unless {@code min <= value <= max}. */

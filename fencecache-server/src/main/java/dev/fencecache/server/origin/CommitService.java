@@ -37,6 +37,7 @@ final class CommitService {
   private final Database database;
   private final Signer signer;
   private final RequestGate gate;
+  private final PauseDetector pauseDetector;
   private final Runnable viewWriteListener;
   private final long maxPendingBytes;
   private final Metrics metrics;
@@ -53,6 +54,7 @@ final class CommitService {
     this.database = database;
     this.signer = signer;
     this.gate = gate;
+    this.pauseDetector = new PauseDetector(context);
     this.viewWriteListener = viewWriteListener;
     this.maxPendingBytes = settings.maxPendingCommitBytes();
     this.metrics = context.getMetrics();
@@ -65,6 +67,9 @@ final class CommitService {
 
   void commitTransaction(Connection connection, CommitRequest request) {
     RequestError refusal = gate.checkPrimary();
+    if (refusal == null && pauseDetector.hasJustResumed()) {
+      refusal = gate.createError(ErrorCode.UNAVAILABLE, "has just resumed from a long pause");
+    }
     long byteCount = 0;
     for (Write write : request.transaction().writes()) {
       byteCount += write.getByteCount() + WRITE_OVERHEAD_BYTES;

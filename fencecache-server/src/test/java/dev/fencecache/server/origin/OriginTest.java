@@ -67,6 +67,28 @@ class OriginTest {
     assertThat(getFirstAnswer(primary).answer().value()).containsExactly(7);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesCommitThatWaitedInSocketDuringLongPause(boolean stopsMonotonicClock) {
+    var process = cluster.network.findProcess("primary-1");
+    var write = new Write(KEY, new byte[] {7}, Write.ANY_VERSION);
+    cluster.runMillis(10);
+    if (stopsMonotonicClock) {
+      process.suspend();
+    } else {
+      process.pause();
+    }
+    primary.send(createCommit(write));
+    cluster.runMillis(40_000);
+    process.resume();
+    cluster.runMillis(1600);
+
+    assertThat(primary.getErrorCodes()).containsExactly(ErrorCode.UNAVAILABLE);
+    primary.send(createCommit(write));
+    cluster.runMillis(10);
+    assertThat(primary.getMessages(CommitReply.class)).hasSize(1);
+  }
+
   @Test
   void adoptsMemberListWhoseRecordNoRelayReceived() {
     cluster.runMillis(500);

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * The database instance of a primary group member, over any {@link CommitLog}. While it is the
  * leader, it turns commits and probes into log entries. Confined to the event loop.
  *
- * <p>A leader serves only after its start entry, which moves the position to the wall clock's
+ * <p>A leader serves only after its start entry, which moves later writes to the wall clock's
  * microseconds, above the versions of any log that this one replaced. Restored files look like a
  * restart, so the entry also starts a history unless this process has seen the current one in use.
  */
@@ -215,13 +215,14 @@ public final class GroupMember extends StoreInstance {
         started
             || (confirmedHistoryId != LogPosition.NO_HISTORY
                 && confirmedHistoryId == getHistoryId());
+    long queuedNanos = context.getClock().readNanos() - proposal.createdAtNanos;
     var header =
         new LogEntry.Header(
             proposal.id,
             getHistoryId(),
             planTruncation(proposal),
-            generatedIds.findExpiredPosition(state),
-            chosenIds.findExpiredPosition(state),
+            generatedIds.findExpiredPosition(state, queuedNanos),
+            chosenIds.findExpiredPosition(state, queuedNanos),
             started
                 ? 0
                 : Math.max(1, TimeUnit.MILLISECONDS.toMicros(context.getClock().readWallMillis())),

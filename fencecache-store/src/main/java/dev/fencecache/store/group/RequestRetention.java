@@ -16,24 +16,23 @@ import org.jspecify.annotations.Nullable;
  * this process applied the commit, so a restart only lengthens them.
  */
 final class RequestRetention {
-  private static final Duration GENERATED_ID_RETENTION = Duration.ofSeconds(75);
+  private static final Duration RETENTION = Limits.CHOSEN_REQUEST_ID_RETENTION;
 
   /** Longer than a client resends a commit. */
-  private static final Duration MIN_GENERATED_ID_RETENTION = Duration.ofSeconds(35);
+  private static final Duration MIN_GENERATED_ID_RETENTION =
+      Limits.MAX_COMMIT_ATTEMPT_AGE.plusSeconds(5);
 
   private static final int RETRY_AFTER_MILLIS = 1000;
 
   private final boolean callerChosen;
-  private final Duration retention;
   private final Duration minRetention;
   private final PositionTimeline timeline;
   private long maxCount = Long.MAX_VALUE;
 
   RequestRetention(Clock clock, boolean callerChosen) {
     this.callerChosen = callerChosen;
-    this.retention = callerChosen ? Limits.CHOSEN_REQUEST_ID_RETENTION : GENERATED_ID_RETENTION;
-    this.minRetention = callerChosen ? retention : MIN_GENERATED_ID_RETENTION;
-    this.timeline = new PositionTimeline(clock, retention);
+    this.minRetention = callerChosen ? RETENTION : MIN_GENERATED_ID_RETENTION;
+    this.timeline = new PositionTimeline(clock, RETENTION);
   }
 
   void setMaxBytes(long byteCount) {
@@ -49,10 +48,17 @@ final class RequestRetention {
     timeline.clear();
   }
 
-  /** Returns the position through which the ids may be dropped. */
-  long findExpiredPosition(StoreState state) {
-    return timeline.findPosition(
-        state.getRequestCount(callerChosen) < maxCount - maxCount / 8 ? retention : minRetention);
+  /**
+   * Returns the position through which the ids may be dropped. The retention falls linearly to its
+   * minimum as the id count rises from 1/4 to 7/8 of the limit.
+   *
+   * @param queuedNanos how long ago the oldest commit that is still to be applied arrived
+   */
+  long findExpiredPosition(StoreState state, long queuedNanos) {
+    double usedShare = (double) state.getRequestCount(callerChosen) / (double) maxCount;
+    double spareShare = Math.clamp((0.875 - usedShare) / (0.875 - 0.25), 0.0, 1.0);
+    long extraNanos = (long) (spareShare * (double) RETENTION.minus(minRetention).toNanos());
+    return timeline.findPosition(minRetention.plusNanos(extraNanos + queuedNanos));
   }
 
   /** Returns an error if {@code id} is new and the limit is reached. */

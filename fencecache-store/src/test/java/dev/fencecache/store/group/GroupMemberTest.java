@@ -234,6 +234,42 @@ class GroupMemberTest {
   }
 
   @Test
+  void generatedIdCommitsOnceForTenMinutesWhileMemorySuffices() {
+    var transaction = createTransaction(createPut("key", "generated"));
+    member.commit(transaction, new RecordingCallback<>());
+    commitPeriodically(Limits.CHOSEN_REQUEST_ID_RETENTION.minusSeconds(5));
+
+    RecordingCallback<Receipt> repeat =
+        recordCall(callback -> member.commit(transaction, callback));
+    commitEntries();
+
+    assertThat(repeat.getResult().position()).isEqualTo(1);
+  }
+
+  @Test
+  void generatedIdsExpireEarlyEnoughToStayBelowTheirLimit() {
+    member.setMaxRequestBytes(12L * StoreState.REQUEST_MEMORY_BYTES, Long.MAX_VALUE);
+
+    commitPeriodically(Duration.ofSeconds(500));
+
+    assertThat(member.getState().position()).isEqualTo(100);
+  }
+
+  @Test
+  void queuedRepeatCommitsOnceAfterLongPause() {
+    startChosenCommit(1);
+    commitEntries();
+
+    var repeat = startChosenCommit(1);
+    process.pause();
+    network.runFor(Duration.ofHours(1));
+    process.resume();
+    commitEntries();
+
+    assertThat(repeat.getResult().position()).isEqualTo(1);
+  }
+
+  @Test
   void limitOfChosenIdsRefusesOnlyNewOnesUntilOldOnesExpire() {
     member.setMaxRequestBytes(Long.MAX_VALUE, StoreState.REQUEST_MEMORY_BYTES);
     startChosenCommit(1);

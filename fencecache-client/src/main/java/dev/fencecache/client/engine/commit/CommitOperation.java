@@ -18,6 +18,7 @@ import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
@@ -25,6 +26,7 @@ import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.runtime.ClockReading;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.UUID;
@@ -42,9 +44,6 @@ public final class CommitOperation extends Operation {
   private static final long MIN_FAILOVER_DELAY_NANOS = Duration.ofMillis(5).toNanos();
   private static final long MAX_FAILOVER_SPREAD_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long FAILOVER_SPREAD_PER_COMMIT_NANOS = Duration.ofMillis(1).toNanos();
-
-  /** Well within the time for which a database remembers a request id. */
-  private static final long MAX_RESEND_AGE_NANOS = Duration.ofSeconds(30).toNanos();
 
   /** This many waiting commits are resent without being spread. */
   private static final int MAX_UNSPREAD_COMMIT_COUNT = 64;
@@ -71,7 +70,7 @@ public final class CommitOperation extends Operation {
 
   // Attempts that were sent and have not been refused, so that each may still commit.
   private int unresolvedAttemptCount;
-  private long firstUnresolvedAtNanos;
+  private @Nullable ClockReading firstUnresolvedAt;
   private String lossSuffix = "";
 
   // A reply from another history, held until a probe has shown which history is current.
@@ -132,10 +131,9 @@ public final class CommitOperation extends Operation {
       }
       return;
     }
-    long nowNanos = clock.readNanos();
-    if (unresolvedAttemptCount == 0) {
-      firstUnresolvedAtNanos = nowNanos;
-    } else if (nowNanos - firstUnresolvedAtNanos > MAX_RESEND_AGE_NANOS) {
+    if (unresolvedAttemptCount == 0 || firstUnresolvedAt == null) {
+      firstUnresolvedAt = ClockReading.of(clock);
+    } else if (firstUnresolvedAt.isOlderThan(Limits.MAX_COMMIT_ATTEMPT_AGE, clock)) {
       fail(createAbortError("the database may forget the request id before another attempt"));
       return;
     }
