@@ -34,7 +34,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 
 /**
  * Runs the built-in store's group members and replicas. Consensus is replaced by its specification:
@@ -58,7 +57,10 @@ final class StoreBackend implements DatabaseBackend {
   private final List<List<Write>> deferredCommits = new ArrayList<>();
   private boolean restored;
   private int restoreCount;
-  private final List<Long> positionsBeforeEntries = new ArrayList<>();
+
+  // The start entries that can have overwritten an entry. One that follows a restore cannot: its
+  // predecessor's next entry is the lost one, and a leader writes one entry at each index.
+  private final List<Integer> startIndexes = new ArrayList<>();
   private StoreState committedState = new StoreState();
   private SimulatedHistory history = new SimulatedHistory(LogPosition.NO_HISTORY);
   private String leaderId = "";
@@ -137,27 +139,41 @@ final class StoreBackend implements DatabaseBackend {
   /** Erases every member's disk, or replaces it with an earlier copy. */
   @Override
   public List<String> startNewHistory() {
-    int[] startIndexes =
-        IntStream.range(1, entries.size()).filter(this::canHaveOverwrittenEntry).toArray();
+
     List<CommittedWrite> writes =
         history.findWrites(0, Long.MAX_VALUE).stream()
             .filter(write -> !write.key().equals(ClusterView.ROW_KEY))
             .toList();
-    int kind = random.nextInt(4);
+    int kind = random.nextInt(5);
     if (kind == 0) {
       return restoreLog(List.of());
     }
-    if (kind == 1 && startIndexes.length > 0 && !writes.isEmpty()) {
+    if (kind == 1 && !startIndexes.isEmpty() && !writes.isEmpty()) {
       // The disk of a deposed leader ends with an entry that its successor overwrote.
       var copy =
-          new ArrayList<>(entries.subList(0, startIndexes[random.nextInt(startIndexes.length)]));
+          new ArrayList<>(
+              entries.subList(0, startIndexes.get(random.nextInt(startIndexes.size()))));
       long historyId = entries.get(copy.size()).decodeHeader().historyId();
       Key key = writes.get(random.nextInt(writes.size())).key();
       copy.add(createCommitEntry(historyId, List.of(new Write(key, null, Write.ANY_VERSION))));
       return restoreLog(copy);
     }
-    return restoreLog(
-        List.copyOf(entries.subList(0, Math.max(0, entries.size() - random.nextInt(100)))));
+    var copy =
+        new ArrayList<>(entries.subList(0, Math.max(0, entries.size() - random.nextInt(100))));
+    if (kind == 2 && !copy.isEmpty()) {
+      // The copy ends with a start entry that a leader with a longer log overwrote.
+      var header =
+          new LogEntry.Header(
+              DIRECT_PROPOSAL_ID,
+              history.getHistoryId(),
+              0,
+              0,
+              0,
+              committedState.getPosition(),
+              LogPosition.NO_HISTORY);
+      copy.add(LogEntry.encode(header, List.of()));
+    }
+    return restoreLog(copy);
   }
 
   @Override
@@ -166,21 +182,13 @@ final class StoreBackend implements DatabaseBackend {
     return () -> restoreLog(copy);
   }
 
-  /** Returns whether a leader started at {@code index}, and its predecessor committed no more. */
-  private boolean canHaveOverwrittenEntry(int index) {
-    LogEntry.Header header = entries.get(index).decodeHeader();
-    return header.startPosition() != 0
-        && header.historyId() != LogPosition.NO_HISTORY
-        && !commitNanosByVersion.containsKey(positionsBeforeEntries.get(index) + 1);
-  }
-
   /** The members are not told: to them, the copy looks like the log that they had before. */
   private List<String> restoreLog(List<LogEntry> copy) {
     List<String> memberIds = List.copyOf(participants.keySet());
     participants.values().forEach(participant -> participant.isolated = true);
     participants.clear();
     entries.clear();
-    positionsBeforeEntries.clear();
+    startIndexes.clear();
     committedState = new StoreState();
     history = new SimulatedHistory(LogPosition.NO_HISTORY);
     restored = true;
@@ -197,7 +205,13 @@ final class StoreBackend implements DatabaseBackend {
 
   private void commitEntry(LogEntry entry) {
     long previousHistoryId = history.getHistoryId();
-    restored &= entry.decodeHeader().startPosition() == 0;
+    LogEntry.Header header = entry.decodeHeader();
+    if (header.startPosition() != 0) {
+      if (!restored && header.historyId() != LogPosition.NO_HISTORY) {
+        startIndexes.add(entries.size());
+      }
+      restored = false;
+    }
     applyEntry(entry);
     if (history.getHistoryId() != previousHistoryId) {
       checker.addHistory(history, network.getNowNanos());
@@ -210,7 +224,7 @@ final class StoreBackend implements DatabaseBackend {
 
   private void applyEntry(LogEntry entry) {
     entries.add(entry);
-    positionsBeforeEntries.add(committedState.getPosition());
+
     Iterator<LogEntry.EncodedTransaction> transactions = entry.decodeTransactions().iterator();
     committedState.applyEntry(
         entry,

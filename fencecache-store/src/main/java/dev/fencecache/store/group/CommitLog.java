@@ -16,7 +16,8 @@ import java.util.function.Supplier;
 public interface CommitLog {
   /**
    * Proposes an entry without blocking. If it commits, it does so once, is durable, and follows
-   * every entry that was committed before this call.
+   * every entry that was committed before this call. Unless it is a start entry, it enters a log
+   * only after a start entry of the same term has committed.
    *
    * @param encoder creates the entry; it hashes every write, and may be called on any thread
    * @param failureHandler runs in a later event loop task if the outcome is unknown

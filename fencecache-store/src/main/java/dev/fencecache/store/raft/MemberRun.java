@@ -63,6 +63,9 @@ final class MemberRun implements Closeable {
   private final TransportRpc rpc;
   private volatile @Nullable Running running;
 
+  // The last term in which this member was published as the leader.
+  private long leadingTerm;
+
   MemberRun(Services services) {
     this.services = services;
     context = services.context;
@@ -125,6 +128,12 @@ final class MemberRun implements Closeable {
     if (!info.isAlive() || !current.ratis.getLog().isOpened()) {
       tasks.reportFatalError(new IOException("the Raft server has stopped after an error"));
     } else if (info.isLeaderReady() && peers.isAnyReachable()) {
+      long term = info.getCurrentTerm();
+      if (term != leadingTerm) {
+        // Each term needs a start entry, even if the event loop missed the end of the last one.
+        leadingTerm = term;
+        member.setRole(Mode.UNAVAILABLE, null);
+      }
       member.setRole(Mode.PRIMARY, context.getNodeId());
     } else if (peers.isReachable(leaderId)) {
       boolean caughtUp =

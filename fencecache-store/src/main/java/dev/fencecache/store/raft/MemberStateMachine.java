@@ -15,6 +15,7 @@ import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.exceptions.StateMachineException;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -50,6 +51,9 @@ final class MemberStateMachine extends BaseStateMachine {
   private final StallLog stallLog;
   private final Listener listener;
   private final Semaphore taskPermits = new Semaphore(MAX_QUEUED_TASK_COUNT);
+
+  // The last term whose first entry, which is a start entry, has committed.
+  private volatile long startedTerm;
 
   MemberStateMachine(
       NodeContext context,
@@ -89,9 +93,28 @@ final class MemberStateMachine extends BaseStateMachine {
     return storage;
   }
 
+  /**
+   * Refuses an entry that was proposed in an earlier term: its writes would take the positions of
+   * overwritten ones. Ratis holds the server's lock, so the term cannot change.
+   */
+  @Override
+  public TransactionContext preAppendTransaction(TransactionContext transaction)
+      throws IOException {
+    long term = getDivision().getInfo().getCurrentTerm();
+    if (term != startedTerm) {
+      byte[] bytes = transaction.getClientRequest().getMessage().getContent().toByteArray();
+      if (new LogEntry(bytes).decodeHeader().startPosition() == 0) {
+        throw new StateMachineException(
+            "term=" + term + " has no committed start entry", /* leaderShouldStepDown= */ false);
+      }
+    }
+    return transaction;
+  }
+
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto proto = transaction.getLogEntry();
+    startedTerm = proto.getTerm();
     byte[] bytes = proto.getStateMachineLogEntry().getLogData().toByteArray();
     RaftServer.Division division = getDivision();
     stallLog.recordStage(StallLog.Stage.COMMITTED, proto.getIndex());

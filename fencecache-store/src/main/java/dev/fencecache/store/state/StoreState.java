@@ -47,7 +47,8 @@ public final class StoreState {
   /** Exceeds the number of transactions that a deposed leader can have left uncommitted. */
   private static final long MIN_POSITION_JUMP = 1 << 17;
 
-  private static final long RANDOM_JUMP_MASK = (1 << 24) - 1;
+  private static final long MIN_RANDOM_JUMP_RANGE = 1L << 24;
+  private static final long MAX_RANDOM_JUMP_RANGE = 1L << 38;
 
   final RowTable rows = new RowTable();
   final RequestTable generatedRequests = new RequestTable();
@@ -55,6 +56,10 @@ public final class StoreState {
   private final Outbox outbox;
   private Lineage lineage;
   private long position;
+
+  // The next write follows this position too. Invariant: within a history, only a write moves the
+  // position, so a start entry that never committed cannot raise a fork above a lost write.
+  private long reservedPosition;
 
   // Invariant: a key with no row and no tombstone was last deleted at or before collectedThrough.
   // A lower validFrom for such a key would let a session go back to the deleted value.
@@ -67,12 +72,18 @@ public final class StoreState {
   public StoreState() {
     this(
         new SnapshotHeader(
-            createLineage(LogPosition.NO_HISTORY, List.of()), 0, 0, 0, new long[Key.SLOT_COUNT]));
+            createLineage(LogPosition.NO_HISTORY, List.of()),
+            0,
+            0,
+            0,
+            0,
+            new long[Key.SLOT_COUNT]));
   }
 
   StoreState(SnapshotHeader header) {
     lineage = header.lineage();
     position = header.position();
+    reservedPosition = header.reservedPosition();
     collectedThrough = header.collectedThrough();
     outbox = new Outbox(header.truncatedThrough(), header.slotCounts());
   }
@@ -178,7 +189,11 @@ public final class StoreState {
   public void replayEntry(AppliedEntry applied) {
     Limits.checkRange("after", applied.after(), position, position);
     List<EncodedTransaction> transactions = decodeAndPrefetch(applied.entry());
-    applyHeader(applied.entry().decodeHeader());
+    truncateThrough(applied.entry().decodeHeader().truncateThrough());
+    lineage = applied.advanceLineage(lineage);
+    // A replica receives no entry that only reserves a position, so it cannot compute a jump.
+    int commitCount = transactions.size() - applied.skippedTransactions().cardinality();
+    position = Math.max(position, applied.through() - commitCount);
     for (int i = 0; i < transactions.size(); i++) {
       if (!applied.skippedTransactions().get(i)) {
         writeRows(applied.entry(), transactions.get(i).writes());
@@ -193,6 +208,7 @@ public final class StoreState {
         new SnapshotHeader(
             lineage,
             position,
+            reservedPosition,
             collectedThrough,
             outbox.getTruncatedThrough(),
             outbox.copySlotCounts());
@@ -212,15 +228,23 @@ public final class StoreState {
     truncateThrough(header.truncateThrough());
     generatedRequests.truncateThrough(header.generatedIdsThrough());
     chosenRequests.truncateThrough(header.chosenIdsThrough());
-    if (header.childHistoryId() != LogPosition.NO_HISTORY) {
-      lineage = lineage.createChild(header.childHistoryId(), position);
+    if (header.startPosition() != 0) {
+      applyStartEntry(header);
     }
-    if (header.startPosition() >= position + MIN_POSITION_JUMP) {
-      position = header.startPosition();
-    } else if (header.startPosition() != 0) {
-      // The leader's clock is behind, so only a random distance separates two continuations of one
-      // log.
-      position += MIN_POSITION_JUMP + (header.proposalId() & RANDOM_JUMP_MASK);
+  }
+
+  private void applyStartEntry(LogEntry.Header header) {
+    long minPosition = Math.max(position, reservedPosition) + MIN_POSITION_JUMP;
+    reservedPosition = Math.max(minPosition, header.startPosition());
+    if (header.childHistoryId() != LogPosition.NO_HISTORY) {
+      long clockLagMicros = minPosition - header.startPosition();
+      if (clockLagMicros > 0) {
+        // Only a random distance separates two continuations of one log.
+        long range = Math.clamp(clockLagMicros, MIN_RANDOM_JUMP_RANGE, MAX_RANDOM_JUMP_RANGE);
+        reservedPosition += Math.floorMod(header.childHistoryId(), range);
+      }
+      lineage = lineage.createChild(header.childHistoryId(), position);
+      position = reservedPosition;
     }
   }
 
@@ -293,7 +317,7 @@ public final class StoreState {
 
   /** Applies {@code writes} at the next position and returns their slot sequences. */
   private long[] writeRows(LogEntry entry, EncodedWrite[] writes) {
-    position++;
+    position = Math.max(position, reservedPosition) + 1;
     long[] slotSequences = new long[writes.length];
     for (int i = 0; i < writes.length; i++) {
       EncodedWrite write = writes[i];

@@ -15,11 +15,15 @@ import dev.fencecache.core.database.Database;
 import dev.fencecache.store.RecordingCallback;
 import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
+import dev.fencecache.store.state.LogEntry;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -120,7 +124,37 @@ class FailoverIT {
     }
 
     group.stopMember(group.waitForLeader());
-    assertThat(group.commitValue("key", "last").position()).isGreaterThan(receipt.position());
+    Receipt last = group.commitValue("key", "last");
+    assertThat(last.position()).isGreaterThan(receipt.position());
+    assertThat(last.slotSequences()).containsExactly(receipt.slotSequences()[0] + 1);
+  }
+
+  /** An entry can wait in a queue while its proposer is deposed and elected again. */
+  @Test
+  void noWritePrecedesStartEntryOfTerm() throws IOException {
+    Receipt receipt = group.commitValue("key", "first");
+    String leaderId = group.waitForLeader();
+    List<String> followerIds = TestGroup.listOthers(leaderId);
+    LogEntry entry =
+        LogEntry.encode(
+            0, receipt.historyId(), 0, List.of(createTransaction(createPut("key", "delayed"))));
+    var committed = new AtomicBoolean();
+    long deadlineNanos = System.nanoTime() + CALL_TIMEOUT.toNanos();
+
+    group.isolateMember(leaderId);
+    while (!committed.get() && System.nanoTime() - deadlineNanos < 0) {
+      for (String id : followerIds) {
+        var _ =
+            group
+                .getRatis(id)
+                .submitEntry(entry)
+                .thenAccept(reply -> committed.compareAndSet(false, reply.isSuccess()));
+      }
+      LockSupport.parkNanos(100_000);
+    }
+
+    assertThat(group.readAt(followerIds.getFirst(), receipt.position() + 1, "key").version())
+        .isGreaterThan(receipt.position() + 1);
   }
 
   /** A vote between a follower's term check and its reply is how Ratis loses a write. */
