@@ -145,6 +145,8 @@ class StoreScenarioIT extends StoreScenarioFixture {
     TrackedRow unreadRow = createCachedRow(CACHE_ID);
     double truncationCount = readCacheMetric("stream_truncations_total");
     cluster.setFaults(Role.PRIMARY_GROUP, CACHE_BLOCKED);
+    // The other nodes would share the records that they read.
+    cluster.setFaults(Role.CACHE, CACHE_BLOCKED);
     if (failure == LinkFailure.SILENT) {
       nodes.setFaults(
           RELAY_ID, new InjectedFaults(Set.of(CACHE_ID, OTHER_CACHE_ID), 0, 0, 0, UNTHROTTLED));

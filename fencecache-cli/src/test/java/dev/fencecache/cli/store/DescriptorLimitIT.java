@@ -62,10 +62,12 @@ class DescriptorLimitIT {
     try (var store = new StoreCluster(directory, 0, config, /* separateAddresses= */ false)) {
       LocalCluster cluster = store.getCluster();
       startMembers(cluster, cluster.getNodeIds());
+      // After a failover the writer needs a new connection, which a full member gives only to
+      // nodes.
       try (FenceCacheClient client =
               cluster
                   .getDeployment()
-                  .createClientBuilder(Permission.COMMIT)
+                  .createClientBuilder(Permission.NODE)
                   .timeout(Duration.ofSeconds(30))
                   .build();
           var idleClients =
