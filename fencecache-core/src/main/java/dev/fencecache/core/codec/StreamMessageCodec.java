@@ -51,6 +51,11 @@ final class StreamMessageCodec {
         (out, message) ->
             out.writeLong(message.callId()).writeObject(message.slots(), DataCodec::writeSlots),
         in -> new StreamMessage.HeartbeatRequest(in.readLong(), DataCodec.readSlots(in)));
+    codec.registerType(
+        69,
+        StreamMessage.BatchRequest.class,
+        (out, message) -> out.writeLong(message.callId()).writeLong(message.position()),
+        in -> new StreamMessage.BatchRequest(in.readLong(), in.readLong()));
   }
 
   private static void writeBatch(WireWriter out, OutboxBatch batch) {

@@ -52,6 +52,8 @@ public final class StreamSubscriber {
   // this position.
   private long position = NO_POSITION;
   private long standbyPosition = NO_POSITION;
+  // The lowest position that was requested since the last batch.
+  private long requestedPosition = Long.MAX_VALUE;
   private int standbyIndex;
   private int standbyCheckCount;
   private int silentCheckCount;
@@ -95,6 +97,14 @@ public final class StreamSubscriber {
   /** Returns the {@code completeThrough} of the last batch, or {@link #NO_POSITION}. */
   public long getPosition() {
     return position;
+  }
+
+  /** Asks the source for a batch as soon as it has {@code awaitedPosition}. */
+  public void requestBatch(long awaitedPosition) {
+    if (subscription != null && position < awaitedPosition && awaitedPosition < requestedPosition) {
+      requestedPosition = awaitedPosition;
+      subscription.link().send(new StreamMessage.BatchRequest(subscription.callId(), awaitedPosition));
+    }
   }
 
   /** Replaces the sources. The subscription moves only if its source is not among them. */
@@ -251,6 +261,7 @@ public final class StreamSubscriber {
     }
     silentCheckCount = 0;
     consecutiveFailureCount = 0;
+    requestedPosition = Long.MAX_VALUE;
     truncated = false;
     newStreamAllowed = false;
     if (hasGap) {

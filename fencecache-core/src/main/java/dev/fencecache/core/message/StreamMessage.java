@@ -42,6 +42,12 @@ public sealed interface StreamMessage extends Message {
   /** Ends the subscription {@code callId}. */
   record Unsubscribe(long callId) implements StreamMessage, ReaderMessage {}
 
+  /**
+   * Asks the source to send the subscription's next batch as soon as it has {@code position},
+   * instead of at its interval.
+   */
+  record BatchRequest(long callId, long position) implements StreamMessage {}
+
   /** The next batch of the subscription {@code callId}. The subscriber checks it for a gap. */
   record StreamBatch(long callId, OutboxBatch batch) implements StreamMessage {}
 

@@ -60,7 +60,8 @@ final class CacheService {
     refill = new PeerRefill(context, state);
     exporter = new SlotExporter(state);
     leases = new LeaseTable(context, state, settings);
-    streamWaiters = new StreamWaiters(context, state, this::handleRequest);
+    streamWaiters = new StreamWaiters(context, state, this::handleRequest, this::requestFloor);
+    follower.setBatchListener(streamWaiters::handleBatch);
     largeKeys = new LargeKeySampler(state);
     clientReads = new HotKeySampler(context);
     feed = new FeedService(context, state, clientReads::recordReads);
@@ -162,6 +163,11 @@ final class CacheService {
     } else if (!streamWaiters.tryAddRead(connection, get)) {
       leases.handleMiss(connection, get);
     }
+  }
+
+  /** Speeds up the proof that {@code get} waits for. */
+  private void requestFloor(CacheMessage.Get get) {
+    follower.requestBatch(get.floor());
   }
 
   /** Applies a one-way message. One that is forged or from another history changes nothing. */

@@ -31,6 +31,7 @@ final class StreamFollower implements StreamListener {
   private final long replayEndNanos;
   private @Nullable StreamSubscriber subscriber;
   private @Nullable OutboxBatch pendingBatch;
+  private Runnable batchListener = () -> {};
   private int nextRecordIndex;
   private @Nullable Timer turnTimer;
   private SlotSet slotSet = SlotSet.of();
@@ -53,6 +54,18 @@ final class StreamFollower implements StreamListener {
     replayEndNanos = context.getClock().readNanos() + REPLAY_NANOS;
     context.getMetrics().registerGauge("stream_position", () -> (double) streamPosition);
     context.getMetrics().registerGauge("applied_position", () -> (double) lowestAppliedPosition);
+  }
+
+  /** Registers the listener that runs after each batch. */
+  void setBatchListener(Runnable listener) {
+    batchListener = listener;
+  }
+
+  /** Asks the relay for a batch as soon as it has {@code position}. */
+  void requestBatch(long position) {
+    if (subscriber != null) {
+      subscriber.requestBatch(position);
+    }
   }
 
   SlotSet getSlots() {
@@ -172,6 +185,7 @@ final class StreamFollower implements StreamListener {
     }
     streamPosition = completeThrough;
     updateLowestAppliedPosition();
+    batchListener.run();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.fencecache.server.cache;
 
+import java.util.function.Consumer;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
@@ -23,16 +24,18 @@ final class StreamWaiters {
   private final NodeContext context;
   private final CacheState state;
   private final BiConsumer<Connection, CacheMessage.Get> readHandler;
+  private final Consumer<CacheMessage.Get> floorRequester;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final Counter reachedCounter;
   private final Counter timeoutCounter;
   private boolean checkScheduled;
 
   StreamWaiters(
-      NodeContext context, CacheState state, BiConsumer<Connection, CacheMessage.Get> readHandler) {
+      NodeContext context, CacheState state, BiConsumer<Connection, CacheMessage.Get> readHandler, Consumer<CacheMessage.Get> floorRequester) {
     this.context = context;
     this.state = state;
     this.readHandler = readHandler;
+    this.floorRequester = floorRequester;
     reachedCounter = context.getMetrics().getCounter("stream_waits_total", "outcome", "reached");
     timeoutCounter = context.getMetrics().getCounter("stream_waits_total", "outcome", "timed_out");
   }
@@ -48,8 +51,16 @@ final class StreamWaiters {
     }
     waiters.add(new Waiter(connection, get, context.getClock().readNanos()));
     connection.send(new CacheMessage.StreamWait(get.callId()));
+    floorRequester.accept(get);
     scheduleCheck();
     return true;
+  }
+
+  /** Checks the waiters once the current event, which has advanced the stream, has ended. */
+  void handleBatch() {
+    if (!waiters.isEmpty()) {
+      context.execute(this::checkWaiters);
+    }
   }
 
   void removeConnection(Connection connection) {
@@ -66,13 +77,15 @@ final class StreamWaiters {
   private void scheduleCheck() {
     if (!checkScheduled && !waiters.isEmpty()) {
       checkScheduled = true;
-      context.schedule(CHECK_INTERVAL_NANOS, this::checkWaiters);
+      context.schedule(CHECK_INTERVAL_NANOS, () -> {
+        checkScheduled = false;
+        scheduleCheck();
+        checkWaiters();
+      });
     }
   }
 
   private void checkWaiters() {
-    checkScheduled = false;
-    scheduleCheck();
     long nowNanos = context.getClock().readNanos();
     for (int count = waiters.size(); count > 0; count--) {
       Waiter waiter = waiters.remove();
@@ -91,6 +104,7 @@ final class StreamWaiters {
                 get.hitOnly()));
       } else {
         waiters.add(waiter);
+        floorRequester.accept(get);
       }
     }
   }

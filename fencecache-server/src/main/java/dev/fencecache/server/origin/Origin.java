@@ -113,6 +113,7 @@ public final class Origin implements ConnectionHandler {
       case OriginMessage.CommitRequest request -> commits.commitTransaction(connection, request);
       case OriginMessage.SlotRecordsRequest request -> gaps.readGaps(connection, request);
       case StreamMessage.Subscribe request -> feed.addSubscription(connection, request);
+      case StreamMessage.BatchRequest request -> feed.serveBatchRequest(connection, request);
       case StreamMessage.HeartbeatRequest request -> heartbeats.addRequest(connection, request);
       case StreamMessage.Unsubscribe request ->
           subscriptions.removeSubscription(connection, request.callId());

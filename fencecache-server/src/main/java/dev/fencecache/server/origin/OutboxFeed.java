@@ -1,5 +1,8 @@
 package dev.fencecache.server.origin;
 
+import java.util.HashMap;
+import java.util.Map;
+import dev.fencecache.core.runtime.Timer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
@@ -37,6 +40,10 @@ final class OutboxFeed {
   private final Consumer<OutboxBatch> batchListener;
   private final BooleanSupplier commitsPending;
   private final int maxBatchRecordCount;
+  private final Map<Subscription, Poll> polls = new HashMap<>();
+
+  /** The next read of a subscription that has caught up. */
+  private record Poll(Reader reader, Timer timer) {}
 
   OutboxFeed(
       NodeContext context,
@@ -77,6 +84,22 @@ final class OutboxFeed {
       starter.onSuccess(request.after());
     } else {
       database.findReplayPosition(StreamMessage.REPLAY_AGE, starter);
+    }
+  }
+
+  /** Ends the subscription's poll interval, unless a backlog or a throttle sets its pace. */
+  void serveBatchRequest(Connection connection, StreamMessage.BatchRequest request) {
+    Subscription subscription = table.findSubscription(connection, request.callId());
+    if (subscription != null && request.position() <= database.getState().position()) {
+      runPoll(subscription);
+    }
+  }
+
+  private void runPoll(Subscription subscription) {
+    Poll poll = polls.remove(subscription);
+    if (poll != null) {
+      poll.timer.cancel();
+      poll.reader.readBatch();
     }
   }
 
@@ -127,8 +150,12 @@ final class OutboxFeed {
         database.readOutbox(
             cursor, recordLimit, Callback.of(batch -> sendBatch(batch, head), this::handleFailure));
       } else {
-        context.schedule(POLL_INTERVAL_NANOS, this::readBatch);
+        schedulePoll();
       }
+    }
+
+    private void schedulePoll() {
+      polls.put(subscription, new Poll(this, context.schedule(POLL_INTERVAL_NANOS, () -> runPoll(subscription))));
     }
 
     private void sendBatch(OutboxBatch batch, long head) {
@@ -146,12 +173,12 @@ final class OutboxFeed {
         // Avoids reading a full batch again and again only to discard most of it.
         recordLimit = Math.max(MIN_THROTTLED_RECORD_COUNT, prefix.records().size());
         context.schedule(RETRY_INTERVAL_NANOS, this::readBatch);
-      } else {
-        boolean hasBacklog = advanced && cursor.position() < head;
+      } else if (advanced && cursor.position() < head) {
         // At full speed, a large backlog would occupy the event loop that commits wait for.
         context.schedule(
-            hasBacklog && !commitsPending.getAsBoolean() ? 0 : POLL_INTERVAL_NANOS,
-            this::readBatch);
+            commitsPending.getAsBoolean() ? POLL_INTERVAL_NANOS : 0, this::readBatch);
+      } else {
+        schedulePoll();
       }
       recordLimit = Math.min(maxBatchRecordCount, 2 * recordLimit);
     }

@@ -1,5 +1,7 @@
 package dev.fencecache.server.relay;
 
+import java.util.LinkedHashMap;
+import java.util.OptionalLong;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
@@ -30,6 +32,7 @@ final class FanOut {
   private final Counter sentRecordCounter;
   private final LinkedHashSet<Subscription> dueSubscriptions = new LinkedHashSet<>();
   private final Map<Subscription, SlotCounts> unsentCounts = new HashMap<>();
+  private final Map<Subscription, Long> requestedPositions = new LinkedHashMap<>();
   private boolean taskScheduled;
 
   private record BatchKey(long after, SlotSet slots) {}
@@ -59,6 +62,32 @@ final class FanOut {
   void serveSubscription(Subscription subscription) {
     dueSubscriptions.add(subscription);
     scheduleTask();
+  }
+
+  /** Serves {@code subscription} as soon as the log has {@code position}. */
+  void addBatchRequest(Subscription subscription, long position) {
+    if (position <= log.getHead()) {
+      serveSubscription(subscription);
+    } else {
+      requestedPositions.put(subscription, position);
+    }
+  }
+
+  /**
+   * Serves the requests that the log has reached, and returns the lowest position that is still
+   * requested.
+   */
+  OptionalLong serveBatchRequests() {
+    requestedPositions.forEach(
+        (subscription, position) -> {
+          if (position <= log.getHead()) {
+            serveSubscription(subscription);
+          }
+        });
+    requestedPositions
+        .entrySet()
+        .removeIf(request -> request.getValue() <= log.getHead() || request.getKey().isEnded());
+    return requestedPositions.values().stream().mapToLong(Long::longValue).min();
   }
 
   private void scheduleTask() {

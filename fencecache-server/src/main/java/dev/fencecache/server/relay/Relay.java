@@ -106,6 +106,7 @@ public final class Relay implements ConnectionHandler {
   public void onMessage(Connection connection, Message message) {
     switch (message) {
       case StreamMessage.Subscribe request -> addSubscription(connection, request);
+      case StreamMessage.BatchRequest request -> addBatchRequest(connection, request);
       case StreamMessage.Unsubscribe request ->
           subscriptions.removeSubscription(connection, request.callId());
       case ControlMessage.ProbeRequest request when cacheNodeIds.contains(connection.getPeerId()) ->
@@ -144,6 +145,20 @@ public final class Relay implements ConnectionHandler {
       history.verifyHistory();
     } else {
       fanOut.serveSubscription(subscription);
+    }
+  }
+
+  private void addBatchRequest(Connection connection, StreamMessage.BatchRequest request) {
+    Subscription subscription = subscriptions.findSubscription(connection, request.callId());
+    if (subscription != null && fanOut != null) {
+      fanOut.addBatchRequest(subscription, request.position());
+      requestUpstreamBatch(request.position());
+    }
+  }
+
+  private void requestUpstreamBatch(long position) {
+    if (upstream != null) {
+      upstream.requestBatch(position);
     }
   }
 
@@ -211,6 +226,7 @@ public final class Relay implements ConnectionHandler {
       log.appendBatch(batch);
       appliedPosition = log.getHead();
       retainedBytes = log.getByteCount();
+      fanOut.serveBatchRequests().ifPresent(Relay.this::requestUpstreamBatch);
     }
 
     @Override

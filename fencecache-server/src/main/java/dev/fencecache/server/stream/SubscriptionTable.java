@@ -36,6 +36,10 @@ public final class SubscriptionTable {
     return List.copyOf(byConnection.getOrDefault(connection, Map.of()).values());
   }
 
+  public @Nullable Subscription findSubscription(Connection connection, long callId) {
+    return byConnection.getOrDefault(connection, Map.of()).get(callId);
+  }
+
   /** Returns the new subscription, or null if {@code request} is a duplicate or was refused. */
   public @Nullable Subscription addSubscription(
       Connection connection, StreamMessage.Subscribe request) {
