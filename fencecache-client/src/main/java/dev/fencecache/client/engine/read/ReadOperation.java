@@ -275,6 +275,7 @@ final class ReadOperation extends RoutedOperation {
     private final LogPosition floor;
     private final ReadPriority priority;
     private boolean hedgeRefused;
+    private boolean heldForStream;
 
     GetCall(Peer firstHop, Peer target, LogPosition floor, ReadPriority priority) {
       super(firstHop);
@@ -312,8 +313,24 @@ final class ReadOperation extends RoutedOperation {
               < CacheMessage.StreamWait.MAX_NANOS;
     }
 
+    /** In a backlog, a replica with spare capacity answers sooner. The wait goes on in any case. */
+    @Override
+    protected void onStreamWait() {
+      heldForStream = true;
+      if (!isFinished()
+          && reader.streamDelay.isBacklogLikely()
+          && router.isReplicaLikelyToMeet(floor.position(), clock.readNanos())) {
+        Callback<OriginRead.Result> receiver =
+            Callback.of(result -> offerAnswer(result.signed().answer(), null), error -> {});
+        reader.origins.createRead(key, floor, ReadPriority.BACKGROUND, receiver).start();
+      }
+    }
+
     @Override
     protected void onReply(Message reply) {
+      if (heldForStream) {
+        reader.streamDelay.recordWait(clock.readNanos() - sentAtNanos);
+      }
       if (reply instanceof CacheMessage.Hit hit) {
         pendingAttemptCount--;
         if (large && !LargeValueLink.isLarge(hit.answer())) {

@@ -35,6 +35,7 @@ public final class Reader {
   final BypassReads bypassReads;
   final LargeKeys largeKeys = new LargeKeys();
   final RefusalRate refusalRate = new RefusalRate();
+  final StreamDelay streamDelay = new StreamDelay();
   private final Clock clock;
 
   public Reader(

@@ -37,6 +37,9 @@ public abstract class Call extends DeadlineQueue.Entry {
    */
   protected abstract boolean onSlow();
 
+  /** The peer holds the request until its stream has reached the floor. */
+  protected void onStreamWait() {}
+
   /** No reply will be delivered. The peer may have executed the request. */
   protected void onLoss(String cause) {
     onError(RequestError.of(ErrorCode.UNAVAILABLE, cause));

@@ -267,6 +267,7 @@ public final class Peer implements ConnectionHandler {
         waiting.measured = false;
         deadlines.schedule(
             waiting, nowNanos + CacheMessage.StreamWait.MAX_NANOS + 2 * hedgeDelay.getDelayNanos());
+        waiting.onStreamWait();
       }
       return;
     }

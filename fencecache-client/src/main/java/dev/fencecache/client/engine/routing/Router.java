@@ -190,6 +190,11 @@ public final class Router {
     return replicas;
   }
 
+  public boolean isReplicaLikelyToMeet(long floor, long nowNanos) {
+    return replicas.stream()
+        .anyMatch(replica -> replica.peer.isAvailable() && replica.isLikelyToMeet(floor, nowNanos));
+  }
+
   /** Returns the primary if it is known and connected. Otherwise starts a search for it. */
   public @Nullable Peer findPrimary() {
     if (primary != null && primary.isConnected()) {
