@@ -34,7 +34,9 @@ final class AdmissionController {
   private static final long MIN_TIMER_NANOS = Duration.ofMillis(1).toNanos();
   private static final long MAX_TIMER_NANOS = Duration.ofMillis(10).toNanos();
   private static final long MAX_RETRY_MILLIS = 1000;
-  private static final double URGENT_REPAIR_SHARE = 0.75;
+  private static final double URGENT_REPAIR_SHARE = 0.85;
+  // Repairs do not queue, so tokens are kept for them for this long after one found none.
+  private static final long REPAIR_RESERVATION_NANOS = Duration.ofMillis(250).toNanos();
 
   /** Work that costs database reads. */
   interface Task {
@@ -52,6 +54,8 @@ final class AdmissionController {
   private final long maxQueueWaitNanos;
   private final int maxChunkSize;
   private final Map<ReadPriority, WaitQueue> queues = new EnumMap<>(ReadPriority.class);
+  private final double maxRepairReserve;
+  private long repairReservationEndNanos;
   private boolean timerScheduled;
 
   AdmissionController(NodeContext context, OriginSettings settings) {
@@ -64,6 +68,8 @@ final class AdmissionController {
     this.nanosPerRead = 1e9 / rate;
     this.maxQueueWaitNanos = settings.maxQueueWait().toNanos();
     this.maxChunkSize = (int) Math.max(1, burst / 4);
+    this.maxRepairReserve = Math.floor(burst * 0.5);
+    this.repairReservationEndNanos = context.getClock().readNanos();
     // The reserves let a burst of a higher priority pass without waiting.
     queues.put(ReadPriority.HIGH, new WaitQueue(0, 10));
     queues.put(ReadPriority.NORMAL, new WaitQueue(Math.floor(burst * 0.15), 25));
@@ -89,7 +95,7 @@ final class AdmissionController {
     }
     queue.contendedAtNanos = nowNanos;
     long waitLimitNanos = Math.min(maxWaitNanos, maxQueueWaitNanos);
-    long expectedWaitNanos = bucket.computeWaitNanos(queue.reserve + (double) queuedReadCount);
+    long expectedWaitNanos = bucket.computeWaitNanos(computeReserve(queue) + (double) queuedReadCount);
     boolean standing = nowNanos - queue.contendedSinceNanos > STANDING_QUEUE_NANOS;
     if (expectedWaitNanos > waitLimitNanos
         || (standing && expectedWaitNanos > STANDING_QUEUE_WAIT_NANOS)) {
@@ -107,17 +113,16 @@ final class AdmissionController {
 
   /**
    * Returns how many records a gap repair may read now. One record can keep every entry of its slot
-   * usable, so an urgent repair precedes misses, up to a share of the capacity. Others yield to
+   * usable, so an urgent repair precedes all reads of rows, up to a share of the capacity. Others yield to
    * them.
    */
   int countRepairReads(boolean urgent) {
     double tokenCount = bucket.getAvailableTokens();
     double spareCount = tokenCount - requireNonNull(queues.get(ReadPriority.BACKGROUND)).reserve;
-    boolean precedesMisses = urgent && requireNonNull(queues.get(ReadPriority.HIGH)).readCount == 0;
     return (int)
         Math.max(
             spareCount,
-            precedesMisses ? Math.min(tokenCount, urgentRepairBucket.getAvailableTokens()) : 0);
+            urgent ? Math.min(tokenCount, urgentRepairBucket.getAvailableTokens()) : 0);
   }
 
   /** Charges at most the reads that {@link #countRepairReads} has just allowed. */
@@ -128,8 +133,20 @@ final class AdmissionController {
     }
   }
 
+  /** Makes reads of rows leave tokens for the next attempt of an urgent repair that found none. */
+  void reserveRepairReads() {
+    repairReservationEndNanos = context.getClock().readNanos() + REPAIR_RESERVATION_NANOS;
+  }
+
+  /** Returns the number of tokens that the reads of {@code queue} must leave in the bucket. */
+  private double computeReserve(WaitQueue queue) {
+    return context.getClock().readNanos() - repairReservationEndNanos < 0
+        ? queue.reserve + Math.min(maxRepairReserve, urgentRepairBucket.getAvailableTokens())
+        : queue.reserve;
+  }
+
   private boolean tryAcquire(WaitQueue queue, int readCount) {
-    return bucket.getAvailableTokens() >= queue.reserve + readCount && bucket.tryAcquire(readCount);
+    return bucket.getAvailableTokens() >= computeReserve(queue) + readCount && bucket.tryAcquire(readCount);
   }
 
   private void setDeadline(Entry entry, long turnDeadlineNanos) {
@@ -146,7 +163,7 @@ final class AdmissionController {
         Entry entry = queue.entries.getFirst();
         int chunkSize = getChunkSize(entry);
         if (!tryAcquire(queue, chunkSize)) {
-          scheduleTimer(bucket.computeWaitNanos(queue.reserve + chunkSize));
+          scheduleTimer(bucket.computeWaitNanos(computeReserve(queue) + chunkSize));
           return;
         }
         queue.readCount -= chunkSize;

@@ -61,6 +61,9 @@ final class GapReader {
       }
       int maxReadCount = Math.min(remainingCount, admission.countRepairReads(gap.urgent()));
       if (maxReadCount == 0) {
+        if (gap.urgent()) {
+          admission.reserveRepairReads();
+        }
         break;
       }
       long through =
