@@ -168,6 +168,7 @@ final class CacheService {
   /** Speeds up the proof that {@code get} waits for. */
   private void requestFloor(CacheMessage.Get get) {
     follower.requestBatch(get.floor());
+    repairer.recordFloor(get.slot(), get.floor());
   }
 
   /** Applies a one-way message. One that is forged or from another history changes nothing. */

@@ -1,5 +1,6 @@
 package dev.fencecache.server.cache;
 
+import java.util.function.IntConsumer;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.data.Key;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class GapRepairer {
   private static final long MEAN_PASS_INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long MEAN_AWAITED_PASS_DELAY_NANOS = Duration.ofMillis(5).toNanos();
   private static final long READ_WINDOW_NANOS = Duration.ofSeconds(5).toNanos();
   private static final double STANDBY_READS_PER_DELETE = 0.05;
   private static final double MAX_STANDBY_BUDGET = 256;
@@ -40,6 +42,9 @@ final class GapRepairer {
   private final PrimaryLocator locator;
   private final PeerCaller caller;
   private final RecordSharer sharer;
+  // For each slot, the lowest floor ahead of it that a read has had, or a position it has reached.
+  private final long[] awaitedPositions = new long[Key.SLOT_COUNT];
+  private IntConsumer repairListener = _ -> {};
   private BitSet readSlots = new BitSet(Key.SLOT_COUNT);
   private BitSet previouslyReadSlots = new BitSet();
   private long readWindowStartNanos;
@@ -47,6 +52,7 @@ final class GapRepairer {
   private double standbyBudget;
   private @Nullable Target target;
   private @Nullable Timer passTimer;
+  private boolean passAwaited;
   private boolean calling;
 
   /**
@@ -79,6 +85,30 @@ final class GapRepairer {
     return readSlots.get(slot);
   }
 
+  /** Registers the listener that receives each slot to which records have been applied. */
+  void setRepairListener(IntConsumer listener) {
+    repairListener = listener;
+  }
+
+  /** Makes the slot's repair urgent if it is behind a read's {@code floor}. */
+  void recordFloor(int slot, long floor) {
+    long position = state.getAppliedPosition(slot);
+    if (floor <= position) {
+      return;
+    }
+    if (awaitedPositions[slot] <= position || floor < awaitedPositions[slot]) {
+      awaitedPositions[slot] = floor;
+    }
+    if (target != null && floor <= target.counts().position() && !passAwaited && !calling) {
+      passAwaited = true;
+      if (passTimer != null) {
+        passTimer.cancel();
+        passTimer = null;
+      }
+      schedulePass();
+    }
+  }
+
   void recordDelete() {
     standbyBudget = Math.min(MAX_STANDBY_BUDGET, standbyBudget + STANDBY_READS_PER_DELETE);
   }
@@ -106,6 +136,7 @@ final class GapRepairer {
       SlotSequence sequence = state.getSequence(result.getSlot());
       LongStream.rangeClosed(result.afterSequence() + 1, result.getThroughSequence())
           .forEach(sequence::markApplied);
+      repairListener.accept(result.getSlot());
     }
   }
 
@@ -125,14 +156,16 @@ final class GapRepairer {
   /** All nodes get a heartbeat at once, and together would exceed the primary's burst. */
   private void schedulePass() {
     if (passTimer == null && !calling) {
+      long meanDelayNanos = passAwaited ? MEAN_AWAITED_PASS_DELAY_NANOS : MEAN_PASS_INTERVAL_NANOS;
       passTimer =
           context.schedule(
-              context.getRandom().nextLong(2 * MEAN_PASS_INTERVAL_NANOS), this::requestGaps);
+              context.getRandom().nextLong(2 * meanDelayNanos), this::requestGaps);
     }
   }
 
   private void requestGaps() {
     passTimer = null;
+    passAwaited = false;
     Member primary = locator.getPrimary();
     Target current = target;
     if (current == null || primary == null) {
@@ -150,7 +183,7 @@ final class GapRepairer {
   }
 
   /**
-   * Returns the first gap of each overdue slot, beginning with the slot that is furthest behind.
+   * Returns the first gap of each overdue or awaited slot: urgent ones first, and then those furthest behind.
    */
   private List<Gap> listGaps(Target current) {
     var gaps = new ArrayList<Gap>();
@@ -159,7 +192,9 @@ final class GapRepairer {
     for (int index = 0; index < slots.length; index++) {
       int slot = slots[index];
       long position = state.getAppliedPosition(slot);
-      if (position >= current.overduePosition()) {
+      boolean awaited =
+          position < awaitedPositions[slot] && awaitedPositions[slot] <= current.counts().position();
+      if (!awaited && position >= current.overduePosition()) {
         continue;
       }
       long writeCount = current.counts().counts()[index];
@@ -174,11 +209,11 @@ final class GapRepairer {
         long after = sequence.getCompleteSequence();
         long through =
             sequence.findGapEnd(Math.min(writeCount, after + SlotRecords.MAX_WRITE_COUNT));
-        gaps.add(new Gap(slot, after, through, position < current.urgentPosition()));
+        gaps.add(new Gap(slot, after, through, awaited || position < current.urgentPosition()));
       }
     }
     return gaps.stream()
-        .sorted(Comparator.comparingLong(gap -> state.getAppliedPosition(gap.slot())))
+        .sorted(Comparator.comparing((Gap gap) -> !gap.urgent()).thenComparingLong(gap -> state.getAppliedPosition(gap.slot())))
         .limit(OriginMessage.SlotRecordsRequest.MAX_GAP_COUNT)
         .toList();
   }

@@ -29,6 +29,7 @@ final class HeartbeatTracker {
   private final Counter advanceCounter;
   // Oldest first, all for the same slots.
   private final List<Heartbeat> heartbeats = new ArrayList<>();
+  private int[] slots = {};
 
   private record Heartbeat(SlotCounts counts, long receivedAtNanos) {}
 
@@ -37,13 +38,14 @@ final class HeartbeatTracker {
     this.state = state;
     this.repairer = repairer;
     advanceCounter = context.getMetrics().getCounter("heartbeat_advances_total");
+    repairer.setRepairListener(this::advanceRepairedSlot);
   }
 
   void handleHeartbeat(SlotCounts counts) {
     long nowNanos = clock.readNanos();
     heartbeats.removeIf(older -> !older.counts().slots().equals(counts.slots()));
     heartbeats.add(new Heartbeat(counts, nowNanos));
-    int[] slots = counts.slots().toArray();
+    slots = counts.slots().toArray();
     for (int index = 0; index < slots.length; index++) {
       advanceSlot(slots[index], index);
     }
@@ -58,6 +60,13 @@ final class HeartbeatTracker {
       repairer.repairGaps(
           new GapRepairer.Target(
               counts, overduePosition, findPositionReceivedBy(nowNanos - URGENT_AGE_NANOS)));
+    }
+  }
+
+  private void advanceRepairedSlot(int slot) {
+    int countIndex = Arrays.binarySearch(slots, slot);
+    if (countIndex >= 0) {
+      advanceSlot(slot, countIndex);
     }
   }
 

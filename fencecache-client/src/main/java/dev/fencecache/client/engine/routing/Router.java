@@ -25,6 +25,8 @@ public final class Router {
 
   private static final Duration SLOW_PRIMARY_LATENCY = Duration.ofMillis(100);
 
+  private static final long OVERLOAD_MEMORY_NANOS = Duration.ofSeconds(1).toNanos();
+
   // Added to a peer's cost. The first keeps a key's readers on one lease. The second exceeds the
   // cost of a brief stall, because a node without values must read the database.
   private static final double OTHER_COPY_COST = 1;
@@ -193,6 +195,11 @@ public final class Router {
   public boolean isReplicaLikelyToMeet(long floor, long nowNanos) {
     return replicas.stream()
         .anyMatch(replica -> replica.peer.isAvailable() && replica.isLikelyToMeet(floor, nowNanos));
+  }
+
+  /** Returns whether the primary has refused a read for lack of capacity in the last second. */
+  public boolean isPrimaryOverloaded(long nowNanos) {
+    return primary != null && primary.isInBackoff(nowNanos - OVERLOAD_MEMORY_NANOS);
   }
 
   /** Returns the primary if it is known and connected. Otherwise starts a search for it. */
