@@ -6,12 +6,14 @@ import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.server.cache.CacheSettings;
 import dev.fencecache.server.cache.entries.MemoryAllocator;
+import dev.fencecache.simulator.cluster.CheckedSession;
 import dev.fencecache.simulator.cluster.ClusterPlan;
 import dev.fencecache.simulator.cluster.DatabaseKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -29,6 +31,8 @@ class SqlBacklogTest {
           ClusterPlan.createDefault(DatabaseKind.STORE, 8, WRITES_PER_SECOND * 1.2)
               .withCache(CacheSettings.of(200L * ROW_COUNT).withAllocator(MemoryAllocator.HEAP))
               .withoutNearCache());
+  private List<CheckedSession> sessions = List.of(scenario.reader);
+  private double observedWriteShare;
   private int answerCount;
 
   @BeforeEach
@@ -60,17 +64,32 @@ class SqlBacklogTest {
     assertThat(answeredShare).isGreaterThan(0.99);
   }
 
+  @Test
+  void repairsGapsWhileReadsWithSessionFloorsOverloadThePrimary() {
+    sessions = Stream.generate(scenario.reader.getClient()::openSession).limit(100).toList();
+    observedWriteShare = 0.1;
+    scenario.faults.delayReplicas(8000);
+
+    double answeredShare = runSale(20);
+
+    assertThat(answeredShare).isGreaterThan(0.9);
+  }
+
   /** Returns the share of reads that were answered. */
   private double runSale(int seconds) {
     int readCount = seconds * WRITES_PER_SECOND * READS_PER_WRITE;
     answerCount = 0;
     for (int index = 0; index < readCount; index++) {
+      CheckedSession session = sessions.get(index % sessions.size());
       if (index % READS_PER_WRITE == 0) {
         scenario.commitWithoutClient(
             random.nextBoolean() ? drawPopularKey() : createKey(random.nextInt(ROW_COUNT)),
             "v" + index);
+        if (observedWriteShare > 0 && random.nextDouble() < observedWriteShare) {
+          sessions.get(random.nextInt(sessions.size())).observeCommits();
+        }
       }
-      scenario.reader.readKeys(
+      session.readKeys(
           List.of(drawPopularKey()),
           ReadRequirement.DEFAULT,
           outcomes -> answerCount += outcomes.getFirst().error() == null ? 1 : 0);

@@ -54,6 +54,44 @@ class StreamWaitTest {
         .isEqualTo(relaysAreDown);
   }
 
+  @Test
+  void doesNotWaitForTheBatchIntervals() {
+    for (int index = 2; index < 20; index++) {
+      assertThat(measureReadAfterWrite("v" + index)).isLessThan(Duration.ofMillis(5));
+    }
+  }
+
+  @Test
+  void readsAReplicaInABacklogAndTheCacheAfterIt() {
+    Runnable endThrottle = scenario.faults.throttleOutbox(0.1);
+    for (int index = 2; index < 20; index++) {
+      measureReadAfterWrite("v" + index);
+    }
+
+    assertThat(measureReadAfterWrite("last")).isLessThan(Duration.ofMillis(5));
+
+    endThrottle.run();
+    scenario.runMillis(1000);
+    readAfterWritesToOtherKey();
+    long databaseReadCount = scenario.getDatabaseReadCount();
+    readAfterWritesToOtherKey();
+    assertThat(scenario.getDatabaseReadCount()).isEqualTo(databaseReadCount);
+  }
+
+  private void readAfterWritesToOtherKey() {
+    for (int index = 0; index < 20; index++) {
+      commitAndObserve(Key.of("other"), "v" + index);
+      scenario.readValue(scenario.reader);
+    }
+  }
+
+  private Duration measureReadAfterWrite(String value) {
+    commitAndObserve(KEY, value);
+    long startNanos = scenario.cluster.getNetwork().getNowNanos();
+    assertThat(scenario.readValue(scenario.reader)).isEqualTo(value);
+    return Duration.ofNanos(scenario.cluster.getNetwork().getNowNanos() - startNanos);
+  }
+
   private void commitAndObserve(Key key, String value) {
     scenario.commitWithoutClient(key, value);
     scenario.runMillis(2);

@@ -103,7 +103,9 @@ public final class StreamSubscriber {
   public void requestBatch(long awaitedPosition) {
     if (subscription != null && position < awaitedPosition && awaitedPosition < requestedPosition) {
       requestedPosition = awaitedPosition;
-      subscription.link().send(new StreamMessage.BatchRequest(subscription.callId(), awaitedPosition));
+      subscription
+          .link()
+          .send(new StreamMessage.BatchRequest(subscription.callId(), awaitedPosition));
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.fencecache.server.cache;
 
-import java.util.function.IntConsumer;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.data.Key;
@@ -19,6 +18,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -158,8 +158,7 @@ final class GapRepairer {
     if (passTimer == null && !calling) {
       long meanDelayNanos = passAwaited ? MEAN_AWAITED_PASS_DELAY_NANOS : MEAN_PASS_INTERVAL_NANOS;
       passTimer =
-          context.schedule(
-              context.getRandom().nextLong(2 * meanDelayNanos), this::requestGaps);
+          context.schedule(context.getRandom().nextLong(2 * meanDelayNanos), this::requestGaps);
     }
   }
 
@@ -183,7 +182,8 @@ final class GapRepairer {
   }
 
   /**
-   * Returns the first gap of each overdue or awaited slot: urgent ones first, and then those furthest behind.
+   * Returns the first gap of each overdue or awaited slot: urgent ones first, and then those
+   * furthest behind.
    */
   private List<Gap> listGaps(Target current) {
     var gaps = new ArrayList<Gap>();
@@ -193,7 +193,8 @@ final class GapRepairer {
       int slot = slots[index];
       long position = state.getAppliedPosition(slot);
       boolean awaited =
-          position < awaitedPositions[slot] && awaitedPositions[slot] <= current.counts().position();
+          position < awaitedPositions[slot]
+              && awaitedPositions[slot] <= current.counts().position();
       if (!awaited && position >= current.overduePosition()) {
         continue;
       }
@@ -213,7 +214,9 @@ final class GapRepairer {
       }
     }
     return gaps.stream()
-        .sorted(Comparator.comparing((Gap gap) -> !gap.urgent()).thenComparingLong(gap -> state.getAppliedPosition(gap.slot())))
+        .sorted(
+            Comparator.comparing((Gap gap) -> !gap.urgent())
+                .thenComparingLong(gap -> state.getAppliedPosition(gap.slot())))
         .limit(OriginMessage.SlotRecordsRequest.MAX_GAP_COUNT)
         .toList();
   }

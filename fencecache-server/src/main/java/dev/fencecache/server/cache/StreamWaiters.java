@@ -1,6 +1,5 @@
 package dev.fencecache.server.cache;
 
-import java.util.function.Consumer;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
@@ -10,6 +9,7 @@ import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Holds reads whose entry lacks only the next batch of its stream, which is cheaper than a database
@@ -31,7 +31,10 @@ final class StreamWaiters {
   private boolean checkScheduled;
 
   StreamWaiters(
-      NodeContext context, CacheState state, BiConsumer<Connection, CacheMessage.Get> readHandler, Consumer<CacheMessage.Get> floorRequester) {
+      NodeContext context,
+      CacheState state,
+      BiConsumer<Connection, CacheMessage.Get> readHandler,
+      Consumer<CacheMessage.Get> floorRequester) {
     this.context = context;
     this.state = state;
     this.readHandler = readHandler;
@@ -77,11 +80,13 @@ final class StreamWaiters {
   private void scheduleCheck() {
     if (!checkScheduled && !waiters.isEmpty()) {
       checkScheduled = true;
-      context.schedule(CHECK_INTERVAL_NANOS, () -> {
-        checkScheduled = false;
-        scheduleCheck();
-        checkWaiters();
-      });
+      context.schedule(
+          CHECK_INTERVAL_NANOS,
+          () -> {
+            checkScheduled = false;
+            scheduleCheck();
+            checkWaiters();
+          });
     }
   }
 

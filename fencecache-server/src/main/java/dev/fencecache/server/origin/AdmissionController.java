@@ -95,7 +95,8 @@ final class AdmissionController {
     }
     queue.contendedAtNanos = nowNanos;
     long waitLimitNanos = Math.min(maxWaitNanos, maxQueueWaitNanos);
-    long expectedWaitNanos = bucket.computeWaitNanos(computeReserve(queue) + (double) queuedReadCount);
+    long expectedWaitNanos =
+        bucket.computeWaitNanos(computeReserve(queue) + (double) queuedReadCount);
     boolean standing = nowNanos - queue.contendedSinceNanos > STANDING_QUEUE_NANOS;
     if (expectedWaitNanos > waitLimitNanos
         || (standing && expectedWaitNanos > STANDING_QUEUE_WAIT_NANOS)) {
@@ -113,16 +114,15 @@ final class AdmissionController {
 
   /**
    * Returns how many records a gap repair may read now. One record can keep every entry of its slot
-   * usable, so an urgent repair precedes all reads of rows, up to a share of the capacity. Others yield to
-   * them.
+   * usable, so an urgent repair precedes all reads of rows, up to a share of the capacity. Others
+   * yield to them.
    */
   int countRepairReads(boolean urgent) {
     double tokenCount = bucket.getAvailableTokens();
     double spareCount = tokenCount - requireNonNull(queues.get(ReadPriority.BACKGROUND)).reserve;
     return (int)
         Math.max(
-            spareCount,
-            urgent ? Math.min(tokenCount, urgentRepairBucket.getAvailableTokens()) : 0);
+            spareCount, urgent ? Math.min(tokenCount, urgentRepairBucket.getAvailableTokens()) : 0);
   }
 
   /** Charges at most the reads that {@link #countRepairReads} has just allowed. */
@@ -146,7 +146,8 @@ final class AdmissionController {
   }
 
   private boolean tryAcquire(WaitQueue queue, int readCount) {
-    return bucket.getAvailableTokens() >= computeReserve(queue) + readCount && bucket.tryAcquire(readCount);
+    return bucket.getAvailableTokens() >= computeReserve(queue) + readCount
+        && bucket.tryAcquire(readCount);
   }
 
   private void setDeadline(Entry entry, long turnDeadlineNanos) {

@@ -1,8 +1,5 @@
 package dev.fencecache.server.origin;
 
-import java.util.HashMap;
-import java.util.Map;
-import dev.fencecache.core.runtime.Timer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
@@ -16,9 +13,12 @@ import dev.fencecache.core.message.StreamMessage;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.core.runtime.Timer;
 import dev.fencecache.server.stream.Subscription;
 import dev.fencecache.server.stream.SubscriptionTable;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -155,7 +155,9 @@ final class OutboxFeed {
     }
 
     private void schedulePoll() {
-      polls.put(subscription, new Poll(this, context.schedule(POLL_INTERVAL_NANOS, () -> runPoll(subscription))));
+      polls.put(
+          subscription,
+          new Poll(this, context.schedule(POLL_INTERVAL_NANOS, () -> runPoll(subscription))));
     }
 
     private void sendBatch(OutboxBatch batch, long head) {
@@ -175,8 +177,7 @@ final class OutboxFeed {
         context.schedule(RETRY_INTERVAL_NANOS, this::readBatch);
       } else if (advanced && cursor.position() < head) {
         // At full speed, a large backlog would occupy the event loop that commits wait for.
-        context.schedule(
-            commitsPending.getAsBoolean() ? POLL_INTERVAL_NANOS : 0, this::readBatch);
+        context.schedule(commitsPending.getAsBoolean() ? POLL_INTERVAL_NANOS : 0, this::readBatch);
       } else {
         schedulePoll();
       }

@@ -1,7 +1,5 @@
 package dev.fencecache.server.relay;
 
-import java.util.LinkedHashMap;
-import java.util.OptionalLong;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
@@ -13,9 +11,11 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.server.stream.Subscription;
 import dev.fencecache.server.stream.SubscriptionTable;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -301,9 +301,9 @@ final class ReadOperation extends RoutedOperation {
     }
 
     /**
-     * Returns whether the floor applies to every key, so that the key has probably not been written.
-     * A healthy stream is about to prove that for a recent floor. An older one waits for a gap
-     * repair only if the database is likely to refuse the read.
+     * Returns whether the floor applies to every key, so that the key has probably not been
+     * written. A healthy stream is about to prove that for a recent floor. An older one waits for a
+     * gap repair only if the database is likely to refuse the read.
      */
     private boolean isAwaitingStream() {
       LogPosition minimum = requirement.minimum();
@@ -311,8 +311,9 @@ final class ReadOperation extends RoutedOperation {
           && floor.position()
               == Math.max(session.estimateBaseFloor(), minimum == null ? 0 : minimum.position())
           && (prober.getWindow().estimateLagNanos(floor.position() - 1, sentAtNanos)
-              < CacheMessage.StreamWait.MAX_NANOS
-              || (router.isPrimaryOverloaded(sentAtNanos) && !router.isReplicaLikelyToMeet(floor.position(), sentAtNanos)));
+                  < CacheMessage.StreamWait.MAX_NANOS
+              || (router.isPrimaryOverloaded(sentAtNanos)
+                  && !router.isReplicaLikelyToMeet(floor.position(), sentAtNanos)));
     }
 
     /** In a backlog, a replica with spare capacity answers sooner. The wait goes on in any case. */
