@@ -21,6 +21,13 @@ Only a transaction's own keys raised session floors. On one connection, a view o
 had deleted in 100 of 100. Raising the floor of all keys after each commit would defeat a shared session's near cache. So the receipt lists the other keys
 that its group recorded, and the floor of all keys rises only if those are unknown or over 1,000.
 
+A trigger's `TRUNCATE` records no key, and was at first inferred from a prefix at the commit's position. But a round reads the catalog before it takes its
+snapshot, so the prefix can be one batch later. The commit now reports its own catalog changes, and waits for a round that starts after it.
+
+A commit that left its row as it was recorded no view key: after the same write in plain SQL, the view was outdated in 50 of 50 reads. The trigger now records
+the view keys of such a row. If no trigger runs, as for the delete of an absent row, they are unknown, and the floor of all keys rises if the table has views.
+Recording them for every commit was not built, because each stock update would then invalidate the views that do not show the stock.
+
 ## Synchronous standbys
 
 A commit is visible as soon as its wait for the standby is canceled, or its backend or server ends. A retry found the request id, wrote

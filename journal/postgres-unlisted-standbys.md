@@ -30,9 +30,22 @@ they have one address too.
 
 The integration test with a listed and an unlisted standby of the same name timed out waiting for the promoted one's record to show it
 as disconnected. By reading, the listed one's restart had broken a pooled connection, its new sender was taken for the promoted standby's return,
-and the next scan deleted the record. A server that has just become unreachable now postpones the decision, and no record is
-reconnected while a listed server is unreachable. `StandbyMatcherTest` has that sequence.
+and the next scan deleted the record. A server that has just become unreachable now postpones the decision.
+`StandbyMatcherTest` has that sequence.
 
-A name was at first enough to reconnect a record. So a new standby from the same address ended a promoted one's silence, and reads were stale again.
-A returning standby must now ask for WAL from no later than where the log ended at its disconnection. Requiring an operator after every reconnection
-would close the rest, and would turn each restart of the primary into an outage.
+## Reconnection
+
+| A new connection continues a record | Verdict |
+|---|---|
+| If it has the same name | Built and removed. A new standby from the same address ended a promoted one's silence, and reads were stale again. |
+| If it also asks for no WAL from after the disconnection, or has the same slot | Built and removed. A standby from an earlier base backup passes both tests. |
+| **Never** | Chosen. A restart of an unlisted standby or of its primary is an outage until an operator acts. A listed standby has no such cost. |
+
+The counts had the same fault. A record that shared its senders with a listed standby stayed connected if a copy attached within the same scan, or if the
+listed one was unreachable when a sender ended.
+
+## Attachments between two polls
+
+Only a replication slot keeps a trace. Recording every inactive slot would stop reads between `pg_basebackup --create-slot` and the standby's start,
+and a slot's `xmin` is set only with `hot_standby_feedback`. So the origin records a slot whose position rose with no known client. It compares
+positions in memory, and only on the primary, because a failover tool can advance copies of the slots on standbys.

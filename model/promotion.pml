@@ -8,7 +8,8 @@
  * a call. The deployment promotes no standby that the primary lists as excluded, and excludes none
  * that has been promoted. No step reads a clock.
  *
- * Standby 0 is unlisted: the origin has no URL for it, and sees only its WAL acknowledgements.
+ * Standby 0 is unlisted: the origin has no URL for it, and sees only its WAL acknowledgements. Once
+ * its connection has ended, it or a copy of it can open another under the same name.
  */
 #include "include/choice.pml"
 
@@ -26,6 +27,7 @@ typedef Standby {
 
 Standby standbys[STANDBY_COUNT];
 mtype call = IDLE;
+bool is_disconnected; /* The recorded connection of standby 0 has ended. */
 
 /* The checker's record. */
 bool has_write, call_must_fail;
@@ -103,8 +105,12 @@ inline check_standby() {
 inline check_unlisted_standby() {
   if
   :: STANDBY.evidence == UNCHECKED -> STANDBY.evidence = WAL_SENT
-  :: STANDBY.evidence == WAL_SENT && STANDBY.running && !STANDBY.has_later_timeline ->
+  :: STANDBY.evidence == WAL_SENT && STANDBY.running && !STANDBY.has_later_timeline && !is_disconnected ->
      STANDBY.evidence = ACKNOWLEDGING
+  :: is_disconnected = true
+#ifdef MUTANT_RECONNECTION_TRUSTED
+  :: STANDBY.evidence == WAL_SENT && is_disconnected -> STANDBY.evidence = ACKNOWLEDGING
+#endif
   :: STANDBY.evidence == ACKNOWLEDGING -> STANDBY.evidence = CONFIRMED
   :: skip /* The check fails. */
   fi

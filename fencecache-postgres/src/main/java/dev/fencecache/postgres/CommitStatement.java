@@ -95,7 +95,8 @@ final class CommitStatement {
           SELECT fencecache.require_current_tables(?::uuid, ?::text[]),
                  set_config('client_min_messages', 'warning', true);
           SELECT ARRAY(SELECT key FROM fencecache.outbox
-                        WHERE transaction_id = pg_current_xact_id_if_assigned() LIMIT ?) AS keys
+                        WHERE transaction_id = pg_current_xact_id_if_assigned() LIMIT ?) AS keys,
+                 fencecache.has_unrecorded_keys()
           """);
 
   private CommitStatement() {}
@@ -151,8 +152,11 @@ final class CommitStatement {
                 planned ->
                     decodeOutcome(results.get(2).get(planned.transactionIndex)) == Outcome.APPLIED)
             .toList();
+    Row recorded = results.getLast().getFirst();
     long[] indirectKeyHashes =
-        hashIndirectKeys(appliedWrites, results.getLast().getFirst().getStrings("keys"));
+        recorded.isTrue("has_unrecorded_keys")
+            ? null
+            : hashIndirectKeys(appliedWrites, recorded.getStrings("keys"));
     return results.get(2).stream().map(row -> decodeResult(row, indirectKeyHashes)).toList();
   }
 

@@ -73,8 +73,12 @@ final class PendingCommit {
     switch (result.outcome()) {
       case APPLIED, REPEATED -> {
         mayHaveCommitted = true;
+        // A round reads the catalog before it takes its snapshot. So the prefix of a trigger's
+        // TRUNCATE is certain to be in the log only after a round that starts after the commit.
         sequencer.awaitSequencing(
-            () -> sequencer.getLog().findWrite(result.writeNumbers()[0]) != null,
+            () ->
+                result.indirectKeyHashes() != null
+                    && sequencer.getLog().findWrite(result.writeNumbers()[0]) != null,
             () -> sendReceipt(result),
             detail -> fail(ErrorCode.INDETERMINATE, detail));
       }
@@ -124,8 +128,14 @@ final class PendingCommit {
         slotSequences[index] = write.slotSequence();
       }
     }
-    // A trigger's TRUNCATE of another table records no key.
-    boolean hasOnlyRecordedWrites = isIndexed && log.getLastPrefixPosition() < position;
+    boolean mayHaveLaterPrefix =
+        log.getLastPrefixPosition() > position
+            || log.getCursor().position() < log.getHead().position();
+    if (result.indirectKeyHashes() == null && mayHaveLaterPrefix) {
+      position = log.getHead().position();
+      isExact = false;
+      Arrays.fill(slotSequences, OutboxRecord.UNNUMBERED);
+    }
     callback.onSuccess(
         new Receipt(
             historyId,
@@ -133,6 +143,6 @@ final class PendingCommit {
             isExact,
             result.versions(),
             slotSequences,
-            hasOnlyRecordedWrites ? result.indirectKeyHashes() : null));
+            isIndexed ? result.indirectKeyHashes() : null));
   }
 }

@@ -4,6 +4,7 @@ import static dev.fencecache.postgres.TestOrigin.createWrite;
 import static dev.fencecache.postgres.TestOrigin.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.FailoverCandidates;
@@ -97,7 +98,7 @@ class UnlistedStandbyIT extends PostgresFixture {
   }
 
   @Test
-  void resumesWhenStandbyReturnsOrIsExcluded() throws Exception {
+  void resumesOnlyAfterDisconnectedStandbyIsExcluded() throws Exception {
     TestOrigin origin = startShopOrigin(true);
     LocalServer standby = startStandbyWithoutSlot(server);
     String name = waitForCandidate(origin);
@@ -106,11 +107,14 @@ class UnlistedStandbyIT extends PostgresFixture {
     standby.stop();
     assertThat(origin.canProbe()).isFalse();
     standby.start();
+    waitUntil(() -> origin.listUnlistedStandbys().size() == 2);
+    assertThat(origin.canProbe()).isFalse();
+    excludeStandby(name);
     waitUntil(origin::canProbe);
 
     standby.stop();
     assertThat(origin.canProbe()).isFalse();
-    new FailoverCandidates(List.of(createShopInstance(PRIMARY_ID, server))).excludeInstance(name);
+    excludeStandby(name + "/2");
     waitUntil(origin::canProbe);
     assertThat(origin.listUnlistedStandbys()).isEmpty();
 
@@ -141,19 +145,58 @@ class UnlistedStandbyIT extends PostgresFixture {
     assertThat(countRecords("true")).isOne();
   }
 
-  @Test
-  void doesNotTakeNewStandbyForPromotedOneWithSameName() throws Exception {
-    TestOrigin origin = startShopOrigin(true);
-    LocalServer promoted = startStandbyWithoutSlot(server);
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void distinguishesEarlierBackupFromPromotedStandbyWithSameName(boolean hasSlot) throws Exception {
+    LocalServer promoted = registerResource(server.createStandby(findFreePort()));
+    LocalServer copy = registerResource(server.createStandby(findFreePort()));
+    if (hasSlot) {
+      runSql("SELECT pg_create_physical_replication_slot('shared', true)");
+    }
+    setSlotName(promoted, hasSlot ? "shared" : "");
+    setSlotName(copy, hasSlot ? "shared" : "");
+    TestOrigin origin = startShopOrigin(!hasSlot);
+    promoted.start();
     String name = waitForCandidate(origin);
     promoted.runSql("SELECT pg_promote()");
     waitUntil(() -> countRecords("sender_ids = '{}'") == 1);
 
-    startStandbyWithoutSlot(server);
+    copy.start();
 
     waitUntil(() -> countRecords("sender_ids <> '{}'") == 1);
     assertThat(countRecords("true")).isEqualTo(2);
     assertThatThrownBy(origin::probe).hasMessageContaining("standby=" + name + " may");
+    assertThatThrownBy(() -> origin.commit(createWrite("product:2", null)))
+        .hasMessageContainingAll("UNAVAILABLE", "postgres exclude " + name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recordsStandbyThatUsedSlotBetweenTwoPolls(boolean readsStatistics) throws Exception {
+    int port = findFreePort();
+    LocalServer standby = registerResource(server.createStandby(port));
+    TestOrigin origin = startShopOrigin(readsStatistics);
+    origin.commit(createWrite("product:1", null));
+    origin.probe();
+    String slotQuery =
+        "SELECT restart_lsn - '0/0' FROM pg_replication_slots WHERE slot_name = 'standby_%d'"
+            .formatted(port);
+    long initialLsn = queryLong(connection, slotQuery);
+
+    origin.runWhilePaused(
+        () ->
+            assertDoesNotThrow(
+                () -> {
+                  standby.start();
+                  waitUntil(() -> queryLong(connection, slotQuery) != initialLsn);
+                  standby.runSql("SELECT pg_promote()");
+                }));
+
+    assertThat(waitForCandidate(origin)).isEqualTo("standby_" + port);
+    assertThatThrownBy(origin::probe).hasMessageContaining("postgres exclude standby_" + port);
+    excludeStandby("standby_" + port);
+    waitUntil(() -> countRecords("true") == 0);
+    assertThat(origin.canProbe()).isTrue();
   }
 
   @Test
@@ -179,9 +222,11 @@ class UnlistedStandbyIT extends PostgresFixture {
   void ignoresBaseBackupAndWalArchiver(boolean readsStatistics) throws Exception {
     TestOrigin origin = startShopOrigin(readsStatistics);
     runShell("rm -rf backup archive && mkdir -m 777 archive");
+    String slotName = "archive_" + readsStatistics;
+    runSql("SELECT pg_create_physical_replication_slot('" + slotName + "')");
     var clients =
         CompletableFuture.allOf(
-            startProgram("pg_receivewal", "--directory=archive", "--no-loop"),
+            startProgram("pg_receivewal", "--directory=archive", "--slot=" + slotName, "--no-loop"),
             startProgram(
                 "pg_basebackup",
                 "--pgdata=backup",
@@ -222,12 +267,20 @@ class UnlistedStandbyIT extends PostgresFixture {
 
   private LocalServer startStandbyWithoutSlot(LocalServer upstream) throws IOException {
     LocalServer standby = registerResource(upstream.createStandby(findFreePort()));
-    Files.writeString(
-        standby.getDirectory().resolve("data/postgresql.auto.conf"),
-        "primary_slot_name = ''\n",
-        StandardOpenOption.APPEND);
+    setSlotName(standby, "");
     standby.start();
     return standby;
+  }
+
+  private static void setSlotName(LocalServer standby, String slotName) throws IOException {
+    Files.writeString(
+        standby.getDirectory().resolve("data/postgresql.auto.conf"),
+        "primary_slot_name = '" + slotName + "'\n",
+        StandardOpenOption.APPEND);
+  }
+
+  private static void excludeStandby(String id) {
+    new FailoverCandidates(List.of(createShopInstance(PRIMARY_ID, server))).excludeInstance(id);
   }
 
   private static String waitForCandidate(TestOrigin origin) {

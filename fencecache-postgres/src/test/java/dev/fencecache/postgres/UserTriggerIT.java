@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.postgres.schema.TableOptions;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -122,6 +123,38 @@ class UserTriggerIT extends PostgresFixture {
             () -> origin.commit(createWrite("page:1", "new"), createWrite("product:1", null)))
         .hasMessageContaining("UNAVAILABLE");
     assertThat(origin.readText("page:1")).isEqualTo("old");
+  }
+
+  @Test
+  void coversTruncationThatCommitsBetweenCatalogCheckAndSnapshotOfRound() throws SQLException {
+    runSql(
+        """
+        CREATE FUNCTION truncate_pages() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN TRUNCATE page; RETURN NULL; END $$;
+        CREATE TRIGGER truncate_pages AFTER DELETE ON product EXECUTE FUNCTION truncate_pages();
+        ALTER FUNCTION fencecache.record_changes RENAME TO record_changes_without_wait;
+        CREATE FUNCTION fencecache.record_changes() RETURNS TABLE (prefix text, cause text)
+        LANGUAGE plpgsql SET lock_timeout = 0 AS $$ BEGIN
+          RETURN QUERY SELECT * FROM fencecache.record_changes_without_wait();
+          PERFORM pg_advisory_xact_lock(1);
+        END $$
+        """);
+    Connection lockHolder = beginTransaction("SELECT pg_advisory_xact_lock(1)");
+    waitForBlockedSession();
+    var commit = origin.startCommit(createTransaction(createWrite("product:1", null)));
+    TestOrigin.waitUntil(() -> queryLong(connection, "SELECT count(*) FROM product") == 1);
+    lockHolder.commit();
+
+    Receipt receipt = commit.join();
+
+    origin.probe();
+    assertThat(receipt.indirectKeyHashes()).isNull();
+    assertThat(receipt.position())
+        .isGreaterThanOrEqualTo(
+            queryLong(
+                connection,
+                "SELECT max(position) FROM fencecache.batch WHERE 'page:' = ANY (changed_prefixes)"));
+    assertThat(origin.commit(createWrite("page:1", null)).indirectKeyHashes()).isEmpty();
   }
 
   private void createRewriteTrigger(String trigger) throws SQLException {

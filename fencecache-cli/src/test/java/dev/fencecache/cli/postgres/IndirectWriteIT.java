@@ -68,6 +68,7 @@ class IndirectWriteIT {
               "--relays=1",
               "--gateways=2")) {
         assertReadsFollowCommits(cluster.loadDeployment());
+        assertReadsFollowCommitsThatChangeNothing(cluster.loadDeployment(), server);
       }
     }
   }
@@ -91,6 +92,28 @@ class IndirectWriteIT {
         assertThat(reader.mget(pageKey, variantKey)).doesNotContainNull();
         writer.sendCommand(() -> "DB.DELETE".getBytes(UTF_8), "product:" + id);
         assertThat(reader.mget(pageKey, variantKey)).containsOnlyNulls();
+      }
+    }
+  }
+
+  private static void assertReadsFollowCommitsThatChangeNothing(
+      Deployment deployment, LocalServer server) throws Exception {
+    try (Jedis writer = connectToGateway(deployment, "gateway-1");
+        Jedis reader = connectToGateway(deployment, "gateway-2")) {
+      for (int id = 1; id <= PRODUCT_COUNT; id++) {
+        String productKey = "product:" + id;
+        String pageKey = "page:" + id;
+        server.runSql("INSERT INTO product VALUES (" + id + ", 'inserted')");
+        writer.sendCommand(() -> "DB.PUT".getBytes(UTF_8), productKey, "{}");
+        assertThat(reader.get(pageKey)).contains("inserted");
+
+        server.runSql("UPDATE product SET title = 'same'");
+        writer.sendCommand(() -> "DB.PUT".getBytes(UTF_8), productKey, "{\"title\": \"same\"}");
+        assertThat(reader.get(pageKey)).contains("same");
+
+        server.runSql("DELETE FROM product");
+        writer.sendCommand(() -> "DB.DELETE".getBytes(UTF_8), productKey);
+        assertThat(reader.get(pageKey)).isNull();
       }
     }
   }

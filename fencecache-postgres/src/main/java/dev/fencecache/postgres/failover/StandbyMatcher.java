@@ -48,7 +48,7 @@ final class StandbyMatcher {
         standby -> standby.isConnected() && unclassifiedIds.containsAll(standby.senderIds()));
 
     int surplusCount = senders.size() - snapshot.listReceivers().size();
-    removeEndedSenders(standbys, collectIds(senders), surplusCount, snapshot.findWalEndLsn());
+    removeEndedSenders(standbys, collectIds(senders), snapshot, surplusCount);
     removeListedStandbys(standbys, senders, snapshot, surplusCount);
     if (addNewSenders(standbys, senders, snapshot, surplusCount)) {
       baseline = snapshot;
@@ -83,17 +83,32 @@ final class StandbyMatcher {
         .collect(Collectors.toCollection(HashSet::new));
   }
 
-  /** A standby that may have used an ended sender stays connected only if no sender is missing. */
-  private static void removeEndedSenders(
-      List<UnlistedStandby> standbys, Set<String> senderIds, int surplusCount, long walEndLsn) {
-    boolean isSenderMissing = surplusCount < countConnected(standbys);
+  /**
+   * A standby that may have used an ended sender stays connected only if no sender is missing. A
+   * new sender without a listed receiver replaces none. While a listed receiver cannot be counted,
+   * the standby keeps the ended sender, so that its checks fail.
+   */
+  private void removeEndedSenders(
+      List<UnlistedStandby> standbys,
+      Set<String> senderIds,
+      ReplicationSnapshot snapshot,
+      int surplusCount) {
+    Set<String> knownIds = collectKnownIds();
+    long newSurplusCount =
+        senderIds.stream().filter(id -> !knownIds.contains(id)).count()
+            - countNewReceivers(snapshot, knownIds);
+    boolean isSenderMissing =
+        surplusCount - Math.max(0, newSurplusCount) < countConnected(standbys);
+    boolean hasAllReceivers =
+        snapshot.failures().values().stream().allMatch(Failure.STOPPED::equals);
     standbys.replaceAll(
         standby -> {
           var remainingIds = new HashSet<>(standby.senderIds());
           boolean hasEndedSender = remainingIds.retainAll(senderIds);
-          return hasEndedSender && (isSenderMissing || remainingIds.isEmpty())
-              ? standby.withDisconnection(walEndLsn)
-              : standby.withSenderIds(remainingIds);
+          if (hasEndedSender && (isSenderMissing || remainingIds.isEmpty())) {
+            return standby.withSenderIds(Set.of());
+          }
+          return hasAllReceivers ? standby.withSenderIds(remainingIds) : standby;
         });
     standbys.removeIf(standby -> standby.isExcluded() && !standby.isConnected());
   }
@@ -132,7 +147,7 @@ final class StandbyMatcher {
       List<Sender> senders,
       ReplicationSnapshot snapshot,
       int surplusCount) {
-    Set<String> knownIds = baseline == null ? Set.of() : baseline.collectProcessIds();
+    Set<String> knownIds = collectKnownIds();
     List<Sender> newSenders =
         senders.stream()
             .filter(sender -> !knownIds.contains(sender.id()))
@@ -146,8 +161,7 @@ final class StandbyMatcher {
     // sender whose listed receiver was seen first.
     long unmatchedCount =
         Math.min(
-            newSenders.size()
-                - receivers.stream().filter(receiver -> !knownIds.contains(receiver.id())).count(),
+            newSenders.size() - countNewReceivers(snapshot, knownIds),
             surplusCount - countConnected(standbys));
     long undecidedCount =
         snapshot.failures().entrySet().stream()
@@ -167,11 +181,12 @@ final class StandbyMatcher {
         .limit(Math.max(0, unmatchedCount - undecidedCount))
         .forEach(
             sender ->
-                connectStandby(
-                    standbys,
-                    snapshot,
-                    sender,
-                    ambiguousIds.contains(sender.id()) ? ambiguousIds : Set.of(sender.id())));
+                standbys.add(
+                    UnlistedStandby.createCandidate(
+                        sender.name(),
+                        ambiguousIds.contains(sender.id()) ? ambiguousIds : Set.of(sender.id()),
+                        standbys,
+                        snapshot)));
     return unmatchedCount <= 0 || undecidedCount == 0;
   }
 
@@ -185,29 +200,14 @@ final class StandbyMatcher {
     };
   }
 
-  private static void connectStandby(
-      List<UnlistedStandby> standbys,
-      ReplicationSnapshot snapshot,
-      Sender sender,
-      Set<String> senderIds) {
-    // The sender may serve the unreachable instance, and then proves nothing about another standby.
-    boolean canReconnect = !snapshot.failures().containsValue(Failure.UNREACHABLE);
-    for (int index = 0; canReconnect && index < standbys.size(); index++) {
-      UnlistedStandby standby = standbys.get(index);
-      if (!standby.isConnected() && sender.mayContinue(standby)) {
-        standbys.set(index, standby.withSenderIds(senderIds));
-        return;
-      }
-    }
-    var usedIds = new HashSet<>(snapshot.statuses().keySet());
-    usedIds.addAll(snapshot.failures().keySet());
-    standbys.forEach(standby -> usedIds.add(standby.id()));
-    String name = sender.name();
-    String id = name;
-    for (int number = 2; usedIds.contains(id); number++) {
-      id = name + "/" + number;
-    }
-    standbys.add(new UnlistedStandby(id, name, senderIds, false, 0));
+  private Set<String> collectKnownIds() {
+    return baseline == null ? Set.of() : baseline.collectProcessIds();
+  }
+
+  private static long countNewReceivers(ReplicationSnapshot snapshot, Set<String> knownIds) {
+    return snapshot.listReceivers().stream()
+        .filter(receiver -> !knownIds.contains(receiver.id()))
+        .count();
   }
 
   private static long countConnected(List<UnlistedStandby> standbys) {

@@ -3,6 +3,7 @@ package dev.fencecache.postgres.failover;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -11,26 +12,40 @@ import java.util.Set;
  * cluster's configuration.
  *
  * @param id {@code name}, with a suffix if several standbys have that name
- * @param senderIds the WAL senders of which one serves it; empty while it is disconnected
+ * @param senderIds the WAL senders of which one serves it; empty once it has disconnected. That is
+ *     final, because a primary cannot distinguish a standby from a copy of it.
  * @param isExcluded whether an operator has declared that it will not be promoted
- * @param disconnectLsn while it is disconnected, it has received no later WAL
  */
-public record UnlistedStandby(
-    String id, String name, Set<String> senderIds, boolean isExcluded, long disconnectLsn) {
+public record UnlistedStandby(String id, String name, Set<String> senderIds, boolean isExcluded) {
   private static final String QUERY =
       Exclusion.wrapStatements("SELECT * FROM fencecache.unlisted_standby ORDER BY id");
   private static final String STORE_SQL =
       Exclusion.wrapStatements(
           """
-          INSERT INTO fencecache.unlisted_standby VALUES (?, ?, ?, false, ?)
-          ON CONFLICT (id) DO UPDATE
-          SET sender_ids = excluded.sender_ids, disconnect_lsn = excluded.disconnect_lsn
+          INSERT INTO fencecache.unlisted_standby VALUES (?, ?, ?, false)
+          ON CONFLICT (id) DO UPDATE SET sender_ids = excluded.sender_ids
           """);
   private static final String DELETE_SQL =
       Exclusion.wrapStatements("DELETE FROM fencecache.unlisted_standby WHERE id = ?");
   private static final String EXCLUDE_SQL =
       Exclusion.wrapStatements(
           "UPDATE fencecache.unlisted_standby SET is_excluded = true WHERE id = ?");
+
+  /** Creates a record whose id is that of no other standby and no instance in {@code snapshot}. */
+  static UnlistedStandby createCandidate(
+      String name,
+      Set<String> senderIds,
+      List<UnlistedStandby> others,
+      ReplicationSnapshot snapshot) {
+    var usedIds = new HashSet<>(snapshot.statuses().keySet());
+    usedIds.addAll(snapshot.failures().keySet());
+    others.forEach(standby -> usedIds.add(standby.id()));
+    String id = name;
+    for (int number = 2; usedIds.contains(id); number++) {
+      id = name + "/" + number;
+    }
+    return new UnlistedStandby(id, name, senderIds, false);
+  }
 
   public static List<UnlistedStandby> loadAll(Connection connection) throws SQLException {
     return Sql.queryRows(connection, QUERY).stream()
@@ -40,8 +55,7 @@ public record UnlistedStandby(
                     row.getString("id"),
                     row.getString("name"),
                     Set.copyOf(row.getStrings("sender_ids")),
-                    row.isTrue("is_excluded"),
-                    row.getLong("disconnect_lsn")))
+                    row.isTrue("is_excluded")))
         .toList();
   }
 
@@ -63,8 +77,7 @@ public record UnlistedStandby(
             STORE_SQL,
             standby.id,
             standby.name,
-            standby.senderIds.toArray(String[]::new),
-            standby.disconnectLsn);
+            standby.senderIds.toArray(String[]::new));
       }
     }
   }
@@ -78,10 +91,6 @@ public record UnlistedStandby(
   }
 
   UnlistedStandby withSenderIds(Set<String> newSenderIds) {
-    return new UnlistedStandby(id, name, newSenderIds, isExcluded, disconnectLsn);
-  }
-
-  UnlistedStandby withDisconnection(long lsn) {
-    return new UnlistedStandby(id, name, Set.of(), isExcluded, lsn);
+    return new UnlistedStandby(id, name, newSenderIds, isExcluded);
   }
 }

@@ -26,7 +26,8 @@ final class UnlistedStandbyMonitor {
   /** While this origin is paused, another can record a standby. */
   private static final Duration MAX_RECORD_AGE = Duration.ofMillis(500);
 
-  private record Poll(List<UnlistedStandby> standbys, List<String> senderIds) {}
+  private record Poll(
+      List<UnlistedStandby> standbys, List<String> senderIds, Map<String, Long> lsnsBySlotName) {}
 
   private record Waiter(long timeline, Consumer<@Nullable String> handler) {}
 
@@ -35,6 +36,7 @@ final class UnlistedStandbyMonitor {
   private final String primaryId;
   private final SqlExecutor primary;
   private final StandbyMatcher matcher = new StandbyMatcher();
+  private final SlotTracker slotTracker = new SlotTracker();
   private volatile List<UnlistedStandby> candidates = List.of();
   private List<Waiter> waiters = new ArrayList<>();
   private List<String> scannedSenderIds = List.of();
@@ -68,11 +70,13 @@ final class UnlistedStandbyMonitor {
                 UnlistedStandby.loadAll(connection),
                 ReplicationStatus.fetch(connection, primaryId).senders().stream()
                     .map(ReplicationStatus.Sender::id)
-                    .toList()),
+                    .toList(),
+                SlotTracker.fetchPositions(connection)),
         poll -> {
           isPolling = false;
           recordsExpireAtNanos = startNanos + MAX_RECORD_AGE.toNanos();
           setCandidates(poll.standbys);
+          slotTracker.updatePositions(poll.lsnsBySlotName);
           if (canScan
               && (!poll.senderIds.equals(scannedSenderIds) || startNanos - nextScanNanos >= 0)) {
             startScan(poll);
@@ -149,7 +153,9 @@ final class UnlistedStandbyMonitor {
     long nowNanos = context.getClock().readNanos();
     nextScanNanos = nowNanos + SCAN_INTERVAL.toNanos();
     scannedSenderIds = poll.senderIds;
-    List<UnlistedStandby> standbys = matcher.matchStandbys(poll.standbys, snapshot, nowNanos);
+    List<UnlistedStandby> standbys =
+        slotTracker.addMissedStandbys(
+            poll.standbys, matcher.matchStandbys(poll.standbys, snapshot, nowNanos), snapshot);
     primary.submitTask(
         connection -> {
           UnlistedStandby.storeChanges(connection, poll.standbys, standbys);

@@ -136,9 +136,21 @@ final class TriggerFunction {
     } else {
       changeTest = "true";
     }
+    if (use.definition instanceof CachedView) {
+      changeTest = "(%s OR %s)".formatted(changeTest, createRedundantCommitTest(oldRow, newRow));
+    }
     return createKey(use, oldRow, createChangeTest(source.key().names(), oldRow, newRow))
         + ",\n      "
         + createKey(use, newRow, changeTest);
+  }
+
+  /**
+   * Tests for an API commit that leaves the row as it was. Its caller must read those values in the
+   * views, although the invalidation of the write that set them may not have arrived.
+   */
+  private static String createRedundantCommitTest(String oldRow, String newRow) {
+    return "pg_catalog.textne(pg_catalog.current_setting('fencecache.offset_sum', true), '')"
+        + " AND pg_catalog.record_image_eq(%s, %s)".formatted(oldRow, newRow);
   }
 
   private static String createKey(Use use, String row, String condition) {

@@ -157,7 +157,8 @@ BEGIN
       WHERE key = write.key_prefix || write.primary_key), 0));
 END $$;
 
--- Records a write that changed nothing, since its receipt needs a version and a position.
+-- Records a write that changed nothing, since its receipt needs a version and a position. No trigger
+-- has computed the keys of the views that show the row, or did until its recent deletion.
 CREATE OR REPLACE FUNCTION fencecache.record_unchanged_row(
   cached fencecache.cached_table, primary_key text, is_delete boolean)
 RETURNS bigint LANGUAGE plpgsql AS $$
@@ -169,6 +170,9 @@ BEGIN
     RAISE serialization_failure USING MESSAGE =
       'a row was inserted concurrently, or a trigger suppressed the delete';
   END IF;
+  PERFORM set_config('fencecache.has_unknown_view_keys', 'on', true) FROM fencecache.source_table s
+    WHERE (s.schema_name, s.table_name) = (cached.schema_name, cached.table_name)
+      AND s.key_prefix <> cached.key_prefix;
   RETURN write_number;
 END $$;
 
@@ -388,6 +392,25 @@ BEGIN
       'table=%I was altered or its trigger is not enabled; run "fencecache postgres check"',
       changed_name);
   END IF;
+END $$;
+
+-- Whether a receipt must cover keys that this transaction has not put into the outbox, as after a
+-- trigger's TRUNCATE. The statistics spare most commits the comparison of every fingerprint.
+CREATE OR REPLACE FUNCTION fencecache.has_unrecorded_keys() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  IF current_setting('fencecache.has_unknown_view_keys', true) = 'on'
+     OR EXISTS (SELECT FROM fencecache.bulk_write
+                 WHERE transaction_id = pg_current_xact_id_if_assigned()) THEN
+    RETURN true;
+  ELSIF current_setting('track_counts')::boolean AND NOT EXISTS (
+    SELECT FROM unnest('{pg_class,pg_attribute,pg_attrdef,pg_cast,pg_enum,pg_inherits,pg_namespace,
+                         pg_trigger}'::regclass[]) catalog_id
+     WHERE pg_stat_get_xact_tuples_inserted(catalog_id) + pg_stat_get_xact_tuples_updated(catalog_id)
+           + pg_stat_get_xact_tuples_deleted(catalog_id) > 0) THEN
+    RETURN false;
+  END IF;
+  RETURN EXISTS (SELECT FROM fencecache.cached_table
+                  WHERE fingerprint <> fencecache.list_facts(key_prefix));
 END $$;
 
 -- Deletes a chunk of the expired request ids. Returns whether more remain.

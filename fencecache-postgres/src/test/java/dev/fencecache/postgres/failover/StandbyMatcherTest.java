@@ -68,12 +68,32 @@ class StandbyMatcherTest {
     assertThat(listSenderIds()).containsExactly(Set.of());
   }
 
+  @Test
+  void recordsDisconnectionIfAnotherSenderAppearsInSameScan() {
+    scanWithReceiver("receiver", "listed", "promoted");
+
+    scanWithReceiver("receiver", "listed", "copy");
+
+    assertThat(listSenderIds()).containsExactly(Set.of(), Set.of("copy"));
+  }
+
+  @Test
+  void attributesEndedSenderOnlyOnceListedInstanceHasAnswered() {
+    scanWithReceiver("receiver", "listed", "promoted");
+
+    scanWithFailure(Failure.UNREACHABLE, "listed");
+    assertThat(listSenderIds()).containsExactly(Set.of("listed", "promoted"));
+
+    scanWithReceiver("receiver", "listed");
+    assertThat(listSenderIds()).containsExactly(Set.of());
+  }
+
   private List<Set<String>> listSenderIds() {
     return standbys.stream().map(UnlistedStandby::senderIds).toList();
   }
 
   private void scanWithReceiver(String receiverId, String... senderIds) {
-    var replica = new ReplicationStatus(1, 0, List.of(), new Receiver(receiverId, null, ""));
+    var replica = new ReplicationStatus(1, "", List.of(), new Receiver(receiverId, null, ""));
     applySnapshot(Map.of("primary-1", createPrimary(senderIds), "replica-1", replica), Map.of());
   }
 
@@ -89,10 +109,9 @@ class StandbyMatcherTest {
   private static ReplicationStatus createPrimary(String... senderIds) {
     return new ReplicationStatus(
         1,
-        0,
+        "",
         Stream.of(senderIds)
-            .map(
-                id -> new Sender(id, ClientKind.STANDBY, "walreceiver", "walreceiver", "", 0, 0, 0))
+            .map(id -> new Sender(id, ClientKind.STANDBY, "walreceiver", "walreceiver", "", 0, 0))
             .toList(),
         null);
   }
