@@ -184,6 +184,7 @@ class StoreScenarioIT extends StoreScenarioFixture {
   void frozenFeedCausesNoStaleReadAndHitsReturnAfterwards() {
     var rows = List.of(createCachedRow(CACHE_ID), createCachedRow(OTHER_CACHE_ID));
     cluster.setFaults(Role.PRIMARY_GROUP, CACHE_BLOCKED);
+    cluster.setFaults(Role.CACHE, CACHE_BLOCKED);
     nodes.pauseNode(RELAY_ID);
     try (var _ = startReads(cluster.reader, ROW_READS_PER_SECOND, rows)) {
       long firstPosition = commitOtherRows(1, 1, 8);

@@ -62,14 +62,7 @@ class DescriptorLimitIT {
     try (var store = new StoreCluster(directory, 0, config, /* separateAddresses= */ false)) {
       LocalCluster cluster = store.getCluster();
       startMembers(cluster, cluster.getNodeIds());
-      // After a failover the writer needs a new connection, which a full member gives only to
-      // nodes.
-      try (FenceCacheClient client =
-              cluster
-                  .getDeployment()
-                  .createClientBuilder(Permission.NODE)
-                  .timeout(Duration.ofSeconds(30))
-                  .build();
+      try (FenceCacheClient client = connectClient(cluster, Permission.COMMIT);
           var idleClients =
               new NettyRuntime(
                   "idle", cluster.getDeployment().createTransportSettings(Permission.READ))) {
@@ -84,7 +77,10 @@ class DescriptorLimitIT {
         processes.get(RESTARTED_ID).destroyForcibly().waitFor();
         cluster.wipeNode(RESTARTED_ID);
         startMembers(cluster, List.of(RESTARTED_ID));
-        commitSeveralSegments(client, 200_002);
+        // A failover requires a new connection, which a full member gives only to nodes.
+        try (FenceCacheClient nodeClient = connectClient(cluster, Permission.NODE)) {
+          commitSeveralSegments(nodeClient, 200_002);
+        }
 
         for (String id : cluster.getNodeIds()) {
           assertThat(processes.get(id).isAlive()).as(id).isTrue();
@@ -92,6 +88,15 @@ class DescriptorLimitIT {
         }
       }
     }
+  }
+
+  private static FenceCacheClient connectClient(LocalCluster cluster, Permission permission) {
+    return cluster
+        .getDeployment()
+        .createClientBuilder(permission)
+        .timeout(Duration.ofSeconds(30))
+        .connectTimeout(Duration.ofSeconds(30))
+        .build();
   }
 
   private void startMembers(LocalCluster cluster, List<String> ids) throws IOException {
