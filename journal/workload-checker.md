@@ -30,3 +30,7 @@ Measured on synthetic logs of a correct system under the flash sale at scale 1: 
 The first version found a value's write by binary search, which was 67% of the profile: the hottest row has about 150,000 writes, and each step missed the CPU cache. With a hash table per hot row and commit times in a primitive array, the check takes 48 s and 523 CPU seconds on 16 cores, in a 4 GB heap. No run of the first version finished on the busy machine, so the gain is not known.
 
 That misses the aim of a few seconds. What remains is spread over dependent cache misses (row, hash slot, write, successor) and the sorting of write objects, which is a quarter of the samples. The next design would keep writes in primitive columns and partition the reads by row before judging them.
+
+## False losses after a restart of the whole group
+
+The first run of `overload.json` on 96 machines after each group start began a new history reported 88 stale answers and 44 lost writes. Every listed one was a "not found" after the restart. A delete from another machine has no receipt here, and its placeholder was put in the first history, before every later write. With exact positions the checker now ignores histories, which also lets it excuse no loss at a restart. `CheckerTest.ordersAnotherMachinesDeleteAfterAGroupRestart` failed in the same way before the change.

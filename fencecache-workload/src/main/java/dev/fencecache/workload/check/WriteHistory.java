@@ -85,6 +85,11 @@ final class WriteHistory {
 
   /** Returns the rank of {@code historyId} in the order in which the database's histories began. */
   int findHistoryIndex(long historyId) {
+    // A restart of the built-in store may lose nothing, so its positions order all of its
+    // histories.
+    if (settings.exactPositions()) {
+      return 0;
+    }
     for (int index = 0; index < historyIds.size(); index++) {
       if (historyIds.get(index) == historyId) {
         return index;

@@ -161,6 +161,26 @@ class CheckerTest {
   }
 
   @Test
+  void ordersAnotherMachinesDeleteAfterAGroupRestart() {
+    history.addWrite(WRITER, 1000, moveToSecondHistory(FIRST));
+    history.addRemoteWrite(2000, createDelete(20));
+    history.addRead(READER, 8000, moveToSecondHistory(NOT_FOUND));
+    history.setFinalState(moveToSecondHistory(NOT_FOUND));
+
+    assertClean();
+  }
+
+  @Test
+  void countsAWriteThatAGroupRestartLost() {
+    history.addWrite(WRITER, 1000, FIRST);
+    history.addRead(READER, 8000, moveToSecondHistory(INITIAL));
+    history.setFinalState(moveToSecondHistory(INITIAL));
+
+    assertThat(history.computeVerdict().violationCounts()).containsKey(Promise.P2);
+    assertThat(history.computeVerdict().lostWriteCount()).isOne();
+  }
+
+  @Test
   void p3FailsWhenASessionMissesItsOwnWrite() {
     history.addWrite(WRITER, 1000, FIRST);
     history.addRead(WRITER, 1002, INITIAL);
