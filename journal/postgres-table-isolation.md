@@ -13,11 +13,15 @@ facts, and the round classifies the difference. That difference is also the caus
 
 Content loses one thing that `xmin` caught: a column that is renamed, written and renamed back in one transaction. The trigger now
 marks such a transaction itself. The trigger's own row is still compared by `xmin`. That missed two columns that swap names and
-swap back, as a later test showed. A column's `xmin` therefore counts again, unless a change to its settings explains it.
+swap back, as a later test showed. We then counted a column's `xmin` unless a change to its settings explained it. That was wrong both ways: a
+`GRANT` after the swap hid it, and a repeated `GRANT` invalidated the table.
+
+The catalog keeps no other trace of a rename, so the trigger now compares the columns' numbers, once per plan. Treating a difference as a bulk
+write would invalidate the table at every write after a restore that renumbers columns. It only makes the round count `xmin` (`ColumnSwapIT`).
 
 A partition counts as harmless only if it is empty when the round sees it. We found no way to tell `CREATE TABLE ... PARTITION OF` from
 a table that is created, filled and attached in one transaction. `VACUUM FULL` still invalidates its table, because its new file looks
-like that of a `TRUNCATE`, and a `TRUNCATE` trigger is not cloned to partitions.
+like that of a `TRUNCATE`, or of an `ALTER COLUMN ... TYPE ... USING` that keeps the type and changes every value.
 
 ## Large transactions
 
@@ -48,3 +52,6 @@ back to the database on "unavailable", not on "rejected". It now has its own err
 
 `pg_dump --table` prints every trigger that is not internal, and only a superuser's edit of the catalog can make one internal. A
 publication `FOR ALL TABLES` includes every logged table, and ours must be logged. The first has a tested recipe, and `install` refuses the second.
+
+On PostgreSQL 15, `ALTER EXTENSION ... ADD` accepts no trigger, and neither `DEPENDS ON EXTENSION` nor `--exclude-schema` keeps one out of
+the dump. Plain `psql` (exit code 0) and `pg_restore` (1) restored all but our trigger. `psql --single-transaction` with `ON_ERROR_STOP` restored nothing.

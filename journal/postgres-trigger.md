@@ -70,3 +70,16 @@ Standbys never read the outbox, and a crash or promotion starts a new history, s
 The unlogged table gains 3% and 17%, and was rejected as unsafe. A prepared transaction survives a crash and its outbox rows would not, so
 its later `COMMIT PREPARED` would invalidate nothing. The last row shows that most of the cost is the version's upsert, which no
 change to the outbox removes. Avoiding that needs a column in the user's table or a replication slot.
+
+## Keeping lastval()
+
+An application that inserts an order, updates a cached table and then calls `lastval()` got our write number. Updates could not simply take the odd
+number after the last draw, because two updates between draws would have one version.
+
+| Option | Result |
+|---|---|
+| `setval`, which leaves `lastval()` alone | Not built. It can move the sequence backwards under a concurrent draw. |
+| A wide gap between draws, counted per row | Not built. Any gap fills while no cluster runs. |
+| **Count on from the row's number, and let the round advance the sequence** | Chosen. A partial index finds the highest such number. |
+
+A one-row transaction took 59 and 61 microseconds in two series, against 59 and 52 before, on a busy machine.

@@ -42,6 +42,20 @@ median of 25 alternating runs of 4,000.
 
 We expected `ON CONFLICT` to be the expensive part, and it is free. No other part is worth more than a tenth, and each has a job.
 
+With 32 connections, samples of `pg_stat_activity` showed about three times as many backends running an `UPDATE` as without the trigger, and no lock
+among the main waits. So we tried to save CPU time. Medians of nine alternating runs of 5,000 transactions, on a busy machine:
+
+| Trigger | Microseconds |
+|---|---|
+| None | 32 |
+| Only one insert of a key, as a bound | 64 |
+| Before the check of column numbers and the index `outbox_high_numbers` | 79 |
+| **The current one** | 88 |
+| One `INSERT ... SELECT` for all keys of a row | 93 |
+| Computes a view's keys in a separate statement, only if its columns changed | 93 |
+
+Single runs differed from these by up to a third. Neither variant was kept.
+
 ## Found on the way
 
 - `nextval` in the trigger replaced the session's `lastval()`, from which some drivers take the id of an inserted row. Nothing can restore it.

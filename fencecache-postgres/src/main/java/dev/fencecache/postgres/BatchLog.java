@@ -67,7 +67,10 @@ final class BatchLog {
    */
   record SequencedWrite(long position, long slotSequence, boolean isLast) {}
 
-  private final LinkedHashMap<Long, SequencedWrite> writesByNumber = new LinkedHashMap<>();
+  /** Writes to different keys can have the same odd number. */
+  private record WriteId(Key key, long writeNumber) {}
+
+  private final LinkedHashMap<WriteId, SequencedWrite> writesById = new LinkedHashMap<>();
   private final Lineage lineage;
   private final Outbox outbox;
   private LogPosition head;
@@ -111,9 +114,9 @@ final class BatchLog {
         : null;
   }
 
-  /** Returns null for a write that is unsequenced, old, in a large batch, or has an odd number. */
-  @Nullable SequencedWrite findWrite(long writeNumber) {
-    return writesByNumber.get(writeNumber);
+  /** Returns null for a write that is unsequenced, old or in a large batch. */
+  @Nullable SequencedWrite findWrite(Key key, long writeNumber) {
+    return writesById.get(new WriteId(key, writeNumber));
   }
 
   void advanceHead(long position) {
@@ -133,11 +136,11 @@ final class BatchLog {
       Key key = page.keys.get(index);
       long writeNumber = page.writeNumbers[index];
       long slotSequence = outbox.addRecord(position, key, false);
-      // Several writes can have the same odd number.
-      if (isWholeBatch && writeNumber % 2 == 0) {
-        writesByNumber.put(
-            writeNumber,
-            new SequencedWrite(position, slotSequence, lastNumbers.remove(key, writeNumber)));
+      if (isWholeBatch) {
+        writesById.put(
+            new WriteId(key, writeNumber),
+            new SequencedWrite(
+                position, slotSequence, lastNumbers.getOrDefault(key, 0L) == writeNumber));
       }
     }
     for (String prefix : page.prefixes) {
@@ -145,8 +148,8 @@ final class BatchLog {
       PrefixKeys.createKeys(prefix.getBytes(UTF_8))
           .forEach(key -> outbox.addRecord(position, key, false));
     }
-    while (writesByNumber.size() > MAX_INDEXED_WRITE_COUNT) {
-      writesByNumber.pollFirstEntry();
+    while (writesById.size() > MAX_INDEXED_WRITE_COUNT) {
+      writesById.pollFirstEntry();
     }
     cursor = page.end;
     advanceHead(position);

@@ -78,7 +78,8 @@ final class PendingCommit {
         sequencer.awaitSequencing(
             () ->
                 result.indirectKeyHashes() != null
-                    && sequencer.getLog().findWrite(result.writeNumbers()[0]) != null,
+                    && sequencer.getLog().findWrite(keys.getFirst(), result.writeNumbers()[0])
+                        != null,
             () -> sendReceipt(result),
             detail -> fail(ErrorCode.INDETERMINATE, detail));
       }
@@ -120,7 +121,7 @@ final class PendingCommit {
     var slotSequences = new long[keys.size()];
     Arrays.fill(slotSequences, OutboxRecord.UNNUMBERED);
     for (int index = 0; index < keys.size(); index++) {
-      SequencedWrite write = log.findWrite(result.writeNumbers()[index]);
+      SequencedWrite write = log.findWrite(keys.get(index), result.writeNumbers()[index]);
       isIndexed &= write != null;
       isExact &= write != null && write.isLast();
       if (write != null) {

@@ -39,7 +39,7 @@ final class RowQuery {
    *
    * @param writeNumber that of a row's last write; 0 for a view, whose writes commit in any order
    */
-  record Unsequenced(Answer answer, long writeNumber) implements Result {}
+  record Unsequenced(Answer answer, Key key, long writeNumber) implements Result {}
 
   /** The key has no version yet, as after a change to its definition or tables. Read it again. */
   record Untracked(Definition definition) implements Result {}
@@ -230,9 +230,11 @@ final class RowQuery {
     }
     long position = row.getLong("position");
     var answer = new Answer(row.getLong("history_id"), value, version, position, position);
-    return row.isTrue("is_unsequenced")
+    return !row.isNull("unsequenced_key")
         ? new Unsequenced(
-            answer, definition instanceof CachedView ? 0 : row.getLong("write_number"))
+            answer,
+            Key.of(row.getString("unsequenced_key")),
+            definition instanceof CachedView ? 0 : row.getLong("write_number"))
         : new Sequenced(answer);
   }
 
@@ -247,7 +249,8 @@ final class RowQuery {
                fencecache.cached_table t
          WHERE t.key_prefix = ? AND fencecache.is_tracked(t)
            AND (SELECT definition_id FROM fencecache.installation) = ?::uuid)
-      SELECT w.index, head.history_id, head.position, v.write_number, v.is_unsequenced,
+      SELECT w.index, head.history_id, head.position, v.write_number,
+             CASE WHEN v.is_unsequenced THEN head.key_prefix || w.primary_key END AS unsequenced_key,
              CASE WHEN v.is_collectable THEN head.key_prefix || w.primary_key END AS collectable_key,
              fencecache.compute_version(head.cached, coalesce(v.write_number, 0))
                + coalesce(v.write_count, 0) AS version,

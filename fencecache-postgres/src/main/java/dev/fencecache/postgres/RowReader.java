@@ -204,7 +204,7 @@ final class RowReader {
     return result instanceof Sequenced
         || result instanceof Refused
         || (result instanceof Unsequenced row
-            && sequencer.getLog().findWrite(row.writeNumber()) != null);
+            && sequencer.getLog().findWrite(row.key(), row.writeNumber()) != null);
   }
 
   private void completePrimaryRead(Read read, List<Result> results) {
@@ -245,7 +245,7 @@ final class RowReader {
 
   private Answer assignPosition(Unsequenced row) {
     Answer answer = row.answer();
-    SequencedWrite write = sequencer.getLog().findWrite(row.writeNumber());
+    SequencedWrite write = sequencer.getLog().findWrite(row.key(), row.writeNumber());
     long validFrom = write == null ? sequencer.getLog().getHead().position() : write.position();
     long validThrough = write != null && write.isLast() ? validFrom : answer.validThrough();
     return new Answer(

@@ -112,19 +112,6 @@ class ViewIT extends ViewFixture {
   }
 
   @Test
-  void invalidatesViewWhoseColumnsSwappedNamesDuringWrite() throws SQLException {
-    String swap =
-        """
-        ALTER TABLE product RENAME category_id TO spare; ALTER TABLE product RENAME rank TO category_id;
-        ALTER TABLE product RENAME spare TO rank;
-        """;
-
-    runSql(swap + "UPDATE product SET is_active = false;" + swap);
-
-    assertThat(origin.listInvalidations(start)).contains("top:*").doesNotContain("page:*");
-  }
-
-  @Test
   void keepsVersionWhenOutboxIsTruncatedAndOnStandby() throws SQLException, IOException {
     long initialVersion = origin.read("page:42").version();
     runSql("UPDATE variant SET price = 1");

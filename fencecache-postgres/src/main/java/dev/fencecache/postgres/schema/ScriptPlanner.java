@@ -53,11 +53,20 @@ final class ScriptPlanner {
                       WHERE tgname = 'fencecache_record_write' AND tgenabled = 'A') AS lacks_trigger
       """;
 
+  /** The table of the reserved rows may not exist yet. Its columns are listed in their order. */
+  private static final String COLUMN_NUMBER_QUERY =
+      """
+      SELECT array_agg(coalesce(attnum, index)::text ORDER BY index) AS numbers
+        FROM unnest(?::text[]) WITH ORDINALITY c (name, index)
+        LEFT JOIN pg_attribute ON attrelid = to_regclass(?) AND attname = name
+      """;
+
   private final Connection connection;
   private final TableCatalog catalog;
   private final List<Definition> definitions;
   private final List<String> locks = new ArrayList<>();
   private final List<String> triggerStatements = new ArrayList<>();
+  private final List<String> columnStatements = new ArrayList<>();
 
   /** Without {@code definitions}, the script drops the schema. */
   ScriptPlanner(Connection connection, TableCatalog catalog, List<Definition> definitions) {
@@ -106,6 +115,7 @@ final class ScriptPlanner {
       }
       parts.addAll(triggerStatements);
       parts.addAll(planDefinitions(stored, replaced));
+      parts.addAll(columnStatements);
       requested.forEach(
           definition -> parts.add(Scripts.callWithPrefix("require_no_problem", definition)));
     }
@@ -153,7 +163,16 @@ final class ScriptPlanner {
       triggerStatements.add(Scripts.dropFunction(table));
     }
     if (function.isNeeded()) {
-      String body = function.createBody();
+      List<String> columnNames = function.listColumnNames();
+      List<String> columnNumbers =
+          Sql.queryRow(
+                  connection,
+                  COLUMN_NUMBER_QUERY,
+                  columnNames.toArray(String[]::new),
+                  table.toSql())
+              .getStrings("numbers");
+      columnStatements.add(Scripts.storeTriggerColumns(table, columnNumbers, columnNames));
+      String body = function.createBody(columnNumbers);
       if (mustDrop || !body.equals(state.findString("body"))) {
         triggerStatements.add(Scripts.createFunction(table, body));
       }

@@ -129,6 +129,16 @@ final class Scripts {
     return script.toString();
   }
 
+  /** Stores the parallel lists that the trigger function of {@code table} verifies. */
+  static String storeTriggerColumns(TableName table, List<String> numbers, List<String> names) {
+    return """
+      UPDATE fencecache.source_table
+         SET trigger_columns = ARRAY(SELECT number || ':' || name FROM unnest(%s, %s) c (number, name))
+       WHERE (schema_name, table_name) = (%s);
+      """
+        .formatted(quoteArray(numbers), quoteArray(names), quoteTable(table));
+  }
+
   static String deleteVersions(Definition definition) {
     return "DELETE FROM fencecache.%s WHERE starts_with(key, %s);\n"
         .formatted(

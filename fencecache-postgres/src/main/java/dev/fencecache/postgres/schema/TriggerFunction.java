@@ -28,24 +28,32 @@ final class TriggerFunction {
         END IF;
         IF pg_catalog.octet_length(keys[2]) OPERATOR(pg_catalog.<=) %d THEN
           WITH recorded AS (
-            INSERT INTO fencecache.key_version
-            VALUES (fencecache.choose_write_number(pg_catalog.texteq(TG_OP, 'INSERT')),
+            INSERT INTO fencecache.key_version AS v
+            VALUES (fencecache.choose_write_number(0, NULL),
                     pg_catalog.pg_current_xact_id(), false, keys[2])
             ON CONFLICT (key) DO UPDATE
-               SET write_number = fencecache.choose_write_number(pg_catalog.texteq(TG_OP, 'INSERT')),
+               SET write_number = fencecache.choose_write_number(v.write_number, v.transaction_id),
                    transaction_id = excluded.transaction_id, is_deleted = false
-            RETURNING transaction_id, write_number, key)
-          INSERT INTO fencecache.outbox TABLE recorded;
+            RETURNING transaction_id, write_number, key, fencecache.get_odd_number() AS odd_number)
+          INSERT INTO fencecache.outbox
+          SELECT transaction_id, write_number, key, false, pg_catalog.int8gt(write_number, odd_number)
+            FROM recorded WHERE pg_catalog.int8ge(pg_catalog.int8inc(write_number), odd_number);
+          IF NOT FOUND THEN
+            PERFORM fencecache.record_write(keys[2], false);
+          END IF;
         END IF;
       """
           .formatted(Limits.MAX_KEY_BYTES);
 
   private record Use(Definition definition, Source source) {}
 
+  private final TableName table;
+
   /** A cached table, if there is one, precedes the views. */
   private final List<Use> uses;
 
   TriggerFunction(TableName table, Collection<Definition> definitions) {
+    this.table = table;
     uses =
         definitions.stream()
             .sorted(Comparator.comparing(definition -> definition instanceof CachedView))
@@ -60,11 +68,18 @@ final class TriggerFunction {
     return !uses.isEmpty();
   }
 
+  /** Returns the columns that the function reads by name. */
+  List<String> listColumnNames() {
+    return uses.stream().flatMap(use -> use.source.columnNames().stream()).distinct().toList();
+  }
+
   /**
    * PL/pgSQL keeps a field's type in its cached plan, so a session that outlives a migration takes
    * the exception handler. One row in about 100,000 checks the size of its transaction.
+   *
+   * @param columnNumbers the {@code attnum} of each of {@link #listColumnNames}
    */
-  String createBody() {
+  String createBody(List<String> columnNumbers) {
     boolean hasTable = uses.getFirst().definition instanceof CachedTable;
     boolean hasView = uses.getLast().definition instanceof CachedView;
     return """
@@ -72,6 +87,7 @@ final class TriggerFunction {
       DECLARE
         keys pg_catalog.text[];
         view_key pg_catalog.text;
+        matched_id pg_catalog.oid;
       BEGIN
         IF pg_catalog.texteq(pg_catalog.current_setting('fencecache.has_bulk_write', true), 'on') THEN
           IF fencecache.has_bulk_write(%1$s) THEN
@@ -79,11 +95,16 @@ final class TriggerFunction {
           END IF;
         END IF;
         BEGIN
+          matched_id := fencecache.match_columns(%7$s, '{%8$s}', %9$s);
           keys := ARRAY[
             %2$s];
-        EXCEPTION WHEN datatype_mismatch OR undefined_column OR undefined_function THEN
+        EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
           keys := fencecache.evaluate_keys(OLD, NEW, %1$s, %3$s);
         END;
+        IF (pg_catalog.oideq(matched_id, TG_RELID)
+            OR pg_catalog.oideq(matched_id, pg_catalog.pg_partition_root(TG_RELID))) IS NOT TRUE THEN
+          PERFORM fencecache.record_renumbered_write(%1$s);
+        END IF;
       %4$s%5$s\
         IF pg_catalog.int4eq(pg_catalog.int4mod(pg_catalog.int4(
              pg_catalog.date_part('microseconds', pg_catalog.clock_timestamp())), 100003), 0) THEN
@@ -100,7 +121,10 @@ final class TriggerFunction {
             Scripts.quoteArray(uses.stream().map(TriggerFunction::createKeyQuery).toList()),
             hasTable ? RECORD_ROW : "",
             hasView ? createViewLoop(hasTable ? "keys[3:]" : "keys") : "",
-            MAX_TRANSACTION_WRITE_COUNT);
+            MAX_TRANSACTION_WRITE_COUNT,
+            Sql.quoteLiteral(table.toSql()),
+            String.join(",", columnNumbers),
+            Scripts.quoteArray(listColumnNames()));
   }
 
   private static String createViewLoop(String keys) {
@@ -108,9 +132,7 @@ final class TriggerFunction {
         FOREACH view_key IN ARRAY %s LOOP
           IF pg_catalog.octet_length(view_key) OPERATOR(pg_catalog.<=) %d THEN
             INSERT INTO fencecache.outbox
-            VALUES (pg_catalog.pg_current_xact_id(),
-                    pg_catalog.int8inc(pg_catalog.pg_sequence_last_value('fencecache.write_number')),
-                    view_key, true)
+            VALUES (pg_catalog.pg_current_xact_id(), fencecache.get_odd_number(), view_key, true)
             ON CONFLICT DO NOTHING;
           END IF;
         END LOOP;

@@ -53,9 +53,6 @@ DECLARE
 BEGIN
   FOR item IN
     SELECT attrelid, attname, attnum, atttypid, attcollation, attgenerated, xmin AS row_version,
-           hashtext(concat_ws(':', attacl, attnotnull, atttypmod, attstattarget, attoptions, attstorage,
-             attcompression, attidentity, CASE WHEN atthasdef THEN
-               (SELECT oid FROM pg_attrdef WHERE adrelid = attrelid AND adnum = attnum) END)) AS settings,
            source.key_types[array_position(source.key_columns, attname)] AS key_type
       FROM pg_attribute
      WHERE attrelid = (SELECT oid FROM pg_class WHERE relname = source.table_name AND relnamespace =
@@ -66,9 +63,14 @@ BEGIN
     table_ids := ARRAY[item.attrelid];
     missing_columns := array_remove(missing_columns, item.attname);
     facts := facts || format('column=%I of %s#%s:%s:%s',
-                             item.attname, subject, item.attnum, item.atttypid, item.attcollation)
-                   || format('the catalog row of column=%I of %s#%s:%s',
-                             item.attname, subject, item.settings, item.row_version);
+                             item.attname, subject, item.attnum, item.atttypid, item.attcollation);
+    -- The trigger reads these columns by name. See describe_change.
+    IF item.attname = ANY (source.column_names) THEN
+      facts := facts || format(
+        CASE WHEN item.attnum || ':' || item.attname = ANY (source.trigger_columns)
+             THEN 'the catalog row of column=%I of %s#%s' ELSE 'the renumbered column=%I of %s#%s' END,
+        item.attname, subject, item.row_version);
+    END IF;
     IF item.atttypid <> ALL ('{bool,int2,int4,int8,float4,float8,numeric,text,varchar,bpchar,bytea,
                                uuid,date,timestamp,timestamptz,json,jsonb}'::regtype[]) THEN
       facts := facts || fencecache.describe_type(
@@ -149,9 +151,11 @@ END $$;
 
 -- Returns the differences that can have changed a value, or NULL. A new enum label is in no cached
 -- value. A new partition that is empty now adds no row, whatever it held when it was attached.
--- A column's catalog row that changed while its settings did not can have been renamed and renamed
--- back, and the trigger can have read another column under its name meanwhile.
-CREATE OR REPLACE FUNCTION fencecache.describe_change(old_facts text[], new_facts text[]) RETURNS text
+-- A column whose catalog row changed can have been renamed and renamed back. A trigger that read
+-- another column under its name meanwhile has made a renumbered write, unless that other column is
+-- the one in trigger_columns. A change to a renumbered column's row therefore always counts.
+CREATE OR REPLACE FUNCTION fencecache.describe_change(
+  old_facts text[], new_facts text[], has_renumbered_write boolean) RETURNS text
 LANGUAGE sql AS $$
   SELECT coalesce(
     fencecache.find_problem(new_facts),
@@ -159,8 +163,7 @@ LANGUAGE sql AS $$
          WHEN cardinality(old_facts) = 1 THEN 'a change to ' || rtrim(old_facts[1], '#') END,
     (SELECT left('a change to ' || string_agg(DISTINCT substring(fact FROM '^(.*)#'), ', '), 500)
        FROM (SELECT fact FROM (SELECT unnest(old_facts) EXCEPT SELECT unnest(new_facts)) removed (fact)
-              WHERE NOT starts_with(fact, 'the catalog row ')
-                 OR rtrim(fact, '0123456789') IN (SELECT rtrim(unnest(new_facts), '0123456789'))
+              WHERE has_renumbered_write OR NOT starts_with(fact, 'the catalog row ')
              UNION ALL
              SELECT fact FROM (SELECT unnest(new_facts) EXCEPT SELECT unnest(old_facts)) added (fact)
               WHERE CASE WHEN fact ~ '^the (storage|trigger) '
@@ -175,19 +178,27 @@ LANGUAGE plpgsql AS $$
 DECLARE
   old_facts text[];
   new_facts text[];
+  has_renumbered_write boolean;
 BEGIN
   FOR prefix IN SELECT key_prefix FROM fencecache.cached_table
                  WHERE fingerprint <> fencecache.list_facts(key_prefix)
                 UNION SELECT key_prefix FROM fencecache.bulk_write
+                UNION SELECT key_prefix FROM fencecache.renumbered_write
   LOOP
-    SELECT fingerprint, fencecache.list_facts(prefix) INTO old_facts, new_facts
+    -- One snapshot shows both the facts and the writes that preceded them.
+    WITH deleted AS (DELETE FROM fencecache.renumbered_write WHERE key_prefix = prefix RETURNING true)
+    SELECT fingerprint, fencecache.list_facts(prefix), EXISTS (TABLE deleted)
+      INTO old_facts, new_facts, has_renumbered_write
       FROM fencecache.cached_table WHERE key_prefix = prefix;
-    cause := CASE WHEN FOUND THEN fencecache.describe_change(old_facts, new_facts) ELSE 'uninstall' END;
+    cause := CASE WHEN NOT FOUND THEN 'uninstall'
+                  WHEN old_facts <> new_facts
+                    THEN fencecache.describe_change(old_facts, new_facts, has_renumbered_write) END;
     DELETE FROM fencecache.bulk_write WHERE key_prefix = prefix;
     cause := coalesce(cause, CASE WHEN FOUND THEN 'a transaction whose rows were not all recorded' END);
     -- Nothing has been served since an earlier problem was recorded.
     IF cause IS NULL OR fencecache.find_problem(old_facts) || fencecache.find_problem(new_facts) <> '' THEN
-      UPDATE fencecache.cached_table SET fingerprint = new_facts WHERE key_prefix = prefix;
+      UPDATE fencecache.cached_table SET fingerprint = new_facts
+       WHERE key_prefix = prefix AND fingerprint <> new_facts;
       CONTINUE;
     END IF;
     -- Each API commit that used the old offset is in the caller's snapshot, or will abort.

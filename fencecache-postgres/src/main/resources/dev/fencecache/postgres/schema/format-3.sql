@@ -3,7 +3,7 @@ UPDATE fencecache.installation SET format_version = 3;
 -- Exceeds every version of the tables and views that were uninstalled.
 ALTER TABLE fencecache.installation ADD version_floor bigint NOT NULL DEFAULT 0;
 
--- Even numbers are drawn and unique. Odd ones lie between two draws; see choose_write_number.
+-- Even numbers are drawn and unique. Odd ones are not drawn; see choose_write_number.
 ALTER SEQUENCE fencecache.write_number INCREMENT BY 2;
 SELECT setval('fencecache.write_number', (nextval('fencecache.write_number') | 1) + 1);
 
@@ -29,13 +29,20 @@ CREATE TABLE fencecache.source_table (
   key_types text[] NOT NULL,
   column_names name[] NOT NULL,  -- Every column that the definition names.
   has_all_columns boolean NOT NULL,
+  -- 'NUMBER:NAME' of each column that the trigger function names, as of its installation.
+  trigger_columns text[] NOT NULL DEFAULT '{}',
   PRIMARY KEY (key_prefix, source_index)
 );
+
+-- The transactions whose trigger could not confirm trigger_columns. Each round deletes them.
+CREATE TABLE fencecache.renumbered_write (LIKE fencecache.bulk_write INCLUDING ALL);
 
 -- A view's key has one row per transaction, so no writer waits for another's.
 ALTER TABLE fencecache.outbox
   DROP CONSTRAINT outbox_pkey, REPLICA IDENTITY FULL,
-  ALTER key TYPE text COLLATE "C", ADD is_view boolean NOT NULL DEFAULT false;
+  ALTER key TYPE text COLLATE "C", ADD is_view boolean NOT NULL DEFAULT false,
+  ADD exceeds_sequence boolean NOT NULL DEFAULT false;  -- Whether the next draw was below write_number.
+CREATE INDEX outbox_high_numbers ON fencecache.outbox (write_number) WHERE exceeds_sequence;
 CREATE INDEX outbox_order ON fencecache.outbox (transaction_id, write_number, key);
 -- Lookups by key use this collation. While the outbox is empty, the planner could otherwise choose
 -- a scan of all of outbox_order, and keep that plan.

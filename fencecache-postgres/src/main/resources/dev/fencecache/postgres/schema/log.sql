@@ -58,6 +58,11 @@ BEGIN
          appended.changed_prefixes, appended.causes
     FROM fencecache.record_changes();
   appended.snapshot := (SELECT pg_current_snapshot());
+  -- The sequence passes each write's number before the write has a position.
+  PERFORM fencecache.draw_write_number(write_number)
+     FROM (SELECT write_number FROM fencecache.outbox
+            WHERE exceeds_sequence AND write_number > (SELECT fencecache.get_odd_number())
+            ORDER BY write_number DESC LIMIT 1) highest;
   appended := fencecache.assign_history(appended, head, node_id, known_history_id, known_position);
 
   IF NOT appended.is_every_key THEN

@@ -1,17 +1,39 @@
 -- The functions that triggers call. They run with the installer's rights.
 
--- Returns a number above all that were drawn before. nextval would replace the lastval() from which
--- an application takes the id of the row that it inserted. A plain SQL insert therefore takes the
--- odd number between two draws, which also exceeds the drawn number of the key's last delete.
-CREATE OR REPLACE FUNCTION fencecache.choose_write_number(is_insert boolean) RETURNS bigint
-LANGUAGE sql AS $$
-  SELECT CASE WHEN is_insert AND pg_catalog.textne(
-                     pg_catalog.current_setting('fencecache.offset_sum', true), '') IS NOT TRUE
-              THEN pg_catalog.int8inc(pg_catalog.pg_sequence_last_value('fencecache.write_number'))
-              ELSE pg_catalog.nextval('fencecache.write_number') END
+-- Draws the first number above previous_number.
+CREATE OR REPLACE FUNCTION fencecache.draw_write_number(previous_number bigint) RETURNS bigint
+LANGUAGE plpgsql AS $$
+DECLARE
+  write_number bigint;
+BEGIN
+  LOOP
+    write_number := pg_catalog.nextval('fencecache.write_number');
+    EXIT WHEN pg_catalog.int8gt(write_number, previous_number);
+  END LOOP;
+  RETURN write_number;
+END $$;
+
+-- Returns the odd number between the last draw and the next.
+CREATE OR REPLACE FUNCTION fencecache.get_odd_number() RETURNS bigint LANGUAGE sql AS $$
+  SELECT pg_catalog.int8inc(pg_catalog.pg_sequence_last_value('fencecache.write_number'))
 $$;
 
--- Write numbers of one key rise in commit order, because each is drawn under the key's row lock.
+-- Returns a number above all that were drawn, and above the key's previous_number unless this
+-- transaction wrote that. Only an API commit draws it, because nextval would replace the lastval()
+-- from which an application takes the id of the row that it inserted. Others take an odd number.
+CREATE OR REPLACE FUNCTION fencecache.choose_write_number(previous_number bigint, previous_id xid8)
+RETURNS bigint LANGUAGE sql AS $$
+  SELECT CASE WHEN pg_catalog.textne(pg_catalog.current_setting('fencecache.offset_sum', true), '')
+              THEN fencecache.draw_write_number(previous_number)
+              ELSE greatest(fencecache.get_odd_number(),
+                            CASE WHEN pg_catalog.xid8eq(previous_id, pg_catalog.pg_current_xact_id())
+                                 THEN previous_number
+                                 ELSE pg_catalog.int8or(pg_catalog.int8inc(previous_number), 1) END) END
+$$;
+
+-- Write numbers of one key rise in commit order, because each is chosen under the lock of the key's
+-- row. A new row has no lock yet, so a tombstone can be collected after its number is chosen. The
+-- sequence has then passed that number, and the second attempt chooses again under the lock.
 CREATE OR REPLACE FUNCTION fencecache.record_write(written_key text, is_delete boolean) RETURNS bigint
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -20,15 +42,40 @@ BEGIN
   IF octet_length(written_key) > 1024 THEN
     RETURN NULL;  -- No client can name this key.
   END IF;
-  WITH recorded AS (
-    INSERT INTO fencecache.key_version
-    VALUES (nextval('fencecache.write_number'), pg_current_xact_id(), is_delete, written_key)
-    ON CONFLICT (key) DO UPDATE
-       SET write_number = nextval('fencecache.write_number'),
-           transaction_id = excluded.transaction_id, is_deleted = is_delete
-    RETURNING transaction_id, write_number, key)
-  INSERT INTO fencecache.outbox TABLE recorded RETURNING write_number INTO new_write_number;
+  FOR attempt IN 1 .. 2 LOOP
+    WITH recorded AS (
+      INSERT INTO fencecache.key_version AS v
+      VALUES (fencecache.choose_write_number(0, NULL), pg_current_xact_id(), is_delete, written_key)
+      ON CONFLICT (key) DO UPDATE
+         SET write_number = fencecache.choose_write_number(v.write_number, v.transaction_id),
+             transaction_id = excluded.transaction_id, is_deleted = is_delete
+      RETURNING *, fencecache.get_odd_number() AS odd_number)
+    INSERT INTO fencecache.outbox
+    SELECT transaction_id, write_number, key, false, write_number > odd_number
+      FROM recorded WHERE write_number + 1 >= odd_number OR attempt = 2
+    RETURNING write_number INTO new_write_number;
+    EXIT WHEN FOUND;
+  END LOOP;
   RETURN new_write_number;
+END $$;
+
+-- Returns table_id if each of its column_numbers has the parallel one of column_names, or else NULL.
+-- It is declared IMMUTABLE so that it runs when a trigger is planned. The regclass constant makes
+-- every ALTER TABLE invalidate that plan. The lookup does not depend on the writer's snapshot.
+CREATE OR REPLACE FUNCTION fencecache.match_columns(
+  table_id regclass, column_numbers integer[], column_names text[]) RETURNS oid
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  RETURN CASE WHEN column_names = ARRAY(
+    SELECT (pg_identify_object_as_address('pg_class'::regclass, table_id, column_number)).object_names[3]
+      FROM unnest(column_numbers) column_number) THEN table_id END;
+END $$;
+
+CREATE OR REPLACE FUNCTION fencecache.record_renumbered_write(prefixes text[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  INSERT INTO fencecache.renumbered_write SELECT pg_current_xact_id(), unnest(prefixes)
+  ON CONFLICT DO NOTHING;
 END $$;
 
 -- Makes this transaction's commit invalidate every key with one of the prefixes.

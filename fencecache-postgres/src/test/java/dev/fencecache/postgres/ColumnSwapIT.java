@@ -1,0 +1,110 @@
+package dev.fencecache.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.postgres.jdbc.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Writes during which a name that the trigger reads denotes another column. */
+class ColumnSwapIT extends ViewFixture {
+  private static final String SWAP =
+      """
+      ALTER TABLE product RENAME category_id TO spare; ALTER TABLE product RENAME rank TO category_id;
+      ALTER TABLE product RENAME spare TO rank;
+      """;
+  private static final String WRITE = "UPDATE product SET is_active = false;";
+  private static final String UNCACHED_WRITE = "UPDATE product SET details = '1';";
+  private static final String GRANT = "GRANT SELECT (category_id, rank) ON product TO PUBLIC;";
+
+  private TestOrigin origin;
+
+  @BeforeEach
+  void installAndPlanTrigger() throws SQLException {
+    installViews(CATALOG_VIEWS);
+    origin = startPrimaryOrigin();
+    runSql(UNCACHED_WRITE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void invalidatesViewAfterSwapThatGrantFollows(boolean startsSwapped) throws SQLException {
+    if (startsSwapped) {
+      runSql(SWAP + UNCACHED_WRITE);
+    }
+
+    assertInvalidatesListing(SWAP + WRITE + SWAP + GRANT);
+  }
+
+  @Test
+  void invalidatesViewAfterTemporaryColumnHadKeyName() throws SQLException {
+    assertInvalidatesListing(
+        "ALTER TABLE product RENAME category_id TO spare; ALTER TABLE product ADD category_id integer;"
+            + WRITE
+            + "ALTER TABLE product DROP category_id; ALTER TABLE product RENAME spare TO category_id;"
+            + GRANT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "CREATE TABLE product (LIKE moved);"})
+  void invalidatesViewAfterSwapInRenamedTable(String replacement) throws SQLException {
+    assertInvalidatesListing(
+        "ALTER TABLE product RENAME TO moved;"
+            + replacement
+            + (SWAP + WRITE + SWAP).replace("product", "moved")
+            + "DROP TABLE IF EXISTS product; ALTER TABLE moved RENAME TO product;"
+            + GRANT);
+  }
+
+  @Test
+  void raisesVersionAfterSwapThatWritersSnapshotPrecedes() throws SQLException {
+    long version = origin.read("top:7").version();
+    Connection writer = beginTransaction(UNCACHED_WRITE);
+    writer.commit();
+    writer.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+    Sql.runStatements(writer, "SELECT 1");
+    Connection logLock = beginTransaction("SELECT fencecache.lock_log()");
+
+    runSql(SWAP);
+    Sql.runStatements(writer, WRITE);
+    writer.commit();
+    runSql(SWAP + GRANT);
+    logLock.commit();
+
+    assertThat(origin.read("top:7").version()).isGreaterThan(version);
+  }
+
+  @Test
+  void invalidatesOnlyWrittenKeysAfterPermanentSwap() throws SQLException {
+    runSql(SWAP);
+    LogPosition start = origin.probe();
+
+    runSql(WRITE);
+
+    assertThat(origin.listInvalidations(start)).containsExactlyInAnyOrder("top:5", "top:9");
+    assertThat(queryLong(connection, "SELECT count(*) FROM fencecache.renumbered_write")).isZero();
+  }
+
+  @Test
+  void invalidatesOnlyWrittenKeysAfterRepeatedGrant() throws SQLException {
+    runSql(GRANT);
+    LogPosition start = origin.probe();
+
+    runSql(GRANT + WRITE);
+
+    assertThat(origin.listInvalidations(start)).containsExactly("top:7");
+  }
+
+  private void assertInvalidatesListing(String statements) throws SQLException {
+    LogPosition start = origin.probe();
+
+    runSql(statements);
+
+    assertThat(origin.listInvalidations(start)).contains("top:*").doesNotContain("page:*");
+  }
+}
