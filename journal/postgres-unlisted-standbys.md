@@ -30,18 +30,23 @@ they have one address too.
 
 The integration test with a listed and an unlisted standby of the same name timed out waiting for the promoted one's record to show it
 as disconnected. By reading, the listed one's restart had broken a pooled connection, its new sender was taken for the promoted standby's return,
-and the next scan deleted the record. A server that has just become unreachable now postpones the decision.
-`StandbyMatcherTest` has that sequence.
+and the next scan deleted the record. A server that has just become unreachable now postpones the decision, and no record is
+reconnected while a listed server is unreachable. `StandbyMatcherTest` has that sequence.
 
 ## Reconnection
 
 | A new connection continues a record | Verdict |
 |---|---|
 | If it has the same name | Built and removed. A new standby from the same address ended a promoted one's silence, and reads were stale again. |
-| If it also asks for no WAL from after the disconnection, or has the same slot | Built and removed. A standby from an earlier base backup passes both tests. |
-| **Never** | Chosen. A restart of an unlisted standby or of its primary is an outage until an operator acts. A listed standby has no such cost. |
+| Never | Built in 5a61cf7 and removed. It needs no assumption about identity. But each restart of an unlisted standby or of its primary, and each lost connection, stopped all reads until an operator acted, although the standby acknowledged WAL again. Only silence should stop reads. |
+| **If it has the same slot, or name and address, and asks for no WAL from after the disconnection** | Chosen, as first built in 95a21b3. An older copy of a promoted standby passes both tests, so A2 rules that out. |
 
-The counts had the same fault. A record that shared its senders with a listed standby stayed connected if a copy attached within the same scan, or if the
+Senders that appear together may each be the unlisted one, so all of them must pass the position test. Among them, one whose name matches a disconnected
+record is preferred. Otherwise a restart of the primary could name a new record after the listed standby's address.
+A lower bound on the stream's start would reject some older copies. It was not built: a standby with a replay backlog can restart its stream
+before the position that it last acknowledged.
+
+The counts could also hide a disconnection. A record that shared its senders with a listed standby stayed connected if a copy attached within the same scan, or if the
 listed one was unreachable when a sender ended.
 
 ## Attachments between two polls

@@ -9,7 +9,8 @@
  * that has been promoted. No step reads a clock.
  *
  * Standby 0 is unlisted: the origin has no URL for it, and sees only its WAL acknowledgements. Once
- * its connection has ended, it or a copy of it can open another under the same name.
+ * its connection has ended, it or a later base backup can open another under the same name. By A2,
+ * no older copy does.
  */
 #include "include/choice.pml"
 
@@ -108,7 +109,8 @@ inline check_unlisted_standby() {
   :: STANDBY.evidence == WAL_SENT && STANDBY.running && !STANDBY.has_later_timeline && !is_disconnected ->
      STANDBY.evidence = ACKNOWLEDGING
   :: is_disconnected = true
-#ifdef MUTANT_RECONNECTION_TRUSTED
+  :: STANDBY.running && !STANDBY.has_later_timeline -> is_disconnected = false
+#ifdef MUTANT_LATER_BACKUP_TRUSTED
   :: STANDBY.evidence == WAL_SENT && is_disconnected -> STANDBY.evidence = ACKNOWLEDGING
 #endif
   :: STANDBY.evidence == ACKNOWLEDGING -> STANDBY.evidence = CONFIRMED

@@ -181,7 +181,7 @@ public final class DeploymentCheck {
         Severity.WARNING,
         standby.isExcluded()
             ? "the unlisted standby=%s is excluded: it must not be promoted".formatted(standby.id())
-            : "the unlisted standby=%1$s is a failover candidate: reads stop once it disconnects, until \"fencecache postgres exclude %1$s\""
+            : "the unlisted standby=%1$s is a failover candidate: reads stop while it is silent, until \"fencecache postgres exclude %1$s\""
                 .formatted(standby.id()));
   }
 

@@ -98,7 +98,7 @@ class UnlistedStandbyIT extends PostgresFixture {
   }
 
   @Test
-  void resumesOnlyAfterDisconnectedStandbyIsExcluded() throws Exception {
+  void resumesWhenStandbyReturnsOrIsExcluded() throws Exception {
     TestOrigin origin = startShopOrigin(true);
     LocalServer standby = startStandbyWithoutSlot(server);
     String name = waitForCandidate(origin);
@@ -107,14 +107,11 @@ class UnlistedStandbyIT extends PostgresFixture {
     standby.stop();
     assertThat(origin.canProbe()).isFalse();
     standby.start();
-    waitUntil(() -> origin.listUnlistedStandbys().size() == 2);
-    assertThat(origin.canProbe()).isFalse();
-    excludeStandby(name);
     waitUntil(origin::canProbe);
 
     standby.stop();
     assertThat(origin.canProbe()).isFalse();
-    excludeStandby(name + "/2");
+    excludeStandby(name);
     waitUntil(origin::canProbe);
     assertThat(origin.listUnlistedStandbys()).isEmpty();
 
@@ -147,20 +144,41 @@ class UnlistedStandbyIT extends PostgresFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void distinguishesEarlierBackupFromPromotedStandbyWithSameName(boolean hasSlot) throws Exception {
+  void resumesAfterRestartsAndConnectionLoss(boolean hasSlot) throws Exception {
+    TestOrigin origin = startShopOrigin(!hasSlot);
+    LocalServer standby = hasSlot ? startStandby() : startStandbyWithoutSlot(server);
+    String name = waitForCandidate(origin);
+
+    standby.stop();
+    assertThat(origin.canProbe()).isFalse();
+    standby.start();
+    waitUntil(origin::canProbe);
+
+    runSql("SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_replication");
+    waitUntil(origin::canProbe);
+
+    server.stop();
+    server.start();
+    waitUntil(origin::canProbe);
+    assertThat(origin.listUnlistedStandbys()).containsExactly(name);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void distinguishesLaterBackupFromPromotedStandbyWithSameName(boolean hasSlot) throws Exception {
     LocalServer promoted = registerResource(server.createStandby(findFreePort()));
-    LocalServer copy = registerResource(server.createStandby(findFreePort()));
     if (hasSlot) {
       runSql("SELECT pg_create_physical_replication_slot('shared', true)");
     }
     setSlotName(promoted, hasSlot ? "shared" : "");
-    setSlotName(copy, hasSlot ? "shared" : "");
-    TestOrigin origin = startShopOrigin(!hasSlot);
+    TestOrigin origin = startShopOrigin(true);
     promoted.start();
     String name = waitForCandidate(origin);
     promoted.runSql("SELECT pg_promote()");
     waitUntil(() -> countRecords("sender_ids = '{}'") == 1);
 
+    LocalServer copy = registerResource(server.createStandby(findFreePort()));
+    setSlotName(copy, hasSlot ? "shared" : "");
     copy.start();
 
     waitUntil(() -> countRecords("sender_ids <> '{}'") == 1);

@@ -71,7 +71,7 @@ final class AcknowledgementCheck {
       if (!standby.isConnected()
           || !initialSenders.keySet().containsAll(standby.senderIds())
           || !senders.keySet().containsAll(standby.senderIds())) {
-        reportDisconnection(standby);
+        reportProblem(standby, "it no longer streams from this primary");
         return;
       }
       for (String senderId : standby.senderIds()) {
@@ -115,14 +115,6 @@ final class AcknowledgementCheck {
           }
           senderHandler.accept(senders);
         });
-  }
-
-  private void reportDisconnection(UnlistedStandby standby) {
-    handler.accept(
-        ("the unlisted PostgreSQL standby=%1$s may have been promoted (it has disconnected, and a new"
-                + " connection can be from a copy); if it is not the primary run \"fencecache postgres"
-                + " exclude %1$s\"; a standby added by \"fencecache member add replica\" may reconnect")
-            .formatted(standby.id()));
   }
 
   private void reportProblem(UnlistedStandby standby, String cause) {

@@ -106,7 +106,7 @@ final class StandbyMatcher {
           var remainingIds = new HashSet<>(standby.senderIds());
           boolean hasEndedSender = remainingIds.retainAll(senderIds);
           if (hasEndedSender && (isSenderMissing || remainingIds.isEmpty())) {
-            return standby.withSenderIds(Set.of());
+            return standby.withDisconnection(snapshot.findWalEndLsn());
           }
           return hasAllReceivers ? standby.withSenderIds(remainingIds) : standby;
         });
@@ -177,16 +177,17 @@ final class StandbyMatcher {
                                 .anyMatch(receiver -> receiver.mayBeClientOf(sender)))
                 .toList());
     newSenders.stream()
-        .sorted(Comparator.comparing(sender -> ambiguousIds.contains(sender.id())))
+        .sorted(
+            Comparator.comparing((Sender sender) -> ambiguousIds.contains(sender.id()))
+                .thenComparing(sender -> standbys.stream().noneMatch(sender::mayContinue)))
         .limit(Math.max(0, unmatchedCount - undecidedCount))
         .forEach(
             sender ->
-                standbys.add(
-                    UnlistedStandby.createCandidate(
-                        sender.name(),
-                        ambiguousIds.contains(sender.id()) ? ambiguousIds : Set.of(sender.id()),
-                        standbys,
-                        snapshot)));
+                connectStandby(
+                    standbys,
+                    snapshot,
+                    sender,
+                    ambiguousIds.contains(sender.id()) ? ambiguousIds : Set.of(sender.id())));
     return unmatchedCount <= 0 || undecidedCount == 0;
   }
 
@@ -198,6 +199,31 @@ final class StandbyMatcher {
       case UNREACHABLE ->
           baseline == null || baseline.failures().get(nodeId) != Failure.UNREACHABLE;
     };
+  }
+
+  /** Assigns {@code senderIds} to the record that {@code sender} continues, or to a new record. */
+  private static void connectStandby(
+      List<UnlistedStandby> standbys,
+      ReplicationSnapshot snapshot,
+      Sender sender,
+      Set<String> senderIds) {
+    // The sender may serve the unreachable instance, and then proves nothing about another standby.
+    boolean canReconnect = !snapshot.failures().containsValue(Failure.UNREACHABLE);
+    // Any of senderIds may serve the unlisted standby, so none may be from a later base backup.
+    long maxStartLsn =
+        snapshot.listSenders().stream()
+            .filter(other -> senderIds.contains(other.id()))
+            .mapToLong(Sender::startLsn)
+            .max()
+            .orElseThrow();
+    for (int index = 0; canReconnect && index < standbys.size(); index++) {
+      UnlistedStandby standby = standbys.get(index);
+      if (sender.mayContinue(standby) && maxStartLsn <= standby.disconnectLsn()) {
+        standbys.set(index, standby.withSenderIds(senderIds));
+        return;
+      }
+    }
+    standbys.add(UnlistedStandby.createCandidate(sender.name(), senderIds, standbys, snapshot));
   }
 
   private Set<String> collectKnownIds() {

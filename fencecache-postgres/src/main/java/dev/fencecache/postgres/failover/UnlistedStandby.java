@@ -12,18 +12,20 @@ import java.util.Set;
  * cluster's configuration.
  *
  * @param id {@code name}, with a suffix if several standbys have that name
- * @param senderIds the WAL senders of which one serves it; empty once it has disconnected. That is
- *     final, because a primary cannot distinguish a standby from a copy of it.
+ * @param senderIds the WAL senders of which one serves it; empty while it is disconnected
  * @param isExcluded whether an operator has declared that it will not be promoted
+ * @param disconnectLsn while it is disconnected, it has received no later WAL
  */
-public record UnlistedStandby(String id, String name, Set<String> senderIds, boolean isExcluded) {
+public record UnlistedStandby(
+    String id, String name, Set<String> senderIds, boolean isExcluded, long disconnectLsn) {
   private static final String QUERY =
       Exclusion.wrapStatements("SELECT * FROM fencecache.unlisted_standby ORDER BY id");
   private static final String STORE_SQL =
       Exclusion.wrapStatements(
           """
-          INSERT INTO fencecache.unlisted_standby VALUES (?, ?, ?, false)
-          ON CONFLICT (id) DO UPDATE SET sender_ids = excluded.sender_ids
+          INSERT INTO fencecache.unlisted_standby VALUES (?, ?, ?, false, ?)
+          ON CONFLICT (id) DO UPDATE
+          SET sender_ids = excluded.sender_ids, disconnect_lsn = excluded.disconnect_lsn
           """);
   private static final String DELETE_SQL =
       Exclusion.wrapStatements("DELETE FROM fencecache.unlisted_standby WHERE id = ?");
@@ -44,7 +46,7 @@ public record UnlistedStandby(String id, String name, Set<String> senderIds, boo
     for (int number = 2; usedIds.contains(id); number++) {
       id = name + "/" + number;
     }
-    return new UnlistedStandby(id, name, senderIds, false);
+    return new UnlistedStandby(id, name, senderIds, false, snapshot.findWalEndLsn());
   }
 
   public static List<UnlistedStandby> loadAll(Connection connection) throws SQLException {
@@ -55,7 +57,8 @@ public record UnlistedStandby(String id, String name, Set<String> senderIds, boo
                     row.getString("id"),
                     row.getString("name"),
                     Set.copyOf(row.getStrings("sender_ids")),
-                    row.isTrue("is_excluded")))
+                    row.isTrue("is_excluded"),
+                    row.getLong("disconnect_lsn")))
         .toList();
   }
 
@@ -77,7 +80,8 @@ public record UnlistedStandby(String id, String name, Set<String> senderIds, boo
             STORE_SQL,
             standby.id,
             standby.name,
-            standby.senderIds.toArray(String[]::new));
+            standby.senderIds.toArray(String[]::new),
+            standby.disconnectLsn);
       }
     }
   }
@@ -91,6 +95,10 @@ public record UnlistedStandby(String id, String name, Set<String> senderIds, boo
   }
 
   UnlistedStandby withSenderIds(Set<String> newSenderIds) {
-    return new UnlistedStandby(id, name, newSenderIds, isExcluded);
+    return new UnlistedStandby(id, name, newSenderIds, isExcluded, disconnectLsn);
+  }
+
+  UnlistedStandby withDisconnection(long lsn) {
+    return new UnlistedStandby(id, name, Set.of(), isExcluded, lsn);
   }
 }

@@ -6,15 +6,18 @@ import dev.fencecache.postgres.failover.ReplicationSnapshot.Failure;
 import dev.fencecache.postgres.failover.ReplicationStatus.ClientKind;
 import dev.fencecache.postgres.failover.ReplicationStatus.Receiver;
 import dev.fencecache.postgres.failover.ReplicationStatus.Sender;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** One listed standby, and senders that differ only in their ids. */
+/** One listed standby, and senders that by default differ only in their ids. */
 class StandbyMatcherTest {
   private final StandbyMatcher matcher = new StandbyMatcher();
+  private final Map<String, String> namesBySenderId = new HashMap<>();
+  private final Map<String, Long> startLsnsBySenderId = new HashMap<>();
   private List<UnlistedStandby> standbys = List.of();
 
   @Test
@@ -70,6 +73,7 @@ class StandbyMatcherTest {
 
   @Test
   void recordsDisconnectionIfAnotherSenderAppearsInSameScan() {
+    namesBySenderId.put("copy", "walreceiver@other");
     scanWithReceiver("receiver", "listed", "promoted");
 
     scanWithReceiver("receiver", "listed", "copy");
@@ -88,12 +92,34 @@ class StandbyMatcherTest {
     assertThat(listSenderIds()).containsExactly(Set.of());
   }
 
+  @Test
+  void continuesRecordIfListedInstanceReconnectsInSameScan() {
+    namesBySenderId.put("listed-2", "walreceiver@other");
+    scanWithReceiver("receiver-1", "listed-1");
+    scanWithReceiver("receiver-1", "listed-1", "unlisted-1");
+
+    scanWithReceiver("receiver-2", "listed-2", "unlisted-2");
+
+    assertThat(listSenderIds()).containsExactly(Set.of("listed-2", "unlisted-2"));
+  }
+
+  @Test
+  void createsRecordIfAnyAmbiguousSenderIsFromLaterBackup() {
+    startLsnsBySenderId.put("copy", 1L);
+    scanWithReceiver("receiver-1", "listed-1", "promoted");
+    scanWithReceiver("receiver-1", "listed-1");
+
+    scanWithReceiver("receiver-2", "listed-2", "copy");
+
+    assertThat(listSenderIds()).containsExactly(Set.of(), Set.of("listed-2", "copy"));
+  }
+
   private List<Set<String>> listSenderIds() {
     return standbys.stream().map(UnlistedStandby::senderIds).toList();
   }
 
   private void scanWithReceiver(String receiverId, String... senderIds) {
-    var replica = new ReplicationStatus(1, "", List.of(), new Receiver(receiverId, null, ""));
+    var replica = new ReplicationStatus(1, 0, "", List.of(), new Receiver(receiverId, null, ""));
     applySnapshot(Map.of("primary-1", createPrimary(senderIds), "replica-1", replica), Map.of());
   }
 
@@ -106,12 +132,23 @@ class StandbyMatcherTest {
     standbys = matcher.matchStandbys(standbys, new ReplicationSnapshot(statuses, failures), 0);
   }
 
-  private static ReplicationStatus createPrimary(String... senderIds) {
+  private ReplicationStatus createPrimary(String... senderIds) {
     return new ReplicationStatus(
         1,
+        0,
         "",
         Stream.of(senderIds)
-            .map(id -> new Sender(id, ClientKind.STANDBY, "walreceiver", "walreceiver", "", 0, 0))
+            .map(
+                id ->
+                    new Sender(
+                        id,
+                        ClientKind.STANDBY,
+                        namesBySenderId.getOrDefault(id, "walreceiver@host"),
+                        "walreceiver",
+                        "",
+                        startLsnsBySenderId.getOrDefault(id, 0L),
+                        0,
+                        0))
             .toList(),
         null);
   }
