@@ -64,6 +64,19 @@ class ReadBatchingIT {
     assertThat(scenario.cluster.getClients()).allMatch(client -> client.getPendingCallCount() == 0);
   }
 
+  @Test
+  void answersQueuedForwardedReadsWhenTheRateEndsForwarding() {
+    readKeys(4500, 1);
+    delayNodes(NODE_COUNT, 12);
+    readKeys(4500, 2);
+
+    readKeys(9000, 1);
+    scenario.runMillis(1000);
+
+    assertThat(scenario.getCount("client reads_total result error")).isZero();
+    assertThat(scenario.cluster.getClients()).allMatch(client -> client.getPendingCallCount() == 0);
+  }
+
   private void delayNodes(int nodeCount, int delayMillis) {
     var faults = new InjectedFaults(Set.of(), delayMillis, 0, 0, InjectedFaults.UNTHROTTLED);
     for (String nodeId : scenario.cluster.getNodeIds(Role.CACHE).subList(0, nodeCount)) {

@@ -294,7 +294,7 @@ final class ReadOperation extends RoutedOperation {
             new CacheMessage.Get(
                 callId, key, floor.historyId(), position, maxValueBytes, /* hitOnly= */ true);
         return new CacheMessage.ForwardedGet(
-            target.member.id(), router.getBatcher().getDelayNanos(), get);
+            target.member.id(), router.getBatcher().getForwardingDelayNanos(), get);
       }
       return new CacheMessage.Get(
           callId, key, floor.historyId(), position, maxValueBytes, hitOnly, isAwaitingStream());

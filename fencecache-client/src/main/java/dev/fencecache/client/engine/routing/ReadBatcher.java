@@ -62,8 +62,9 @@ public final class ReadBatcher extends DeadlineQueue.Entry {
     columnCount = Math.max(1, (int) Math.sqrt(nodes.length));
   }
 
-  public long getDelayNanos() {
-    return delayNanos;
+  /** Forwarding can end, and the delay exceed its limit, while a forwarded read is queued. */
+  public long getForwardingDelayNanos() {
+    return Math.min(delayNanos, CacheMessage.ForwardedGet.MAX_DELAY_NANOS);
   }
 
   /** Returns the node to which a read for the node at {@code nodeIndex} is sent. */
