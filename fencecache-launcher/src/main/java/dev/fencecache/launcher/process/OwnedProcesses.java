@@ -19,11 +19,22 @@ import org.jspecify.annotations.Nullable;
  * input pipe closes.
  */
 public final class OwnedProcesses {
+  /**
+   * Gives each child, and the watchdog, its own session. Linux autogroups give a whole session the
+   * CPU weight of one process, and each PostgreSQL process is a session. {@code fencecache run}
+   * sets it. It is off elsewhere, because the children would outweigh clients inside this JVM. See
+   * journal/postgres-late-reads.md.
+   */
+  static final String SEPARATE_SESSIONS_PROPERTY = "fencecache.separate.sessions";
+
   private static final String WATCHDOG_SCRIPT =
       "trap '' INT TERM HUP; while read -r line; do pids=$line; done; [ -z \"$pids\" ] || kill -KILL $pids";
 
+  private static final String NEW_SESSION_SCRIPT =
+      "if command -v setsid >/dev/null; then exec setsid \"$@\"; else exec \"$@\"; fi";
+
   // The child runs its command only after the watchdog has been sent its pid.
-  private static final String CHILD_SCRIPT = "read -r _ && exec \"$@\"";
+  private static final String CHILD_SCRIPT_PREFIX = "read -r _ && ";
 
   private static final Set<Long> LIVE_PIDS = new LinkedHashSet<>();
   private static @Nullable Process watchdog;
@@ -37,7 +48,9 @@ public final class OwnedProcesses {
       Process process =
           builder
               .command(
-                  Stream.concat(Stream.of("sh", "-c", CHILD_SCRIPT, "sh"), command.stream())
+                  Stream.concat(
+                          Stream.of("sh", "-c", CHILD_SCRIPT_PREFIX + selectExecScript(), "sh"),
+                          command.stream())
                       .toList())
               .start();
       updateWatchdog(process.pid(), true);
@@ -51,6 +64,10 @@ public final class OwnedProcesses {
     }
   }
 
+  private static String selectExecScript() {
+    return Boolean.getBoolean(SEPARATE_SESSIONS_PROPERTY) ? NEW_SESSION_SCRIPT : "exec \"$@\"";
+  }
+
   private static synchronized void updateWatchdog(long pid, boolean alive) {
     if (alive) {
       LIVE_PIDS.add(pid);
@@ -60,7 +77,7 @@ public final class OwnedProcesses {
     try {
       if (watchdog == null) {
         var builder =
-            new ProcessBuilder("sh", "-c", WATCHDOG_SCRIPT)
+            new ProcessBuilder("sh", "-c", selectExecScript(), "sh", "sh", "-c", WATCHDOG_SCRIPT)
                 .redirectErrorStream(true)
                 .redirectOutput(ProcessBuilder.Redirect.DISCARD);
         builder.environment().remove("pids");

@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class OwnedProcessesIT {
   /** Starts and pauses a child, prints its pid, and waits to be killed. */
@@ -19,6 +21,18 @@ class OwnedProcessesIT {
       System.out.println(child.pid());
       Polling.sleep(Duration.ofMinutes(2));
     }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void startsAChildInItsOwnSession() throws IOException {
+    System.setProperty(OwnedProcesses.SEPARATE_SESSIONS_PROPERTY, "true");
+    Process child = OwnedProcesses.start(new ProcessBuilder("cat", "/proc/self/stat"));
+    System.clearProperty(OwnedProcesses.SEPARATE_SESSIONS_PROPERTY);
+
+    String sessionId = child.inputReader(UTF_8).readLine().split(" ", -1)[5];
+
+    assertThat(sessionId).isEqualTo(String.valueOf(child.pid()));
   }
 
   @Test
