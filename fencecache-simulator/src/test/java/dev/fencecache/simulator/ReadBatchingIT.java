@@ -16,11 +16,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A send delay stands for a node's queue. The scenario checks every answer. */
 class ReadBatchingIT {
-  private static final int NODE_COUNT = 16;
+  private static final int CACHE_COUNT = 16;
 
   private final Scenario scenario =
       new Scenario(
-          ClusterPlan.createDefault(DatabaseKind.EXACT, NODE_COUNT, 30_000).withoutNearCache());
+          ClusterPlan.createDefault(DatabaseKind.EXACT, CACHE_COUNT, 30_000).withoutNearCache());
   private final SplittableRandom random = new SplittableRandom(1);
 
   @ParameterizedTest
@@ -45,7 +45,7 @@ class ReadBatchingIT {
   @Test
   void answersEveryReadWhenForwardersFailAndStopsAfterTheCongestion() {
     readKeys(4500, 2);
-    delayNodes(NODE_COUNT, 12);
+    delayNodes(CACHE_COUNT, 12);
     readKeys(4500, 2);
 
     assertThat(scenario.getCount("cache forwarded_reads_total result hit")).isGreaterThan(1000);
@@ -54,7 +54,7 @@ class ReadBatchingIT {
     scenario.faults.crashProcesses(List.of("cache-1", "cache-6", "cache-11", "cache-16"));
     scenario.cluster.findProcess("cache-2").orElseThrow().pause();
     readKeys(4500, 1);
-    delayNodes(NODE_COUNT, 0);
+    delayNodes(CACHE_COUNT, 0);
     readKeys(4500, 2);
 
     long batchedCount = scenario.getCount("client batched_reads_total");
