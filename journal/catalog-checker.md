@@ -26,4 +26,4 @@ With the reader changed to repeat each key's first answer, a 7 s run reported 1,
 | 5757b91 | 12 CPUs | 55%, 51%, 38% | 28% |
 | 5757b91 | 3 CPUs | 51%, 63%, 58% | 21% |
 
-**Wrong guess:** that the other work explained the first two rows. The third is no better in `sale`, and the cause is not known. At scale 0.02 with two clients, `sale` had 99.5%. The clients' compilers still took 59 of their 217 µs per request. In one profile under contention, the check of the JSON had 18% of the event loop's samples. Reads that follow `observeDatabaseCommits()` took at least 25 ms at the median, even in the warm-up.
+**Wrong guess:** that the other work explained the first two rows. The third is no better in `sale`, and postgres-late-reads.md has the causes. At scale 0.02 with two clients, `sale` had 99.5%. The clients' compilers still took 59 of their 217 µs per request. In one profile under contention, the check of the JSON had 18% of the event loop's samples. Reads that follow `observeDatabaseCommits()` took at least 25 ms at the median, even in the warm-up.

@@ -34,4 +34,4 @@ The parts were measured only together. `./fencecache run workloads/flash_sale_sq
 | `all_failures`: % refused | 11.8, 7.7, 8.5 | 0.02, 0, 0 |
 | `all_failures`: % on time | 61.7, 71.9, 82.8 | 75.9, 80.1, 90.5 |
 
-The refusals are gone, but the targets of 99.9% and 99% within 10 ms are missed. Both commits used 18 to 23 cores. On a busy machine, `sale`, which has no backlog, was as late as `backlog`, so the cause is probably not the repair. It was not found.
+The refusals are gone, but the targets of 99.9% and 99% within 10 ms are missed. Both commits used 18 to 23 cores. On a busy machine, `sale`, which has no backlog, was as late as `backlog`, so the cause is not the repair. postgres-late-reads.md has it.

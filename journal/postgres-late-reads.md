@@ -12,13 +12,25 @@ The clients took the queues for congested cache nodes and batched 279,000 reads,
 
 | | One session | A session per process |
 |---|---|---|
-| Other work during `sale` | 8 CPUs | 13 CPUs |
+| Busy CPUs outside the nodes and clients, in `sale` | 8 | 13 |
 | `sale`: on time, p99 | 56.2%, 420 ms | 90.5%, 24 ms |
 | `backlog` | 60.5%, 182 ms | 90.4%, 34 ms |
 | `all_failures` | 74.1%, 171 ms | 87.8%, 105 ms |
 | Refused in `all_failures` | 1.06% | 0.74% |
 
 The sessions also raise the run's weight against the other work, and these runs do not separate the two effects. In the second, the machine was 92% busy, and 8% of the writes in `all_failures` timed out.
+
+`./fencecache run workloads/flash_sale_sql.json --database postgres --scale 0.1`. The first run had `--phases backlog`, so its JVMs had run for 60 s less. Both had 7 more busy CPUs in that phase. The runs with a session per process were confined to 30 CPUs.
+
+| | One session | A session per process |
+|---|---|---|
+| `backlog`: on time, p99 | 66.5%, 206 ms | 98.65%, 11 ms |
+| `backlog`: visibility p99 | 1.29 s | 0.56 s |
+| `backlog`: median write | 2.4 ms | 3.8 ms |
+| `sale`, `hot_keys`, `replica_lag` | | 99.59%, 99.81%, 99.56% |
+| `cache_restart`, `all_failures` | | 96.57%, 98.17%, with no read refused |
+
+No fault phase meets its on-time target. PostgreSQL no longer outweighs the JVMs, so writes are slower: 5,726 timed out in `all_failures`, which fails the write condition.
 
 ## Reads with session floors starved the gap repairs
 
