@@ -64,3 +64,9 @@ Capabilities are a second message, not a field of `Hello`, because version 3 wou
 ## Found by the limits check
 
 Send chunks were sealed just above 128 KiB, which Netty rounds up to 256 KiB, while the limit counts bytes. 200 peers that read no replies then exhausted 256 MiB of direct memory under a limit of 128 MiB. Chunks now end at 112 KiB, and a read at 64 KiB.
+
+## Frames that bypassed TLS
+
+On 117 machines, about one new connection in a thousand closed with "a record is invalid" or "the peer does not use TLS". Its first frames, with the credential, had been sent unencrypted. No release had this defect; it came with fa99c13.
+
+The connection attempt's future had one asynchronous dependent, on the handshake thread. A thread that completes a dependent of a `CompletableFuture` also runs the source's other pending dependents, so that thread sometimes attached the channel. Netty then deferred the activation of the record codec, and writes skipped it. The future now has no asynchronous dependent, and the codec refuses to be installed from another thread. A stress test had 31 failures in 20,500 connections before, and none in 46,700 after. `ChannelOpenerTest` forces the race.

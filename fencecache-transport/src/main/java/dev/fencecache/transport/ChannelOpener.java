@@ -112,7 +112,13 @@ final class ChannelOpener {
                 .pipeline()
                 .addFirst(tls.createClientHandler(channel.alloc(), member.host(), member.port()));
           }
-          opened.exceptionallyAsync(error -> channel.close().channel(), eventLoop);
+          // The thread of an asynchronous dependent can also run the other dependents of opened,
+          // which must run on target.
+          opened.exceptionally(
+              error -> {
+                eventLoop.execute(channel::close);
+                return channel;
+              });
         };
     Bootstrap bootstrap =
         new Bootstrap()

@@ -40,7 +40,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
   final TransportSettings settings;
   final ErrorReporter errors;
   final ConnectionQuota quota;
-  private final ChannelOpener opener;
+  final ChannelOpener opener;
   private final String nodeId;
   private final Metrics metrics;
 

@@ -31,6 +31,10 @@ final class TlsRecordCodec extends ChannelDuplexHandler {
 
   /** Replaces the pipeline's TLS handler, if it has one with the native engine. */
   static void replaceSslHandler(ChannelPipeline pipeline) {
+    if (!pipeline.channel().eventLoop().inEventLoop()) {
+      // Netty would activate the codec later, and send the frames in between unencrypted.
+      throw new IllegalStateException("the TLS handler must be replaced on the channel's loop");
+    }
     if (pipeline.first() instanceof SslHandler handler
         && handler.engine() instanceof ReferenceCountedOpenSslEngine engine) {
       engine.retain();
