@@ -67,7 +67,7 @@ class ReadBatchingIT {
   @Test
   void answersQueuedForwardedReadsWhenTheRateEndsForwarding() {
     readKeys(4500, 1);
-    delayNodes(NODE_COUNT, 12);
+    delayNodes(CACHE_COUNT, 12);
     readKeys(4500, 2);
 
     readKeys(9000, 1);
