@@ -29,8 +29,8 @@ class ChannelOpenerTest extends TransportFixture {
                     threads.add(Thread.currentThread());
                     LockSupport.parkNanos(Duration.ofMillis(200).toNanos());
                   };
-              return CompletableFuture.allOf(
-                  attempt.thenRun(slowDependent), attempt.thenRun(slowDependent));
+              CompletableFuture<Void> first = attempt.thenRun(slowDependent);
+              return CompletableFuture.allOf(first, attempt.thenRun(slowDependent));
             })
         .join();
 
