@@ -32,7 +32,7 @@ final class ReadOperation extends RoutedOperation {
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
 
   /** How long the refusal of one attempt waits for another attempt to succeed. */
-  private static final long REFUSAL_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+  private static final long REFUSAL_DELAY_NANOS = Duration.ofMillis(40).toNanos();
 
   /** How long a read waits for cache nodes while it is likely to be refused anyway. */
   private static final long OVERLOADED_CACHE_WAIT_NANOS = Duration.ofMillis(25).toNanos();
