@@ -77,7 +77,7 @@ A cache node's wake-up still costs about 100 µs with a flat profile. Half as ma
 
 ## What is still late
 
-Of four consecutive runs at 8f76c21, only the last, at read scale 1.5, met every condition (docs/benchmarks.md). It also had the least steal.
+Of four consecutive runs at 8f76c21, only the last, at read scale 1.5, met every condition (benchmarks-31cc311.md). It also had the least steal.
 
 - Two missed read targets while the hypervisor took up to 9 and 12 cores.
 - One had a commit stall of 274 ms. The disk was fast, page faults rose from 1,000 to 45,000 a second, and the members' resident memory grew by 50 MiB. The likely cause is a collection that ran long, so that the heap passed its previous peak and touched fresh memory. The heap is now touched in advance (store-stalls.md).

@@ -92,6 +92,6 @@ At 2383799, with 3 cores of load machine per cache node and no batch delay:
 | 20 nodes | 100 | 99.99 | 99.91 | 99.86 | 99.03 |
 | 80 nodes | 99.62 | 99.26 | 98.95 | 89.9 | 50.8 |
 
-The [current runs](../docs/benchmarks.md#read-rate-by-cluster-size) have half as many load cores, so that all three sizes could have the same proportions. They are worse at 20 nodes, where one of ten load machines had most of the late reads, and much better at 80.
+The [current runs](benchmarks-31cc311.md#read-rate-by-cluster-size) have half as many load cores, so that all three sizes could have the same proportions. They are worse at 20 nodes, where one of ten load machines had most of the late reads, and much better at 80.
 
 At 256 nodes and 6,000 reads/s each, a connection has 16 reads a second, and even a 20 ms delay saves only a quarter of the packets. The median rose from 5 to 25 ms at that step. The delay may cost more there than it gains. The next design to try is zones: each holds a copy of every slot, and a client reads from its own, which divides the connections by the copy count.

@@ -104,7 +104,7 @@ These phases are at 99.95% or more in simulated time. Their real late reads were
 ## Three runs that missed
 
 The first three final runs at scale 0.1 all missed on-time targets, on one VM; the next ten, on two
-other VMs, all met them. [The benchmarks](../docs/benchmarks.md) have both. In the failing seconds
+other VMs, all met them. [The benchmarks](benchmarks-31cc311.md) have both. In the failing seconds
 the load generator itself was 15 to 113 ms late, also with no fault in force, and the host reported
 up to 2,300 s of vCPU waiting in a run. We infer contention on the host, but recorded steal time
 per second only in the later runs, and one of those passed with 260 s of waiting.

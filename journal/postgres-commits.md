@@ -77,5 +77,5 @@ With 2 MB segments, the verification after each commit and the new grouping (80d
 and the p50 stayed under 31 ms, so the cause is periodic work and not only other jobs. Checkpoints and the creation of WAL segments are the guess; neither
 was confirmed. On 6 saturated cores, the verification alone did not lower the rate (160,162 of 750,000 commits refused, against 197,460 without it; one run each).
 
-On an idle machine the same code was as late, and 16 MB segments removed most of it ([figures](../docs/benchmarks.md#write-rate)). The new grouping did not
+On an idle machine the same code was as late, and 16 MB segments removed most of it ([figures](benchmarks-31cc311.md#write-rate)). The new grouping did not
 carry over from its reduced workload: the full flash sale's `all_failures` had 87.8% of writes on time, against 90.6% before, on a VM that waited for its host.
