@@ -43,7 +43,9 @@ One behavior is gone. A node that is slower than the others, but within twice th
 | `flapping_caches` | 99.97-99.98 | 99.96 |
 | `zone_restart` | 99.99 | 99.62-99.71 |
 
-Two defects were found afterwards, and their fixes were not timed. `lost_deletes` restarts clients, and a new client took its first pings, timed by its own cold JVM, as the nodes' latencies. And a node that was still copying cost less than the running nodes that had taken over its slots.
+Two defects were found afterwards. `lost_deletes` restarts clients, and a new client took its first pings, timed by its own cold JVM, as the nodes' latencies. And a node that was still copying cost less than the running nodes that had taken over its slots.
+
+With both fixed (d5c6fe0), three alternating runs had medians of 99.992% in `rolling_restart` and 99.983% in `zone_restart` (31cc311: 99.993%). `lost_deletes` stayed at 99.55% to 99.63% with 0.04% errors, against 99.91% and none. In a smaller run those errors were all `OVERLOADED`, after about 190 ms. That suggests the restarted clients' cold event loops, which 31cc311 spared by preloading classes; it was not tested. Visibility p99 in `flapping_caches` rose from 142 to 179 ms.
 
 In the first 15 s of `total_cold_start` at scale 0.1, 65a9523 had 74.8% to 75.6% on time against 75.1% to 76.6%, refused 18% of reads against 20%, and its refusals took 232 to 254 ms at p99 against 233 to 424. Its 80 unconfined JVMs saturated the machine, and made the generator up to 295 ms late. A read can wait for a new JVM's lease and only then be refused, so it now waits 25 ms for cache nodes while most reads are refused. That was tested in simulated time only.
 
