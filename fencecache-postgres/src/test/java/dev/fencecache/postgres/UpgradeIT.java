@@ -32,11 +32,13 @@ class UpgradeIT extends PostgresFixture {
              WHERE key = 'product:1' AND key_prefix = 'product:'
             """);
     assertThat(describeDeployment()).contains("ERROR", "older format_version=" + formatVersion);
+    long historyId = queryLong(connection, "SELECT id FROM fencecache.history");
 
     installTables();
 
     TestOrigin origin = startPrimaryOrigin();
     LogPosition upgraded = origin.probe();
+    assertThat(upgraded.historyId()).isEqualTo(historyId);
     assertThat(describeDeployment()).doesNotContain("format_version", "ERROR");
     assertThat(origin.readText("product:1")).contains("11");
     assertThat(origin.readText("product:2")).isNull();
