@@ -111,3 +111,7 @@ per second only in the later runs, and one of those passed with 260 s of waiting
 
 `recovery_3` meets the write condition narrowly (99.90% and 99.94%). Its late writes are in its last
 second: they are in flight when the next phase kills the primary group.
+
+## The refusal delay
+
+With the primary group down, the refusal p99 was 53 to 55 ms in four runs on 96 machines, because each refusal first waited a fixed 50 ms for another attempt. With 40 ms it was 46 ms in one run. The cold start's p99 has another cause, and was 57 ms.
