@@ -70,3 +70,7 @@ Send chunks were sealed just above 128 KiB, which Netty rounds up to 256 KiB, wh
 On 117 machines, about one new connection in a thousand closed with "a record is invalid" or "the peer does not use TLS". Its first frames, with the credential, had been sent unencrypted. No release had this defect; it came with fa99c13.
 
 The connection attempt's future had one asynchronous dependent, on the handshake thread. A thread that completes a dependent of a `CompletableFuture` also runs the source's other pending dependents, so that thread sometimes attached the channel. Netty then deferred the activation of the record codec, and writes skipped it. The future now has no asynchronous dependent, and the codec refuses to be installed from another thread. A stress test had 31 failures in 20,500 connections before, and none in 46,700 after. `ChannelOpenerTest` forces the race.
+
+## Writers at the connection limit
+
+After a failover a writer needs a new connection, which idle readers could deny it. A writer now replaces the newest reader, which spares those that connected before a flood. A fixed reserve for writers was not built, because it would lower the limit of nodes that serve only readers.

@@ -3,6 +3,7 @@ package dev.fencecache.transport;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.channel.Channel;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -23,6 +24,7 @@ final class ConnectionQuota {
   private final ErrorReporter errors;
   private final Set<Channel> unauthenticated = new LinkedHashSet<>();
   private final Set<Channel> clients = new HashSet<>();
+  private final ArrayDeque<Channel> readers = new ArrayDeque<>();
   private final Set<Channel> pausedListeners = new HashSet<>();
   private long maxOpenCount;
   private int openCount;
@@ -76,10 +78,33 @@ final class ConnectionQuota {
     return null;
   }
 
+  /** Like {@link #admitClient}, for a client that a writer may replace. */
+  synchronized @Nullable String admitReader(Channel channel, int maxConnectionCount) {
+    String limit = admitClient(channel, maxConnectionCount);
+    if (clients.contains(channel)) {
+      readers.add(channel);
+    }
+    return limit;
+  }
+
+  /** Like {@link #admitClient}, but at a limit it closes the newest reader, if there is one. */
+  synchronized @Nullable String admitWriter(Channel channel, int maxConnectionCount) {
+    String limit = admitClient(channel, maxConnectionCount);
+    if (limit == null || readers.isEmpty()) {
+      return limit;
+    }
+    Channel newest = readers.removeLast();
+    clients.remove(newest);
+    errors.reportDroppedConnection("connection_limit", newest.remoteAddress(), limit);
+    newest.close();
+    return admitClient(channel, maxConnectionCount);
+  }
+
   private synchronized void removeChannel(Channel channel) {
     openCount--;
     unauthenticated.remove(channel);
     clients.remove(channel);
+    readers.remove(channel);
     pausedListeners.forEach(listener -> listener.config().setAutoRead(listener.isOpen()));
     pausedListeners.clear();
   }

@@ -176,8 +176,11 @@ final class Handshake {
       runtime.quota.admitNode(connection.getChannel());
       return null;
     }
+    int maxConnectionCount = runtime.settings.maxConnectionCount();
     String limit =
-        runtime.quota.admitClient(connection.getChannel(), runtime.settings.maxConnectionCount());
+        permissions.contains(Permission.COMMIT)
+            ? runtime.quota.admitWriter(connection.getChannel(), maxConnectionCount)
+            : runtime.quota.admitReader(connection.getChannel(), maxConnectionCount);
     return limit == null ? null : RequestError.of(ErrorCode.OVERLOADED, limit);
   }
 }

@@ -13,6 +13,7 @@ import dev.fencecache.core.message.Message;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.InjectedFaults;
+import dev.fencecache.core.runtime.Permission;
 import io.netty.channel.Channel;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -110,6 +111,24 @@ class ConnectionQuotaTest extends TransportFixture {
     assertThat(refused.runtime.getLastHandshakeError().detail()).contains("max_connection_count=1");
     assertThat(new Peer(settings.withCredential(NODE_CREDENTIAL)).exchange(new Ping(1)))
         .isEqualTo(new Pong(1));
+  }
+
+  @Test
+  void admitsAWriterAtTheLimitByClosingAReaderButNoOtherWriter() throws Exception {
+    startServer(
+        settings
+            .withLimits(1, settings.maxBufferedBytes())
+            .withAccessPolicy(
+                settings.accessPolicy().withGrant("writer", Permission.READ, Permission.COMMIT)));
+    var reader = new Peer(settings);
+    assertThat(reader.exchange(new Ping(1))).isEqualTo(new Pong(1));
+
+    var writer = new Peer(settings.withCredential("writer"));
+
+    assertThat(writer.exchange(new Ping(1))).isEqualTo(new Pong(1));
+    assertThat(reader.events.take()).isEqualTo(CLOSED);
+    assertThat(new Peer(settings.withCredential("writer")).exchange(new Ping(1))).isEqualTo(CLOSED);
+    assertThat(writer.exchange(new Ping(2))).isEqualTo(new Pong(2));
   }
 
   @Test

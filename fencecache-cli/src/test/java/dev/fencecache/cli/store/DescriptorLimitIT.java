@@ -62,7 +62,12 @@ class DescriptorLimitIT {
     try (var store = new StoreCluster(directory, 0, config, /* separateAddresses= */ false)) {
       LocalCluster cluster = store.getCluster();
       startMembers(cluster, cluster.getNodeIds());
-      try (FenceCacheClient client = connectClient(cluster, Permission.COMMIT);
+      try (FenceCacheClient client =
+              cluster
+                  .getDeployment()
+                  .createClientBuilder(Permission.COMMIT)
+                  .timeout(Duration.ofSeconds(30))
+                  .build();
           var idleClients =
               new NettyRuntime(
                   "idle", cluster.getDeployment().createTransportSettings(Permission.READ))) {
@@ -77,10 +82,7 @@ class DescriptorLimitIT {
         processes.get(RESTARTED_ID).destroyForcibly().waitFor();
         cluster.wipeNode(RESTARTED_ID);
         startMembers(cluster, List.of(RESTARTED_ID));
-        // A failover requires a new connection, which a full member gives only to nodes.
-        try (FenceCacheClient nodeClient = connectClient(cluster, Permission.NODE)) {
-          commitSeveralSegments(nodeClient, 200_002);
-        }
+        commitSeveralSegments(client, 200_002);
 
         for (String id : cluster.getNodeIds()) {
           assertThat(processes.get(id).isAlive()).as(id).isTrue();
@@ -88,15 +90,6 @@ class DescriptorLimitIT {
         }
       }
     }
-  }
-
-  private static FenceCacheClient connectClient(LocalCluster cluster, Permission permission) {
-    return cluster
-        .getDeployment()
-        .createClientBuilder(permission)
-        .timeout(Duration.ofSeconds(30))
-        .connectTimeout(Duration.ofSeconds(30))
-        .build();
   }
 
   private void startMembers(LocalCluster cluster, List<String> ids) throws IOException {
