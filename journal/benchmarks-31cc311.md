@@ -139,7 +139,7 @@ Neither shows in the scored on-time share. Those 20 nodes take 14 to 19 s to ser
 
 All met the 1 s target, and 14 of the 240,000 reads meanwhile took over 10 ms. On eight vCPUs of a busy machine, the median first hit took 1.06 s, or 1.51 s with TLS. The [limits](restart-time.md) are the JVM's start, parsing the configuration, and code that is not yet compiled.
 
-The node's [share of reads](../docs/availability.md) then rises over 90 s. On a crowded host, or when many nodes start at once, the launcher confines them, and they take several seconds.
+The node's share of reads then rises over 90 s. On a crowded host, or when many nodes start at once, the launcher confines them, and they take several seconds.
 
 ## Many idle connections
 
@@ -233,7 +233,7 @@ Every on-time target is **missed**. The cache machines were 70% to 79% busy, and
 
 The target of 90% of linear is **missed**. The first row is fragile: at 20 and 80 nodes the share stays near 99% over many steps, and some lower steps missed it. At its last step, 8.7 million reads/s, the largest cluster refused 3.9%.
 
-The [bottleneck](../docs/sizing.md) is the cost per packet, first on the load machines. At 256 nodes and 13,000 reads/s each, the best load machine had 98.9% within 50 ms from the same cache nodes, and the median 51%. Clients used their [batch delay](../docs/availability.md), which was not compared with none at 256 nodes.
+The [bottleneck](../docs/sizing.md) is the cost per packet, first on the load machines. At 256 nodes and 13,000 reads/s each, the best load machine had 98.9% within 50 ms from the same cache nodes, and the median 51%. Clients used their [batch delay](batch-delay.md), which was not compared with none at 256 nodes.
 
 ### 321 processes on one machine
 
@@ -246,7 +246,7 @@ unshare -n sh -c 'ip link set lo up && sysctl net.ipv4.tcp_congestion_control=re
     ./fencecache bench peers --output out/peers'
 ```
 
-One invocation at f262949 on an otherwise idle 32-vCPU AMD EPYC VM with 125 GiB, with Valkey 9.1, memcached 1.6.18 and Lettuce 7.9. The namespace gives the peers the [congestion control](../docs/connections.md) that we use on loopback. It has no network, so run the command once without it to install them. Costs vary by about 25% from minute to minute, so overlapping ranges are not a ranking.
+One invocation at f262949 on an otherwise idle 32-vCPU AMD EPYC VM with 125 GiB, with Valkey 9.1, memcached 1.6.18 and Lettuce 7.9. The namespace gives the peers the congestion control that we use on loopback. It has no network, so run the command once without it to install them. Costs vary by about 25% from minute to minute, so overlapping ranges are not a ranking.
 
 The systems alternate after a warm-up, on 1M rows of 1 KiB. Each server has one core and the same memory limit; our cache node shares its core with the relay. Every byte of every answer is verified; freshness is not checked here. Valkey, memcached and the cache node had 91% to 99% of their memory in huge pages; in `gateway_resp` neither side had any. Figures are medians, with the range of nine runs.
 
@@ -272,7 +272,7 @@ The systems alternate after a warm-up, on 1M rows of 1 KiB. Each server has one 
 
 ## Calls by value size
 
-`./fencecache bench operations --run-ms 500 --table-size 32MiB`: medians of three runs at 80d0f70 on six vCPUs of that VM while it was busy, with a shared disk. Rates varied by up to 3x between runs. There is one client thread, and one core for the cache node, relay and gateway together. Small values travel through [shared memory](../docs/connections.md), and large ones through TCP. Asynchronous calls keep about 128 keys or 5 MiB in flight, and `getAll` has 20 keys. The near cache is off unless stated.
+`./fencecache bench operations --run-ms 500 --table-size 32MiB`: medians of three runs at 80d0f70 on six vCPUs of that VM while it was busy, with a shared disk. Rates varied by up to 3x between runs. There is one client thread, and one core for the cache node, relay and gateway together. Small values travel through shared memory, and large ones through TCP. Asynchronous calls keep about 128 keys or 5 MiB in flight, and `getAll` has 20 keys. The near cache is off unless stated.
 
 | | 100 B | 1 KiB | 100 KiB | 1 MiB |
 |---|---|---|---|---|
@@ -366,7 +366,7 @@ The `workload.json` of `./fencecache workload random-faults --first-seed 8000 --
 | primary group | 2,731 | 2,473 | 2,675 | 2,998 | 3,334 | 2,614 |
 | primary group, disk | 239 | 239 | 257 | 273 | 283 | 266 |
 
-Disk use ended at 193 MiB. [The built-in store](../docs/store.md) gives its bound.
+Disk use ended at 193 MiB. [Operations](../docs/operations.md#memory-and-disk) gives its bound.
 
 ## PostgreSQL
 

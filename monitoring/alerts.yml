@@ -1,4 +1,4 @@
-# docs/runbook.md has the response to each alert.
+# docs/monitoring.md has the response to each alert.
 groups:
   - name: fencecache
     rules:

@@ -19,6 +19,8 @@
         <include>LICENSE</include>
         <include>docs/**</include>
         <include>examples/**</include>
+        <include>journal/**</include>
+        <include>model/**</include>
         <include>monitoring/**</include>
         <include>scripts/lib/java.sh</include>
         <include>workloads/**</include>
