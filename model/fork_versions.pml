@@ -6,6 +6,7 @@
  *
  * A promoted server accepts plain SQL before its origin has started the new history.
  */
+#include "include/choice.pml"
 
 /* Exceeds every write number of the model, as 2^32 exceeds the numbers that a failover loses. */
 #define RAISE (2 * (WRITE_COUNT + ROUND_COUNT + FAILOVER_COUNT) + 2)
@@ -44,19 +45,27 @@ inline copy_database(source, target) {
   }
 }
 
-/* An insert takes the odd number between two draws. It follows a delete, which draws one. */
+inline draw_number() {
+  primary.sequence = (MAX(primary.sequence, primary.write_number) | 1) + 1
+}
+
+/* An API commit draws its number, and plain SQL takes an odd one; see write_numbers.pml. */
 inline write_row() {
   write_count++;
   primary.value = write_count;
   if
-  :: primary.sequence = primary.sequence + 2; primary.write_number = primary.sequence
-  :: primary.write_number % 2 == 0 -> primary.write_number = primary.sequence + 1
+  :: draw_number(); primary.write_number = primary.sequence
+  :: primary.write_number = (MAX(primary.sequence, primary.write_number) + 1) | 1
   fi
 }
 
 inline run_round() {
   round_count++;
+#ifdef MUTANT_BATCH_NUMBER_BELOW_WRITE
   primary.sequence = primary.sequence + 2;
+#else
+  draw_number();
+#endif
   if
   :: primary.needs_history ->
 #if defined(MUTANT_FORK_RAISES_ALL_VERSIONS)

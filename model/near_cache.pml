@@ -27,6 +27,7 @@ byte ended_position;           /* The last appliedPosition of that stream, once 
 #define STREAM_POSITION (entry_stream == CURRENT_STREAM -> applied_position : ended_position)
 #endif
 
+/* A fetched answer, a pushed value or an entry of a snapshot: any sound answer, at any time. */
 inline store_answer() {
   choose_answer();
   entry_state = IN_TABLE; entry_version = version; entry_through = valid_through;
@@ -79,6 +80,12 @@ inline choose_segment() {
   :: position <= range_after || range_after == valid_through -> position = 0
 #ifdef MUTANT_FENCE_BEYOND_RANGE_OMITTED
   :: position > valid_through -> position = 0
+#endif
+  /* A report with too many fences has none. A replay keeps them, and drops only the values. */
+#ifdef MUTANT_RANGE_WITHOUT_FENCES
+  :: position = 0
+#else
+  :: position = 0; range_after = valid_through
 #endif
   fi;
   node_fence_floor = 0; version = 0
