@@ -35,7 +35,7 @@ final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--cache-count",
       paramLabel = "N",
-      description = "Cache nodes; 0 lets each seed choose up to five.")
+      description = "Cache nodes; 0 lets each seed choose up to nine.")
   private int cacheCount;
 
   @Option(names = "--threads", paramLabel = "N", description = "Seeds that run at once.")

@@ -6,6 +6,8 @@ import dev.fencecache.core.message.Message;
  * Decides the fate of each message in a {@link SimulatedNetwork}. The defaults are a healthy LAN.
  */
 public interface LinkBehavior {
+  int DEFAULT_HIGH_WATERMARK = 256;
+
   /** Returns the one-way delay of the next message. A connection's messages stay in order. */
   default long drawDelayNanos(String senderId, String receiverId) {
     return 100_000;
@@ -17,5 +19,10 @@ public interface LinkBehavior {
    */
   default int drawDeliveryCount(String senderId, String receiverId, Message message) {
     return 1;
+  }
+
+  /** Returns the number of unprocessed messages at which a new connection is unwritable. */
+  default int drawHighWatermark() {
+    return DEFAULT_HIGH_WATERMARK;
   }
 }

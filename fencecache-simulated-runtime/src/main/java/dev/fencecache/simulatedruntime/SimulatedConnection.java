@@ -10,8 +10,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One end of a simulated connection. */
 final class SimulatedConnection implements Connection {
-  /** Unprocessed messages at which the connection is unwritable. */
-  private static final int HIGH_WATERMARK = 256;
 
   /** Unprocessed messages at which the send buffer overflows. */
   private static final int SEND_BUFFER_CAPACITY = 65_536;
@@ -20,6 +18,7 @@ final class SimulatedConnection implements Connection {
   private final SimulatedProcess process;
   private final String peerId;
   private final ConnectionHandler handler;
+  private final int highWatermark;
   // Outbound events that wait for the handshake or for the end of a partition.
   private final ArrayDeque<Consumer<SimulatedConnection>> heldEvents = new ArrayDeque<>();
   private @Nullable SimulatedConnection peer;
@@ -38,6 +37,7 @@ final class SimulatedConnection implements Connection {
     this.process = process;
     this.peerId = peerId;
     this.handler = handler;
+    this.highWatermark = network.getLinkBehavior().drawHighWatermark();
   }
 
   @Override
@@ -67,7 +67,7 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public boolean isWritable() {
-    return !closed && unprocessedCount < HIGH_WATERMARK;
+    return !closed && unprocessedCount < highWatermark;
   }
 
   @Override
@@ -155,7 +155,7 @@ final class SimulatedConnection implements Connection {
   }
 
   private void acknowledgeMessage() {
-    if (unprocessedCount-- == HIGH_WATERMARK) {
+    if (unprocessedCount-- == highWatermark) {
       process.execute(
           () -> {
             if (open && isWritable()) {

@@ -26,6 +26,7 @@ import java.util.stream.Stream;
 
 /** Starts overlapping random faults, and undoes each after a random time. */
 final class FaultInjector {
+  private static final int MAX_FAULT_MILLIS = 12_000;
   private static final List<Class<? extends Message>> REPLY_TYPES =
       List.of(
           OriginMessage.ReadReply.class,
@@ -65,6 +66,7 @@ final class FaultInjector {
     int typePercent = choices.chooseInt(20, 50, 100);
     while (enabledTypes.isEmpty()) {
       Stream.of(FaultType.values())
+          .filter(type -> type != FaultType.CONGESTION || workload.canForwardReads())
           .filter(_ -> choices.drawChance(typePercent))
           .forEach(enabledTypes::add);
     }
@@ -79,6 +81,9 @@ final class FaultInjector {
   }
 
   void start() {
+    if (workload.canForwardReads()) {
+      startTimedFault(FaultType.CONGESTION, MAX_FAULT_MILLIS);
+    }
     repeatUntilStopped(faultsPerSecond, this::startRandomFault);
     repeatUntilStopped(
         1.5,
@@ -108,7 +113,11 @@ final class FaultInjector {
 
   private void startRandomFault() {
     FaultType type = choices.chooseElement(enabledTypes);
-    int durationMillis = choices.chooseBetween(1, choices.chooseInt(50, 1000, 7000, 12_000));
+    startTimedFault(
+        type, choices.chooseBetween(1, choices.chooseInt(50, 1000, 7000, MAX_FAULT_MILLIS)));
+  }
+
+  private void startTimedFault(FaultType type, int durationMillis) {
     int faultId = ++faultCount;
     trace.recordEvent(
         "start fault=%d type=%s duration_ms=%d".formatted(faultId, type, durationMillis));
@@ -156,6 +165,13 @@ final class FaultInjector {
       case MESSAGE_DELAY -> {
         links.setMaxExtraDelay(choices.chooseMillis(20, 500, 7000).toNanos());
         yield () -> links.setMaxExtraDelay(0);
+      }
+      case CONGESTION -> {
+        List<Runnable> undoSteps =
+            List.of(
+                processFaults.delayCacheNodes(choices.chooseInt(12, 25)),
+                workload.startReadBurst());
+        yield () -> undoSteps.forEach(Runnable::run);
       }
       case DELETE_LOSS ->
           links.addInterceptor(

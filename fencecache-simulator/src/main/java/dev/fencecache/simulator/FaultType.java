@@ -15,6 +15,8 @@ enum FaultType {
   MESSAGE_LOSS,
   MESSAGE_DUPLICATION,
   MESSAGE_DELAY,
+  /** Every cache node replies late while two clients read so fast that they batch and forward. */
+  CONGESTION,
   /** Writers' deletes are lost. */
   DELETE_LOSS,
   /** A defective client sends outdated and altered fills. */

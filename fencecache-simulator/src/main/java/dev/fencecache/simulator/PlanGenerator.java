@@ -22,7 +22,7 @@ final class PlanGenerator {
     int readsPerSecond = choices.chooseInt(30, 200, 30_000, 30_000);
     return new ClusterPlan(
         choices.chooseElement(List.of(DatabaseKind.values())),
-        drawShape(choices, cacheCount == 0 ? choices.chooseInt(1, 2, 2, 3, 5) : cacheCount),
+        drawShape(choices, cacheCount == 0 ? drawCacheCount(choices) : cacheCount),
         choices.chooseMillis(0, 1, 1, 20),
         drawStoreSettings(choices, readsPerSecond),
         new OriginSettings(
@@ -36,7 +36,7 @@ final class PlanGenerator {
             choices.chooseInt(2048, 1 << 20),
             choices.chooseMillis(25, 100, 200),
             choices.chooseInt(1, 3, 4096)),
-        CacheSettings.of(choices.chooseInt(4096, 8192, 65_536))
+        CacheSettings.of(choices.drawChance(10) ? 1 << 18 : choices.chooseInt(4096, 8192, 65_536))
             .withAllocator(MemoryAllocator.HEAP)
             .withFenceCapacity(choices.chooseInt(1, 2, 64))
             .withMaxLeaseCount(choices.chooseInt(2, 16_384, 16_384)),
@@ -50,6 +50,11 @@ final class PlanGenerator {
                     choices.chooseMillis(0, 150, 5000),
                     choices.chooseInt(0, 100_000, 100_000_000)))
             .withLimits(choices.chooseInt(32, 65_536), 1 << 20, choices.chooseInt(1, 2, 1024)));
+  }
+
+  /** Forwarded reads need six nodes, and such a run costs several times as much. */
+  private static int drawCacheCount(Choices choices) {
+    return choices.drawChance(8) ? choices.chooseInt(7, 8, 9) : choices.chooseInt(1, 2, 2, 3, 5);
   }
 
   private static ClusterPlan.Shape drawShape(Choices choices, int cacheCount) {

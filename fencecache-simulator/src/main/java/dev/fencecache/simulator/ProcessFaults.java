@@ -61,6 +61,12 @@ final class ProcessFaults {
         ids, new InjectedFaults(Set.of(), 0, offsetMillis, 0, InjectedFaults.UNTHROTTLED));
   }
 
+  Runnable delayCacheNodes(long delayMillis) {
+    return injectFaults(
+        cluster.getNodeIds(Role.CACHE),
+        new InjectedFaults(Set.of(), delayMillis, 0, 0, InjectedFaults.UNTHROTTLED));
+  }
+
   Runnable delayReplicas(long lagMillis) {
     return injectFaults(
         cluster.getNodeIds(Role.REPLICA),
@@ -97,7 +103,7 @@ final class ProcessFaults {
     blockedPeerIds.addAll(second.blockedPeerIds());
     return new InjectedFaults(
         blockedPeerIds,
-        0,
+        Math.max(first.sendDelayMillis(), second.sendDelayMillis()),
         first.clockOffsetMillis() + second.clockOffsetMillis(),
         Math.max(first.replicaLagMillis(), second.replicaLagMillis()),
         Math.max(first.outboxRecordsPerSecond(), second.outboxRecordsPerSecond()));

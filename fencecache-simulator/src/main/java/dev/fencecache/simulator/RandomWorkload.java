@@ -1,6 +1,7 @@
 package dev.fencecache.simulator;
 
 import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.engine.routing.LargeValueLink;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.simulator.cluster.CheckedSession;
@@ -10,11 +11,19 @@ import dev.fencecache.simulator.cluster.SimulatedCluster;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
 /** Open-loop reads, commits and session hand-overs on a few keys, so that they race often. */
 final class RandomWorkload {
   private static final int SESSIONS_PER_CLIENT = 2;
+  private static final int LARGE_VALUE_BYTES = LargeValueLink.MAX_SMALL_VALUE_BYTES + 1;
+  private static final int MIN_FORWARDING_CACHE_COUNT = 6;
+  private static final int MAX_FORWARDING_CACHE_COUNT = 16;
+  private static final int BURST_CLIENT_COUNT = 2;
+  private static final int KEYS_PER_BURST_CALL = 8;
+  // A client forwards at this rate, and two overlapping bursts make it batch without forwarding.
+  private static final int BURST_READS_PER_NODE_SECOND = 125;
   // Keys that share a slot exercise fence floors and slot sequences together.
   private static final List<Key> KEYS_OF_FOUR_SLOTS =
       generateKeys().filter(key -> key.getSlot() < 4).limit(32).toList();
@@ -28,6 +37,7 @@ final class RandomWorkload {
   private final int deletePercent;
   private final int bypassWritePercent;
   private final int maxValueBytes;
+  private final int largeValuePercent;
   private long valueCount;
   private boolean stopped;
 
@@ -36,14 +46,18 @@ final class RandomWorkload {
     this.cluster = cluster;
     this.choices = choices;
     this.keys =
-        shape.cacheCount() > KEYS_OF_FOUR_SLOTS.size()
-            ? generateKeys().limit(shape.cacheCount()).toList()
+        shape.cacheCount() >= MIN_FORWARDING_CACHE_COUNT
+            ? generateKeys().limit(Math.max(64, shape.cacheCount())).toList()
             : KEYS_OF_FOUR_SLOTS.subList(0, choices.chooseInt(2, 4, 12, 32));
     this.callsPerSecond = shape.clientCount() * choices.chooseInt(8, 20, 50);
     this.writePercent = choices.chooseInt(3, 10, 30);
     this.deletePercent = choices.chooseInt(0, 10, 40);
     this.bypassWritePercent = choices.chooseInt(0, 0, 10, 50);
     this.maxValueBytes = choices.chooseInt(16, 400);
+    this.largeValuePercent =
+        cluster.getPlan().cache().memoryBytes() > 4 * LARGE_VALUE_BYTES
+            ? choices.chooseInt(10, 50)
+            : 0;
     for (int index = 0; index < SESSIONS_PER_CLIENT; index++) {
       cluster.getClients().forEach(client -> sessions.add(client.openSession()));
     }
@@ -68,6 +82,44 @@ final class RandomWorkload {
 
   void stop() {
     stopped = true;
+  }
+
+  /** Returns whether the cluster has enough nodes for a second hop, and few enough for a burst. */
+  boolean canForwardReads() {
+    int cacheCount = cluster.getPlan().shape().cacheCount();
+    return cacheCount >= MIN_FORWARDING_CACHE_COUNT && cacheCount <= MAX_FORWARDING_CACHE_COUNT;
+  }
+
+  /** Adds reads at a high rate, and returns the action that ends them. */
+  Runnable startReadBurst() {
+    var ended = new AtomicBoolean();
+    continueReadBurst(ended);
+    return () -> ended.set(true);
+  }
+
+  private void continueReadBurst(AtomicBoolean ended) {
+    if (ended.get()) {
+      return;
+    }
+    SimulatedClient client =
+        choices.chooseElement(cluster.getClients().subList(0, BURST_CLIENT_COUNT));
+    if (isRunning(client)) {
+      sessions.stream()
+          .filter(session -> session.getClient().equals(client))
+          .findFirst()
+          .orElseGet(client::openSession)
+          .readKeys(
+              Stream.generate(this::drawKey).limit(KEYS_PER_BURST_CALL).toList(),
+              ReadRequirement.DEFAULT,
+              _ -> {});
+    }
+    double readsPerSecond =
+        BURST_CLIENT_COUNT * BURST_READS_PER_NODE_SECOND * cluster.getPlan().shape().cacheCount();
+    cluster
+        .getNetwork()
+        .schedule(
+            choices.drawIntervalNanos(readsPerSecond / KEYS_PER_BURST_CALL),
+            () -> continueReadBurst(ended));
   }
 
   /** Returns unconditional writes to distinct keys, each with a value that no other write has. */
@@ -146,7 +198,10 @@ final class RandomWorkload {
   }
 
   private Write drawWrite(Key key) {
-    int valueBytes = choices.chooseBetween(Long.BYTES, maxValueBytes);
+    int valueBytes =
+        choices.drawChance(largeValuePercent)
+            ? LARGE_VALUE_BYTES
+            : choices.chooseBetween(Long.BYTES, maxValueBytes);
     byte[] value = ByteBuffer.allocate(valueBytes).putLong(++valueCount).array();
     return new Write(key, choices.drawChance(deletePercent) ? null : value, Write.ANY_VERSION);
   }

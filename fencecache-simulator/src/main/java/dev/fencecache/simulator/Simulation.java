@@ -27,7 +27,7 @@ public final class Simulation {
   /**
    * Runs one seed on the calling thread.
    *
-   * @param cacheCount the number of cache nodes, or 0 to let the seed choose up to five
+   * @param cacheCount the number of cache nodes, or 0 to let the seed choose up to nine
    * @param tracePrinter receives a line for each message and fault, if not null
    */
   public static SimulationResult runSeed(
@@ -42,7 +42,10 @@ public final class Simulation {
     var trace = new EventTrace(network, tracePrinter);
     var workload = new RandomWorkload(cluster, new Choices(random.split()));
     var injector = new FaultInjector(cluster, new Choices(random.split()), workload, trace);
+    var messageCounter = new MessageCounter(workload.getKeys().getFirst().getSlot());
     cluster.getLinks().addInterceptor(trace);
+    cluster.getLinks().addInterceptor(messageCounter);
+    cluster.getLinks().setSmallBuffers(new Choices(random.split()).drawChance(25));
     network.setMaxTaskCount(MAX_TASKS_PER_PROCESS * cluster.getProcessIds().size());
 
     InvariantViolationException violation = null;
@@ -57,6 +60,7 @@ public final class Simulation {
 
     Map<String, Long> counts = cluster.collectCounts();
     counts.putAll(injector.getCounts());
+    counts.putAll(messageCounter.getCounts());
     counts.put("simulation database " + plan.database().name().toLowerCase(Locale.ROOT), 1L);
     counts.put("simulation time_ms", network.getNowNanos() / 1_000_000);
     counts.put("simulation tasks", network.getTaskCount());

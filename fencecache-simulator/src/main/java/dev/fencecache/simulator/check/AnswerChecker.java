@@ -161,12 +161,16 @@ public final class AnswerChecker {
   }
 
   private List<CommittedWrite> getWrites(long historyId, Key key) {
+    return getHistory(historyId).getWrites(key);
+  }
+
+  SimulatedHistory getHistory(long historyId) {
     SimulatedHistory history = histories.get(historyId);
     if (history == null) {
       throw new InvariantViolationException(
           Invariant.ANSWER_IS_COMMITTED, "the database never had historyId=" + historyId);
     }
-    return history.getWrites(key);
+    return history;
   }
 
   /** Returns the length of the prefix of {@code writes} that meets {@code condition}. */

@@ -16,6 +16,8 @@ public enum Invariant {
   MONOTONIC_READS,
   /** P5: the {@code validFrom} and {@code validThrough} of every answer on any link are true. */
   ANSWER_IS_PROVEN,
+  /** P5: each stream batch and feed segment on any link invalidates every write in its range. */
+  RANGE_IS_COMPLETE,
   /** A session that moves to another history fails once, explicitly. */
   HISTORY_CHANGE_IS_REPORTED,
   /** The built-in store never gives the version of a lost commit to another. */

@@ -3,28 +3,34 @@ package dev.fencecache.simulator.cluster;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.SignedAnswer;
+import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.FeedMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
+import dev.fencecache.core.message.StreamMessage;
 import dev.fencecache.simulator.check.AnswerChecker;
+import dev.fencecache.simulator.check.RangeChecker;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /**
- * Checks every answer that a node sends. A false proof then fails the run at once, even where it
- * would take a further fault to turn it into a stale read.
+ * Checks every answer and range that a node sends. A false proof then fails the run at once, even
+ * where it would take a further fault to turn it into a stale read.
  */
 final class MessageChecker implements UnreliableLinks.Interceptor {
   private final AnswerChecker answers;
+  private final RangeChecker ranges;
+  private final Map<CallId, SlotSet> subscribedSlots = new HashMap<>();
   private final Map<CallId, Optional<List<Key>>> requestedKeys = new HashMap<>();
 
   private record CallId(String callerId, String calleeId, long callId) {}
 
   MessageChecker(AnswerChecker answers) {
     this.answers = answers;
+    this.ranges = new RangeChecker(answers);
   }
 
   @Override
@@ -53,8 +59,20 @@ final class MessageChecker implements UnreliableLinks.Interceptor {
       case CacheMessage.SlotEntries page ->
           page.entries()
               .forEach(entry -> answers.checkAnswer(senderId, entry.key(), entry.answer()));
-      case FeedMessage.Frame frame ->
-          frame.segments().forEach(segment -> checkEntries(senderId, segment.entries()));
+      case StreamMessage.Subscribe request ->
+          recordSubscription(new CallId(senderId, receiverId, request.callId()), request.slots());
+      case StreamMessage.StreamBatch reply -> {
+        SlotSet slots = subscribedSlots.get(new CallId(receiverId, senderId, reply.callId()));
+        if (slots != null && slots.size() > 0) {
+          ranges.checkBatch(senderId, slots, reply.batch());
+        }
+      }
+      case FeedMessage.Frame frame -> {
+        for (FeedMessage.Segment segment : frame.segments()) {
+          ranges.checkSegment(senderId, frame.historyId(), segment);
+          checkEntries(senderId, segment.entries());
+        }
+      }
       case FeedMessage.HotEntries page -> checkEntries(senderId, page.entries());
       default -> {}
     }
@@ -68,6 +86,14 @@ final class MessageChecker implements UnreliableLinks.Interceptor {
   private void recordRequest(CallId id, List<Key> keys) {
     // A restarted caller can repeat an id, after which replies cannot be attributed to a key.
     requestedKeys.merge(id, Optional.of(keys), (_, _) -> Optional.empty());
+  }
+
+  private void recordSubscription(CallId id, SlotSet slots) {
+    // A batch for a repeated id can belong to either subscription.
+    subscribedSlots.merge(
+        id,
+        slots,
+        (first, second) -> SlotSet.select(slot -> first.contains(slot) && second.contains(slot)));
   }
 
   private void checkReply(CallId id, int index, Answer answer) {

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 public final class UnreliableLinks implements LinkBehavior {
   private static final long MIN_DELAY_NANOS = 50_000;
   private static final long MAX_HEALTHY_DELAY_NANOS = 500_000;
+  private static final int SMALL_HIGH_WATERMARK = 6;
 
   /** Sees a message as it is sent. */
   @FunctionalInterface
@@ -24,6 +25,7 @@ public final class UnreliableLinks implements LinkBehavior {
   private double lossShare;
   private double duplicateShare;
   private long maxExtraDelayNanos;
+  private boolean smallBuffers;
 
   UnreliableLinks(RandomGenerator random) {
     this.random = random;
@@ -47,6 +49,16 @@ public final class UnreliableLinks implements LinkBehavior {
   /** Delays one message in eight, and those behind it, by up to {@code delayNanos}. */
   public void setMaxExtraDelay(long delayNanos) {
     maxExtraDelayNanos = delayNanos;
+  }
+
+  /** Makes half of the connections that open from now on unwritable after a few messages. */
+  public void setSmallBuffers(boolean enabled) {
+    smallBuffers = enabled;
+  }
+
+  @Override
+  public int drawHighWatermark() {
+    return smallBuffers && random.nextBoolean() ? SMALL_HIGH_WATERMARK : DEFAULT_HIGH_WATERMARK;
   }
 
   @Override
