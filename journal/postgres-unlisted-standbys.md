@@ -15,7 +15,8 @@ A standby was added after `up` and promoted. The old primary went on proving fre
 | **It acknowledges WAL sent after the probe** | Chosen. A row lock writes some WAL, so an idle primary has something to send. |
 
 Without `pg_read_all_stats`, a role sees a sender's process id and application name and nothing else. For a standby without a slot, the
-choice is then between an outage and a stale read. Reads stop, and the error names the grant.
+choice is then between an outage and a stale read. Reads stop, and the error names the grant. So that nobody meets this, `postgres check`,
+`up` and `init` refuse such a role. At first they only warned.
 
 ## Which sender is unlisted
 
@@ -38,16 +39,35 @@ reconnected while a listed server is unreachable. `StandbyMatcherTest` has that 
 | A new connection continues a record | Verdict |
 |---|---|
 | If it has the same name | Built and removed. A new standby from the same address ended a promoted one's silence, and reads were stale again. |
-| Never | Built in 5a61cf7 and removed. It needs no assumption about identity. But each restart of an unlisted standby or of its primary, and each lost connection, stopped all reads until an operator acted, although the standby acknowledged WAL again. Only silence should stop reads. |
-| **If it has the same slot, or name and address, and asks for no WAL from after the disconnection** | Chosen, as first built in 95a21b3. An older copy of a promoted standby passes both tests, so A2 rules that out. |
+| If it has the same slot, or name and address, and asks for no WAL from after the disconnection | Built in 95a21b3 and removed. An older base backup of a promoted standby passes both tests. The old primary then served stale reads and acknowledged commits. |
+| If it also starts no earlier than the last acknowledgement | Not built. A stream starts at a segment boundary, so a copy from the same 16 MB passes. A standby with a replay backlog restarts earlier, and fails. |
+| If its `xmin` feedback or its slot continues | Not built. A copy replays the same WAL and sends the same values, and a slot checks no identity. |
+| If the origin can ask the server at the sender's address | Not built. The primary does not know the standby's port, and the origin would send its password to an address that no operator gave it. With a known port this is a listed standby. |
+| **Never** | Chosen, as first built in 5a61cf7. |
 
-Senders that appear together may each be the unlisted one, so all of them must pass the position test. Among them, one whose name matches a disconnected
-record is preferred. Otherwise a restart of the primary could name a new record after the listed standby's address.
-A lower bound on the stream's start would reject some older copies. It was not built: a standby with a replay backlog can restart its stream
-before the position that it last acknowledged.
+No rule can do better from the primary alone. Stop a standby and copy its directory. Start one directory, and promote the other or delete it: the primary
+receives the same bytes in both cases.
+
+The first version of "never" was removed because every lost connection needed an operator, with no way out for a standby that the origins cannot reach.
+Now `postgres exclude --permanent NAME` declares that no standby of that name is promoted, and `status --check` names it and `member add replica` as soon as
+the standby appears. Disconnected records of one name merge, and one command takes several names. Senders that appear together may each be the
+unlisted one, so their record is excluded only if all their names are.
+
+An origin replaces the records only if none has changed since it loaded them. By reading, a paused origin could otherwise connect a record that the backup
+origin had just disconnected.
 
 The counts could also hide a disconnection. A record that shared its senders with a listed standby stayed connected if a copy attached within the same scan, or if the
 listed one was unreachable when a sender ended.
+
+## A copy at a listed URL
+
+Promote a listed standby, move it, and start an older copy on its port: the copy's answer ended the origin's memory of the promotion, and the old primary
+served again (`PromotionIT.refusesProbesAfterCopyTakesOverUrlOfPromotedStandby`). The origin now stores each promotion that it sees as a disconnected record
+on the old primary. Rewinding that server removes the record with the rest of its timeline.
+
+This does not cover a server that is promoted and replaced while no origin can reach it. An ordinary role can read nothing that survives a crash and
+differs between two copies: the start time changes at each start, and `stats_reset` at each crash. Waiting for an operator after every restart of a listed
+standby would leave no configuration that survives one. Listing a URL is therefore the operator's statement of identity.
 
 ## Attachments between two polls
 

@@ -9,8 +9,10 @@
  * that has been promoted. No step reads a clock.
  *
  * Standby 0 is unlisted: the origin has no URL for it, and sees only its WAL acknowledgements. Once
- * its connection has ended, it or a later base backup can open another under the same name. By A2,
- * no older copy does.
+ * its connection has ended, it or a copy from any base backup can open another under the same name.
+ * The primary cannot tell them apart, so the record stays disconnected until it is excluded.
+ *
+ * A copy can also take over the URL of a listed standby once the origin has seen its promotion.
  */
 #include "include/choice.pml"
 
@@ -23,12 +25,15 @@ typedef Standby {
   bool writable;
   bool excluded;           /* The row on the primary. */
   bool skipped;            /* The origin's copy of that row. */
+  bool is_replaced;        /* Its URL leads to a copy, which is a standby. */
+  bool is_recorded;        /* The origin has seen its promotion. */
   mtype evidence = UNCHECKED
 }
 
 Standby standbys[STANDBY_COUNT];
 mtype call = IDLE;
 bool is_disconnected; /* The recorded connection of standby 0 has ended. */
+bool is_copy_connected; /* A copy of standby 0 streams under its name. */
 
 /* The checker's record. */
 bool has_write, call_must_fail;
@@ -88,6 +93,12 @@ inline run_commit() {
 
 inline check_standby() {
   if
+  :: STANDBY.running && STANDBY.has_later_timeline && !STANDBY.is_replaced -> STANDBY.is_recorded = true
+#ifdef MUTANT_PROMOTION_FORGOTTEN
+  :: STANDBY.is_replaced -> STANDBY.evidence = CONFIRMED
+#else
+  :: STANDBY.is_replaced && !STANDBY.is_recorded -> STANDBY.evidence = CONFIRMED
+#endif
   :: STANDBY.running && !STANDBY.writable && IS_ON_PRIMARY_TIMELINE -> STANDBY.evidence = CONFIRMED
   :: STANDBY.evidence == UNCHECKED && STANDBY.has_signal_file -> STANDBY.evidence = SIGNAL_SEEN
   :: STANDBY.evidence == SIGNAL_SEEN && IS_ON_PRIMARY_TIMELINE -> STANDBY.evidence = CONFIRMED
@@ -108,10 +119,12 @@ inline check_unlisted_standby() {
   :: STANDBY.evidence == UNCHECKED -> STANDBY.evidence = WAL_SENT
   :: STANDBY.evidence == WAL_SENT && STANDBY.running && !STANDBY.has_later_timeline && !is_disconnected ->
      STANDBY.evidence = ACKNOWLEDGING
-  :: is_disconnected = true
-  :: STANDBY.running && !STANDBY.has_later_timeline -> is_disconnected = false
-#ifdef MUTANT_LATER_BACKUP_TRUSTED
-  :: STANDBY.evidence == WAL_SENT && is_disconnected -> STANDBY.evidence = ACKNOWLEDGING
+  :: STANDBY.evidence == WAL_SENT && is_copy_connected && !is_disconnected -> STANDBY.evidence = ACKNOWLEDGING
+  :: is_disconnected = true; is_copy_connected = false
+  :: is_disconnected -> is_copy_connected = true
+  :: STANDBY.excluded -> is_disconnected = false; is_copy_connected = false /* Its next connection has a new record. */
+#ifdef MUTANT_RECONNECTION_TRUSTED
+  :: is_disconnected = false
 #endif
   :: STANDBY.evidence == ACKNOWLEDGING -> STANDBY.evidence = CONFIRMED
   :: skip /* The check fails. */
@@ -142,6 +155,7 @@ active proctype deployment() {
        :: STANDBY.running = !STANDBY.running; STANDBY.writable = false
        :: !STANDBY.running -> STANDBY.has_signal_file = true /* It will restart in recovery. */
        :: !WAS_PROMOTED -> STANDBY.excluded = !STANDBY.excluded
+       :: STANDBY.is_recorded -> STANDBY.is_replaced = true
        :: call == IDLE -> call_probe()
        :: call == IDLE -> call = COMMITTING; discard_evidence()
        :: call == COMMITTING -> run_commit()

@@ -4,6 +4,7 @@ import dev.fencecache.postgres.failover.DataDirectory;
 import dev.fencecache.postgres.failover.Exclusion;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.failover.ServerStatus;
+import dev.fencecache.postgres.failover.StandbyRecords;
 import dev.fencecache.postgres.failover.UnlistedStandby;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Row;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** Verifies what the promises need from a PostgreSQL deployment. It changes nothing. */
 public final class DeploymentCheck {
@@ -128,7 +130,9 @@ public final class DeploymentCheck {
             "node_id=%s is excluded: it must not be promoted before it has restarted as a standby and this warning is gone"
                 .formatted(exclusion.nodeId()));
       }
-      UnlistedStandby.loadAll(connection).forEach(this::checkUnlistedStandby);
+      if (!hasWriterEndpoint) {
+        checkUnlistedStandbys(StandbyRecords.load(connection));
+      }
     } else if (tableNames.isEmpty()) {
       addFinding(Severity.ERROR, "no table is installed; run \"fencecache postgres install\"");
     }
@@ -156,8 +160,8 @@ public final class DeploymentCheck {
       throws SQLException {
     if (!server.isTrue("sees_acknowledgements")) {
       addFinding(
-          Severity.WARNING,
-          "the role lacks pg_read_all_stats: attaching a standby can stop reads until an administrator runs GRANT pg_read_all_stats TO "
+          Severity.ERROR,
+          "the role lacks pg_read_all_stats: attaching a standby would stop reads. Have an administrator run GRANT pg_read_all_stats TO "
               + server.getString("role_name"));
     }
     long unlistedCount = Math.max(0, connectedStandbyCount - listedStandbyStartTimes.size());
@@ -170,19 +174,34 @@ public final class DeploymentCheck {
       addFinding(
           Severity.ERROR,
           ("standby_count=%d standbys are streaming, but only %d of them are given as replica URLs;"
-                  + " reads would stop while another is silent. Give each with --postgres-replica-url or"
+                  + " reads would stop once another disconnects. Give each with --postgres-replica-url or"
                   + " --unpromotable-replica-url")
               .formatted(connectedStandbyCount, listedStandbyStartTimes.size()));
     }
   }
 
-  private void checkUnlistedStandby(UnlistedStandby standby) {
-    addFinding(
-        Severity.WARNING,
-        standby.isExcluded()
-            ? "the unlisted standby=%s is excluded: it must not be promoted".formatted(standby.id())
-            : "the unlisted standby=%1$s is a failover candidate: reads stop while it is silent, until \"fencecache postgres exclude %1$s\""
-                .formatted(standby.id()));
+  private void checkUnlistedStandbys(StandbyRecords records) {
+    Stream.concat(
+            records.unpromotableNames().stream(),
+            records.standbys().stream()
+                .filter(UnlistedStandby::isExcluded)
+                .map(UnlistedStandby::id))
+        .distinct()
+        .forEach(
+            id ->
+                addFinding(
+                    Severity.WARNING,
+                    "the unlisted standby=" + id + " is excluded: it must not be promoted"));
+    for (UnlistedStandby standby : records.listCandidates()) {
+      addFinding(
+          standby.isConnected() ? Severity.WARNING : Severity.ERROR,
+          "standby=%1$s %2$s, until \"fencecache postgres exclude %1$s\""
+              .formatted(
+                  standby.id(),
+                  standby.isConnected()
+                      ? "is an unlisted failover candidate: reads stop once its connection ends"
+                      : "may have been promoted: reads are stopped"));
+    }
   }
 
   private void checkGrowth(Row growth) {

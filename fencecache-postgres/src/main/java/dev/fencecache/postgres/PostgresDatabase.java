@@ -108,7 +108,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     timers =
         List.of(
             context.scheduleRepeating(POLL_INTERVAL.toNanos(), this::pollInstance),
-            context.scheduleRepeating(STANDBY_POLL_INTERVAL.toNanos(), this::pollUnlistedStandbys),
+            context.scheduleRepeating(STANDBY_POLL_INTERVAL.toNanos(), this::pollStandbys),
             context.scheduleRepeating(MAINTENANCE_INTERVAL.toNanos(), this::runMaintenance),
             context.scheduleRepeating(settings.cleanupInterval().toNanos(), this::startCleanup));
     pollInstance();
@@ -341,9 +341,9 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     }
   }
 
-  private void pollUnlistedStandbys() {
-    if (isPrimary()) {
-      guard.pollUnlistedStandbys(instanceId);
+  private void pollStandbys() {
+    if (timeline != 0) {
+      guard.pollStandbys(instanceId, timeline, isPrimary());
     }
   }
 

@@ -159,10 +159,13 @@ class InstallerIT extends PostgresFixture {
         .filteredOn(finding -> finding.severity() != Severity.OK)
         .extracting(finding -> finding.message().replaceAll(":.*", ""))
         .containsExactly("the role lacks pg_read_all_stats", "synchronous_standby_names is empty");
+    assertThat(listFindings(url, Severity.ERROR).getFirst())
+        .endsWith("GRANT pg_read_all_stats TO shop");
+    runSql("GRANT pg_read_all_stats TO shop");
     assertThat(listFindings(url, Severity.ERROR))
         .singleElement()
         .asString()
-        .contains("while another is silent");
+        .contains("once another disconnects");
   }
 
   @Test

@@ -139,6 +139,31 @@ class PromotionIT extends PostgresFixture {
         .hasMessageContaining("timeline=2");
   }
 
+  @Test
+  void refusesProbesAfterCopyTakesOverUrlOfPromotedStandby() throws Exception {
+    int port = findFreePort();
+    closeResource(standby);
+    LocalServer copy = registerResource(server.createStandby(port));
+    standby = registerResource(server.createStandby(port));
+    standby.start();
+    instances = List.of(instances.getFirst(), createInstance(STANDBY_ID, standby));
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    standby.runSql("SELECT pg_promote()", "UPDATE product SET price = 12");
+    assertThat(origin.canProbe()).isFalse();
+
+    standby.stop();
+    copy.start();
+
+    origin.waitForMode(Mode.PRIMARY);
+    assertThat(origin.canProbe()).as("probe after a copy has taken the URL").isFalse();
+    TestOrigin.waitUntil(() -> origin.listUnlistedStandbys().contains(STANDBY_ID));
+    closeResource(origin);
+    TestOrigin restarted = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    assertThatThrownBy(restarted::probe).hasMessageContaining("postgres exclude " + STANDBY_ID);
+    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+    TestOrigin.waitUntil(restarted::canProbe);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void keepsProbingWhileStandbyIsStopped(boolean isSuperuser) throws SQLException {

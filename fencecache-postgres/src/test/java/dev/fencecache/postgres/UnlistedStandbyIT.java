@@ -98,20 +98,22 @@ class UnlistedStandbyIT extends PostgresFixture {
   }
 
   @Test
-  void resumesWhenStandbyReturnsOrIsExcluded() throws Exception {
+  void resumesOnlyOnceEndedConnectionIsExcluded() throws Exception {
     TestOrigin origin = startShopOrigin(true);
     LocalServer standby = startStandbyWithoutSlot(server);
     String name = waitForCandidate(origin);
     assertThat(name).isEqualTo("walreceiver@127.0.0.1");
 
     standby.stop();
-    assertThat(origin.canProbe()).isFalse();
     standby.start();
+    waitUntil(() -> origin.listUnlistedStandbys().size() == 2);
+    assertThatThrownBy(origin::probe).hasMessageContaining("postgres exclude " + name + '"');
+    excludeStandby(name);
     waitUntil(origin::canProbe);
 
     standby.stop();
     assertThat(origin.canProbe()).isFalse();
-    excludeStandby(name);
+    excludeStandby(name + "/2");
     waitUntil(origin::canProbe);
     assertThat(origin.listUnlistedStandbys()).isEmpty();
 
@@ -144,28 +146,32 @@ class UnlistedStandbyIT extends PostgresFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void resumesAfterRestartsAndConnectionLoss(boolean hasSlot) throws Exception {
+  void servesThroughRestartsAfterPermanentExclusion(boolean hasSlot) throws Exception {
     TestOrigin origin = startShopOrigin(!hasSlot);
     LocalServer standby = hasSlot ? startStandby() : startStandbyWithoutSlot(server);
     String name = waitForCandidate(origin);
+    loadCandidates().excludePermanently(name);
+    waitUntil(() -> origin.listUnlistedStandbys().isEmpty());
 
     standby.stop();
-    assertThat(origin.canProbe()).isFalse();
-    standby.start();
-    waitUntil(origin::canProbe);
-
-    runSql("SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_replication");
-    waitUntil(origin::canProbe);
-
+    waitUntil(() -> countRecords("true") == 0);
+    assertThat(origin.canProbe()).isTrue();
     server.stop();
     server.start();
+    connection = openSession();
+    standby.start();
+    waitUntil(() -> countRecords("true") == 1);
     waitUntil(origin::canProbe);
-    assertThat(origin.listUnlistedStandbys()).containsExactly(name);
+    assertThat(origin.listUnlistedStandbys()).isEmpty();
+
+    loadCandidates().includeInstance(name);
+    assertThat(waitForCandidate(origin)).isEqualTo(name);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void distinguishesLaterBackupFromPromotedStandbyWithSameName(boolean hasSlot) throws Exception {
+  void doesNotTakeOlderBackupForPromotedStandbyWithSameName(boolean hasSlot) throws Exception {
+    LocalServer copy = registerResource(server.createStandby(findFreePort()));
     LocalServer promoted = registerResource(server.createStandby(findFreePort()));
     if (hasSlot) {
       runSql("SELECT pg_create_physical_replication_slot('shared', true)");
@@ -177,12 +183,11 @@ class UnlistedStandbyIT extends PostgresFixture {
     promoted.runSql("SELECT pg_promote()");
     waitUntil(() -> countRecords("sender_ids = '{}'") == 1);
 
-    LocalServer copy = registerResource(server.createStandby(findFreePort()));
     setSlotName(copy, hasSlot ? "shared" : "");
     copy.start();
 
     waitUntil(() -> countRecords("sender_ids <> '{}'") == 1);
-    assertThat(countRecords("true")).isEqualTo(2);
+    assertThat(origin.canProbe()).as("probe after a copy has attached").isFalse();
     assertThatThrownBy(origin::probe).hasMessageContaining("standby=" + name + " may");
     assertThatThrownBy(() -> origin.commit(createWrite("product:2", null)))
         .hasMessageContainingAll("UNAVAILABLE", "postgres exclude " + name);
@@ -298,7 +303,11 @@ class UnlistedStandbyIT extends PostgresFixture {
   }
 
   private static void excludeStandby(String id) {
-    new FailoverCandidates(List.of(createShopInstance(PRIMARY_ID, server))).excludeInstance(id);
+    loadCandidates().excludeInstance(id);
+  }
+
+  private static FailoverCandidates loadCandidates() {
+    return new FailoverCandidates(List.of(createShopInstance(PRIMARY_ID, server)));
   }
 
   private static String waitForCandidate(TestOrigin origin) {

@@ -210,14 +210,28 @@ public final class PostgresCommand {
           "Declare that a standby is not the primary and will not be promoted, so that reads do not depend on it. This ends once it has restarted as a standby.")
   void excludeInstance(
       @Mixin ConfigOptions options,
+      @Option(
+              names = "--permanent",
+              description =
+                  "Declare that no unlisted standby with this name is ever promoted, so that it can reconnect without stopping reads.")
+          boolean isPermanent,
       @Parameters(
               paramLabel = "NODE_ID",
+              arity = "1..*",
               description =
                   "A replica's id, or the name that status shows for an unlisted standby.")
-          String nodeId) {
-    loadCandidates(options).excludeInstance(nodeId);
-    console.printLine(
-        "%s is excluded. Do not promote it until it has restarted as a standby.", nodeId);
+          List<String> nodeIds) {
+    FailoverCandidates candidates = loadCandidates(options);
+    for (String nodeId : nodeIds) {
+      if (isPermanent) {
+        candidates.excludePermanently(nodeId);
+        console.printLine("%s is excluded. Never promote a standby with its name.", nodeId);
+      } else {
+        candidates.excludeInstance(nodeId);
+        console.printLine(
+            "%s is excluded. Do not promote it until it has restarted as a standby.", nodeId);
+      }
+    }
   }
 
   @Command(name = "include", description = "Make an excluded standby a failover candidate again.")

@@ -49,12 +49,7 @@ public record ClusterStatus(
                 + name
                 + ". Run \"postgres check\"");
       }
-      for (String name : primary.listLabelValues("postgres_unlisted_standby", "name")) {
-        warnings.add(
-            ("Unlisted PostgreSQL standby: %1$s. Reads stop while it is silent; add it with"
-                    + " \"member add replica\", or run \"postgres exclude %1$s\"")
-                .formatted(name));
-      }
+      addStandbyWarnings(warnings, primary);
     }
     addWarning(warnings, "Not serving", nodes, node -> !node.state().equals(NodeSummary.SERVING));
     addWarning(
@@ -80,6 +75,25 @@ public record ClusterStatus(
         nodes,
         node -> node.state().equals(NodeSummary.SERVING) && isRejoining(current.get(node.id())));
     return new ClusterStatus(primary == null ? null : primary.id(), warnings, nodes, keys);
+  }
+
+  private static void addStandbyWarnings(List<String> warnings, NodeStatus primary) {
+    List<String> disconnectedNames =
+        primary.listLabelValues("postgres_disconnected_standby", "name");
+    if (!disconnectedNames.isEmpty()) {
+      warnings.add(
+          ("Reads are stopped, because a PostgreSQL standby may have been promoted. If no other"
+                  + " server is the primary, run \"postgres exclude %s\"")
+              .formatted(String.join(" ", disconnectedNames)));
+    }
+    for (String name : primary.listLabelValues("postgres_unlisted_standby", "name")) {
+      if (!disconnectedNames.contains(name)) {
+        warnings.add(
+            ("Unlisted PostgreSQL standby: %1$s. Reads will stop when its connection ends; add it with"
+                    + " \"member add replica\", or if it is never promoted run \"postgres exclude --permanent %1$s\"")
+                .formatted(name));
+      }
+    }
   }
 
   private static boolean isStoreFull(@Nullable NodeStatus status) {

@@ -13,9 +13,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One check that {@link UnlistedStandby}s were not promoted before its start. A server stops its
- * WAL receiver before it accepts a write, so the evidence is an acknowledgement of WAL that was
- * sent after the start. Confined to the event loop.
+ * One check that connected {@link UnlistedStandby}s were not promoted before its start. A server
+ * stops its WAL receiver before it accepts a write, so the evidence is an acknowledgement of WAL
+ * that was sent after the start. Confined to the event loop.
  */
 final class AcknowledgementCheck {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
@@ -68,8 +68,7 @@ final class AcknowledgementCheck {
   private void compareSenders(Map<String, Sender> initialSenders, Map<String, Sender> senders) {
     long elapsedNanos = context.getClock().readNanos() - startNanos;
     for (UnlistedStandby standby : standbys) {
-      if (!standby.isConnected()
-          || !initialSenders.keySet().containsAll(standby.senderIds())
+      if (!initialSenders.keySet().containsAll(standby.senderIds())
           || !senders.keySet().containsAll(standby.senderIds())) {
         reportProblem(standby, "it no longer streams from this primary");
         return;

@@ -5,9 +5,12 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** An operator's changes to the {@link Exclusion}s. They need the primary and no running node. */
@@ -60,40 +63,75 @@ public final class FailoverCandidates {
     ServerStatus status = statusesByNodeId.get(nodeId);
     try (Connection connection = primary.url().openConnection(SOCKET_TIMEOUT)) {
       List<String> unlistedIds =
-          UnlistedStandby.loadAll(connection).stream().map(UnlistedStandby::id).toList();
+          StandbyRecords.load(connection).standbys().stream().map(UnlistedStandby::id).toList();
       if (nodeIds.contains(nodeId)) {
         Exclusion.storeDeclaration(connection, nodeId, status == null ? "" : status.startTime());
-      } else if (unlistedIds.contains(nodeId)) {
-        UnlistedStandby.storeExclusion(connection, nodeId);
-      } else {
+      } else if (!unlistedIds.contains(nodeId)) {
+        throw createUnknownIdError(nodeId, unlistedIds);
+      }
+      StandbyRecords.storeExclusion(connection, nodeId);
+    } catch (SQLException e) {
+      throw createError(e);
+    }
+  }
+
+  /** Declares that no unlisted standby with the name of the record {@code id} is ever promoted. */
+  public void excludePermanently(String id) {
+    try (Connection connection = primary.url().openConnection(SOCKET_TIMEOUT)) {
+      var namesById = new TreeMap<String, String>();
+      StandbyRecords.load(connection)
+          .standbys()
+          .forEach(standby -> namesById.put(standby.id(), standby.name()));
+      nodeIds.forEach(namesById::remove);
+      String name = namesById.get(id);
+      if (name == null) {
         throw new IllegalArgumentException(
-            "node_id=%s must be one of %s"
-                .formatted(nodeId, Stream.concat(nodeIds.stream(), unlistedIds.stream()).toList()));
+            "standby=" + id + " must be one of the unlisted standbys " + namesById.keySet());
+      }
+      StandbyRecords.storeUnpromotableName(connection, name);
+    } catch (SQLException e) {
+      throw createError(e);
+    }
+  }
+
+  /**
+   * Makes the instance a failover candidate again.
+   *
+   * @param nodeId a node id, or a name that was excluded permanently
+   */
+  public void includeInstance(String nodeId) {
+    try (Connection connection = primary.url().openConnection(SOCKET_TIMEOUT)) {
+      Set<String> names = StandbyRecords.load(connection).unpromotableNames();
+      if (names.contains(nodeId)) {
+        StandbyRecords.deleteUnpromotableName(connection, nodeId);
+      } else if (nodeIds.contains(nodeId)) {
+        deleteExclusions(connection, nodeId);
+      } else {
+        throw createUnknownIdError(nodeId, names);
       }
     } catch (SQLException e) {
       throw createError(e);
     }
   }
 
-  /** Makes the instance a failover candidate again. */
-  public void includeInstance(String nodeId) {
-    if (!nodeIds.contains(nodeId)) {
-      throw new IllegalArgumentException("node_id=" + nodeId + " must be one of " + nodeIds);
-    }
+  private void deleteExclusions(Connection connection, String nodeId) throws SQLException {
     ServerStatus status = statusesByNodeId.get(nodeId);
     if (status == null || !status.isStandby()) {
       throw new IllegalStateException(
           "node_id=" + nodeId + " cannot be included: its instance does not answer as a standby");
     }
-    try (Connection connection = primary.url().openConnection(SOCKET_TIMEOUT)) {
-      for (Exclusion exclusion : Exclusion.loadAll(connection)) {
-        if (exclusion.nodeId().equals(nodeId)) {
-          exclusion.deleteRecord(connection);
-        }
+    for (Exclusion exclusion : Exclusion.loadAll(connection)) {
+      if (exclusion.nodeId().equals(nodeId)) {
+        exclusion.deleteRecord(connection);
       }
-    } catch (SQLException e) {
-      throw createError(e);
     }
+  }
+
+  private IllegalArgumentException createUnknownIdError(
+      String nodeId, Collection<String> otherIds) {
+    return new IllegalArgumentException(
+        "node_id=%s must be one of %s"
+            .formatted(nodeId, Stream.concat(nodeIds.stream(), otherIds.stream()).toList()));
   }
 
   private IllegalStateException createError(SQLException cause) {

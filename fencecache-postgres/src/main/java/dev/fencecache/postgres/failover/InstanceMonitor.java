@@ -41,6 +41,9 @@ final class InstanceMonitor implements AutoCloseable {
   /** Survives failures, so that a promoted server stays promoted until it replies otherwise. */
   private @Nullable Reply lastReply;
 
+  /** Survives later replies, because a copy can take over the URL of a promoted server. */
+  private @Nullable ServerStatus highestStatus;
+
   private @Nullable String queryFailure;
   private long completedQueryStartNanos;
   private long replacedServerNanos;
@@ -77,6 +80,13 @@ final class InstanceMonitor implements AutoCloseable {
     return lastReply == null ? 0 : lastReply.status.getWritableTimeline();
   }
 
+  /** Returns the reply with the highest timeline since the last call or declared exclusion. */
+  @Nullable ServerStatus takeHighestStatus() {
+    ServerStatus status = highestStatus;
+    highestStatus = null;
+    return status;
+  }
+
   /**
    * Returns a time until which the URL led to a server that has since restarted or been replaced.
    */
@@ -93,8 +103,9 @@ final class InstanceMonitor implements AutoCloseable {
     if (!Objects.equals(exclusion, newExclusion)) {
       exclusion = newExclusion;
       hasExclusionEnded = false;
-      if (newExclusion != null && newExclusion.isDeclared() && queryFailure != null) {
-        lastReply = null;
+      if (newExclusion != null && newExclusion.isDeclared()) {
+        highestStatus = null;
+        lastReply = queryFailure == null ? lastReply : null;
       }
     }
   }
@@ -146,6 +157,11 @@ final class InstanceMonitor implements AutoCloseable {
           if (instance.kind() == Instance.Kind.WRITER_ENDPOINT && reply.status.isStandby()) {
             // Only a new connection finds the server to which the endpoint has moved.
             executor.abortConnectionsOpenedBefore(context.getClock().readNanos());
+          }
+          if (highestStatus == null
+              || highestStatus.systemId() != reply.status.systemId()
+              || reply.status.isPromotedFrom(highestStatus.timeline())) {
+            highestStatus = reply.status;
           }
           lastReply = reply;
           queryFailure = null;

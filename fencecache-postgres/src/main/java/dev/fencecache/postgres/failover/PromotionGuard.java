@@ -108,18 +108,27 @@ public final class PromotionGuard implements AutoCloseable {
         streamOtherMonitors(nodeId).filter(InstanceMonitor::isCandidate).toList()) {
       verification.pendingCount++;
       monitor.fetchStandbyTimeline(
-          standbyTimeline ->
-              verification.addResult(findProblem(monitor, standbyTimeline, timeline)));
+          standbyTimeline -> {
+            collectPromotions(nodeId, timeline);
+            String problem = findProblem(monitor, standbyTimeline, timeline);
+            verification.addResult(
+                problem == null ? getUnlistedMonitor(nodeId).findDisconnectionProblem() : problem);
+          });
     }
     getUnlistedMonitor(nodeId).verifyCandidates(timeline, verification::addResult);
   }
 
   /**
-   * Looks for standbys that are not listed. The origin that serves {@code primaryId} calls this.
+   * Records promotions on the writable instance {@code primaryId}, and while this origin {@code
+   * isServing} it, the standbys that are not listed.
    */
-  public void pollUnlistedStandbys(String primaryId) {
+  public void pollStandbys(String primaryId, long timeline, boolean isServing) {
     if (!isWriterEndpoint(primaryId)) {
-      getUnlistedMonitor(primaryId).pollPrimary();
+      collectPromotions(primaryId, timeline);
+      UnlistedStandbyMonitor monitor = getUnlistedMonitor(primaryId);
+      if (isServing || monitor.hasUnrecordedPromotions()) {
+        monitor.pollPrimary();
+      }
     }
   }
 
@@ -170,6 +179,19 @@ public final class PromotionGuard implements AutoCloseable {
                     .filter(exclusion -> exclusion.nodeId().equals(nodeId))
                     .findFirst()
                     .orElse(null)));
+  }
+
+  private void collectPromotions(String primaryId, long timeline) {
+    if (timeline == 0) {
+      // The connection to primaryId has failed.
+      return;
+    }
+    for (InstanceMonitor monitor : streamOtherMonitors(primaryId).toList()) {
+      ServerStatus status = monitor.takeHighestStatus();
+      if (status != null && status.isPromotedFrom(timeline)) {
+        getUnlistedMonitor(primaryId).addPromotion(monitor.getInstance().nodeId(), status);
+      }
+    }
   }
 
   private <T> void submitIfIdle(

@@ -63,10 +63,6 @@ record ReplicationSnapshot(Map<String, ReplicationStatus> statuses, Map<String, 
     completionCheck.run();
   }
 
-  long findWalEndLsn() {
-    return statuses.values().stream().mapToLong(ReplicationStatus::walEndLsn).max().orElse(0);
-  }
-
   List<Sender> listSenders() {
     return statuses.values().stream().flatMap(status -> status.senders().stream()).toList();
   }

@@ -13,11 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param primarySlotName the slot that it is configured to stream from, or empty
  */
 record ReplicationStatus(
-    long timeline,
-    long walEndLsn,
-    String primarySlotName,
-    List<Sender> senders,
-    @Nullable Receiver receiver) {
+    long timeline, String primarySlotName, List<Sender> senders, @Nullable Receiver receiver) {
   /** What a WAL sender's client is. Only a role with {@code pg_read_all_stats} can always tell. */
   enum ClientKind {
     STANDBY,
@@ -31,7 +27,6 @@ record ReplicationStatus(
    * @param id unique across servers and their restarts
    * @param name the client's name for operators, which stays the same when it reconnects
    * @param slotName empty without a permanent replication slot
-   * @param startLsn where the client began to stream, or {@link #HIDDEN_LSN}
    * @param sentLsn no later WAL has been sent; {@link #HIDDEN_LSN} if the role may not read {@code
    *     acknowledgedLsn}
    */
@@ -41,16 +36,8 @@ record ReplicationStatus(
       String name,
       String applicationName,
       String slotName,
-      long startLsn,
       long sentLsn,
-      long acknowledgedLsn) {
-    /** A standby from a later base backup begins in a later WAL segment. */
-    boolean mayContinue(UnlistedStandby standby) {
-      return !standby.isConnected()
-          && name.equals(standby.name())
-          && (startLsn == HIDDEN_LSN ? !slotName.isEmpty() : startLsn <= standby.disconnectLsn());
-    }
-  }
+      long acknowledgedLsn) {}
 
   /**
    * A WAL receiver process.
@@ -78,10 +65,8 @@ record ReplicationStatus(
       BEGIN ISOLATION LEVEL READ COMMITTED;
       SELECT s.pid, a.application_name, coalesce(slot_name, '') AS slot_name,
              coalesce(slot_name, concat_ws('@', a.application_name, host(a.client_addr))) AS name,
-             coalesce(substring(a.query FROM '^START_REPLICATION.* ([0-9A-F]+/[0-9A-F]+)')::pg_lsn
-                      - '0/0', -1) AS start_lsn,
              coalesce(CASE WHEN s.state IS NOT NULL OR slot_name IS NOT NULL
-                           THEN coalesce(s.sent_lsn, %1$s) END - '0/0', -1) AS sent_lsn,
+                           THEN coalesce(s.sent_lsn, %s) END - '0/0', -1) AS sent_lsn,
              coalesce(coalesce(s.write_lsn, restart_lsn) - '0/0', -1) AS acknowledged_lsn,
              CASE WHEN s.replay_lsn IS NOT NULL OR a.application_name = 'walreceiver' THEN 'STANDBY'
                   WHEN a.application_name IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal')
@@ -93,7 +78,7 @@ record ReplicationStatus(
         LEFT JOIN pg_replication_slots ON active_pid = s.pid AND NOT temporary
        WHERE a.datid IS NULL AND s.state IS DISTINCT FROM 'startup'
          AND (s.state IS NULL OR s.replay_lsn IS NOT NULL OR a.application_name = 'walreceiver');
-      SELECT %1$s - '0/0' AS wal_end_lsn, current_setting('primary_slot_name') AS slot_name;
+      SELECT current_setting('primary_slot_name') AS slot_name;
       SELECT pid, current_setting('primary_slot_name') AS slot_name,
              substring(conninfo FROM 'application_name=([^ ]*)') AS application_name
         FROM pg_stat_wal_receiver;
@@ -107,7 +92,6 @@ record ReplicationStatus(
     List<List<Row>> results = Sql.runStatements(connection, QUERY);
     return new ReplicationStatus(
         server.timeline(),
-        results.get(1).getFirst().getLong("wal_end_lsn"),
         results.get(1).getFirst().getString("slot_name"),
         results.getFirst().stream().map(row -> decodeSender(idPrefix, row)).toList(),
         results.getLast().isEmpty()
@@ -128,7 +112,6 @@ record ReplicationStatus(
         row.getString("name").replaceAll("[^\\w.:@-]|^[@-]|^$", "_"),
         row.getString("application_name"),
         row.getString("slot_name"),
-        row.getLong("start_lsn"),
         row.getLong("sent_lsn"),
         row.getLong("acknowledged_lsn"));
   }

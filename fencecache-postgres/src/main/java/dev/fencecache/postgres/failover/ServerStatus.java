@@ -10,13 +10,15 @@ import java.sql.SQLException;
  *
  * @param timeline the timeline that it writes or replays; each promotion starts a higher one
  * @param startTime differs after each restart
+ * @param systemId is the same for all physical copies, whose timelines alone are comparable
  */
-public record ServerStatus(boolean isStandby, long timeline, String startTime) {
+public record ServerStatus(boolean isStandby, long timeline, String startTime, long systemId) {
   // A standby refuses SERIALIZABLE, which can be the role's default.
   private static final String QUERY =
       """
       BEGIN ISOLATION LEVEL READ COMMITTED;
       SELECT is_standby, extract(epoch FROM pg_postmaster_start_time())::text AS start_time,
+             (pg_control_system()).system_identifier,
              CASE WHEN is_standby
                   THEN to_hex(greatest((pg_control_recovery()).min_recovery_end_timeline,
                                        (pg_control_checkpoint()).timeline_id))
@@ -30,11 +32,24 @@ public record ServerStatus(boolean isStandby, long timeline, String startTime) {
     return new ServerStatus(
         row.isTrue("is_standby"),
         Long.parseLong(row.getString("timeline"), 16),
-        row.getString("start_time"));
+        row.getString("start_time"),
+        row.getLong("system_identifier"));
   }
 
   /** Returns the timeline on which the server accepts writes, or 0 for a standby. */
   public long getWritableTimeline() {
     return isStandby ? 0 : timeline;
+  }
+
+  /** Returns whether the server can have writes that a primary on {@code primaryTimeline} lacks. */
+  boolean isPromotedFrom(long primaryTimeline) {
+    return timeline > primaryTimeline || (timeline == primaryTimeline && !isStandby);
+  }
+
+  boolean isSuccessorOf(ServerStatus primary) {
+    return !primary.isStandby
+        && systemId == primary.systemId
+        && !startTime.equals(primary.startTime)
+        && isPromotedFrom(primary.timeline);
   }
 }

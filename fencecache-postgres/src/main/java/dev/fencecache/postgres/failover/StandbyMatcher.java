@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,12 +33,10 @@ final class StandbyMatcher {
   /** The last snapshot in which every sender was accounted for. */
   private @Nullable ReplicationSnapshot baseline;
 
-  /**
-   * Returns {@code recorded} as updated by {@code snapshot}, which covers every listed instance.
-   */
+  /** Returns {@code records} as updated by {@code snapshot}, which covers every listed instance. */
   List<UnlistedStandby> matchStandbys(
-      List<UnlistedStandby> recorded, ReplicationSnapshot snapshot, long nowNanos) {
-    var standbys = new ArrayList<>(recorded);
+      StandbyRecords records, ReplicationSnapshot snapshot, long nowNanos) {
+    var standbys = new ArrayList<>(records.standbys());
     Set<String> unclassifiedIds = collectSenderIds(ClientKind.UNKNOWN);
     classifySenders(snapshot, nowNanos);
     Set<String> backupIds = collectSenderIds(ClientKind.BACKUP);
@@ -50,9 +49,15 @@ final class StandbyMatcher {
     int surplusCount = senders.size() - snapshot.listReceivers().size();
     removeEndedSenders(standbys, collectIds(senders), snapshot, surplusCount);
     removeListedStandbys(standbys, senders, snapshot, surplusCount);
-    if (addNewSenders(standbys, senders, snapshot, surplusCount)) {
+    if (addNewSenders(standbys, senders, snapshot, surplusCount, records)) {
       baseline = snapshot;
     }
+    // One record for each name bounds their number while a standby reconnects repeatedly.
+    var disconnectedNames = new HashSet<String>();
+    standbys.removeIf(
+        standby ->
+            !standby.isConnected()
+                && !(records.isCandidate(standby) && disconnectedNames.add(standby.name())));
     return List.copyOf(standbys);
   }
 
@@ -106,11 +111,10 @@ final class StandbyMatcher {
           var remainingIds = new HashSet<>(standby.senderIds());
           boolean hasEndedSender = remainingIds.retainAll(senderIds);
           if (hasEndedSender && (isSenderMissing || remainingIds.isEmpty())) {
-            return standby.withDisconnection(snapshot.findWalEndLsn());
+            return standby.withSenderIds(Set.of());
           }
           return hasAllReceivers ? standby.withSenderIds(remainingIds) : standby;
         });
-    standbys.removeIf(standby -> standby.isExcluded() && !standby.isConnected());
   }
 
   /** Removes the records of instances that were unreachable or not yet listed when recorded. */
@@ -146,7 +150,8 @@ final class StandbyMatcher {
       List<UnlistedStandby> standbys,
       List<Sender> senders,
       ReplicationSnapshot snapshot,
-      int surplusCount) {
+      int surplusCount,
+      StandbyRecords records) {
     Set<String> knownIds = collectKnownIds();
     List<Sender> newSenders =
         senders.stream()
@@ -176,18 +181,21 @@ final class StandbyMatcher {
                             || receivers.stream()
                                 .anyMatch(receiver -> receiver.mayBeClientOf(sender)))
                 .toList());
+    // Any ambiguous sender may be the unlisted one, so a record gets an unpromotable name last.
     newSenders.stream()
         .sorted(
             Comparator.comparing((Sender sender) -> ambiguousIds.contains(sender.id()))
-                .thenComparing(sender -> standbys.stream().noneMatch(sender::mayContinue)))
+                .thenComparing(sender -> records.unpromotableNames().contains(sender.name())))
         .limit(Math.max(0, unmatchedCount - undecidedCount))
         .forEach(
             sender ->
-                connectStandby(
-                    standbys,
-                    snapshot,
-                    sender,
-                    ambiguousIds.contains(sender.id()) ? ambiguousIds : Set.of(sender.id())));
+                standbys.add(
+                    UnlistedStandby.createCandidate(
+                        sender.name(),
+                        ambiguousIds.contains(sender.id()) ? ambiguousIds : Set.of(sender.id()),
+                        // The id of a record that this scan removes would inherit its exclusion.
+                        Stream.concat(records.standbys().stream(), standbys.stream()).toList(),
+                        snapshot)));
     return unmatchedCount <= 0 || undecidedCount == 0;
   }
 
@@ -199,31 +207,6 @@ final class StandbyMatcher {
       case UNREACHABLE ->
           baseline == null || baseline.failures().get(nodeId) != Failure.UNREACHABLE;
     };
-  }
-
-  /** Assigns {@code senderIds} to the record that {@code sender} continues, or to a new record. */
-  private static void connectStandby(
-      List<UnlistedStandby> standbys,
-      ReplicationSnapshot snapshot,
-      Sender sender,
-      Set<String> senderIds) {
-    // The sender may serve the unreachable instance, and then proves nothing about another standby.
-    boolean canReconnect = !snapshot.failures().containsValue(Failure.UNREACHABLE);
-    // Any of senderIds may serve the unlisted standby, so none may be from a later base backup.
-    long maxStartLsn =
-        snapshot.listSenders().stream()
-            .filter(other -> senderIds.contains(other.id()))
-            .mapToLong(Sender::startLsn)
-            .max()
-            .orElseThrow();
-    for (int index = 0; canReconnect && index < standbys.size(); index++) {
-      UnlistedStandby standby = standbys.get(index);
-      if (sender.mayContinue(standby) && maxStartLsn <= standby.disconnectLsn()) {
-        standbys.set(index, standby.withSenderIds(senderIds));
-        return;
-      }
-    }
-    standbys.add(UnlistedStandby.createCandidate(sender.name(), senderIds, standbys, snapshot));
   }
 
   private Set<String> collectKnownIds() {

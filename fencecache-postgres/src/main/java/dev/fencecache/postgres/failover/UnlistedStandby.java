@@ -1,38 +1,22 @@
 package dev.fencecache.postgres.failover;
 
-import dev.fencecache.postgres.jdbc.Sql;
-import java.sql.Connection;
-import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * The primary's record of a standby that has streamed from a listed instance and has no URL in the
- * cluster's configuration.
+ * The primary's record of a server to which no URL in the configuration is known to lead: a standby
+ * that has streamed from a listed instance, or a server that was promoted at a listed URL.
  *
- * @param id {@code name}, with a suffix if several standbys have that name
- * @param senderIds the WAL senders of which one serves it; empty while it is disconnected
+ * <p>A record is never connected again once it is disconnected, because a copy of a standby sends
+ * the primary the same messages as the standby itself. Only an exclusion ends it.
+ *
+ * @param id {@code name}, with a suffix if several records have that name; the node id for a server
+ *     that was promoted at a listed URL
+ * @param senderIds the WAL senders of which one serves it; empty once it is disconnected
  * @param isExcluded whether an operator has declared that it will not be promoted
- * @param disconnectLsn while it is disconnected, it has received no later WAL
  */
-public record UnlistedStandby(
-    String id, String name, Set<String> senderIds, boolean isExcluded, long disconnectLsn) {
-  private static final String QUERY =
-      Exclusion.wrapStatements("SELECT * FROM fencecache.unlisted_standby ORDER BY id");
-  private static final String STORE_SQL =
-      Exclusion.wrapStatements(
-          """
-          INSERT INTO fencecache.unlisted_standby VALUES (?, ?, ?, false, ?)
-          ON CONFLICT (id) DO UPDATE
-          SET sender_ids = excluded.sender_ids, disconnect_lsn = excluded.disconnect_lsn
-          """);
-  private static final String DELETE_SQL =
-      Exclusion.wrapStatements("DELETE FROM fencecache.unlisted_standby WHERE id = ?");
-  private static final String EXCLUDE_SQL =
-      Exclusion.wrapStatements(
-          "UPDATE fencecache.unlisted_standby SET is_excluded = true WHERE id = ?");
-
+public record UnlistedStandby(String id, String name, Set<String> senderIds, boolean isExcluded) {
   /** Creates a record whose id is that of no other standby and no instance in {@code snapshot}. */
   static UnlistedStandby createCandidate(
       String name,
@@ -46,59 +30,14 @@ public record UnlistedStandby(
     for (int number = 2; usedIds.contains(id); number++) {
       id = name + "/" + number;
     }
-    return new UnlistedStandby(id, name, senderIds, false, snapshot.findWalEndLsn());
+    return new UnlistedStandby(id, name, senderIds, false);
   }
 
-  public static List<UnlistedStandby> loadAll(Connection connection) throws SQLException {
-    return Sql.queryRows(connection, QUERY).stream()
-        .map(
-            row ->
-                new UnlistedStandby(
-                    row.getString("id"),
-                    row.getString("name"),
-                    Set.copyOf(row.getStrings("sender_ids")),
-                    row.isTrue("is_excluded"),
-                    row.getLong("disconnect_lsn")))
-        .toList();
-  }
-
-  /** Writes only the differences, so that a concurrent exclusion is kept. */
-  static void storeChanges(
-      Connection connection, List<UnlistedStandby> previous, List<UnlistedStandby> current)
-      throws SQLException {
-    for (UnlistedStandby standby : previous) {
-      if (current.stream()
-          .noneMatch(
-              other -> other.id.equals(standby.id) && other.isExcluded == standby.isExcluded)) {
-        Sql.runStatements(connection, DELETE_SQL, standby.id);
-      }
-    }
-    for (UnlistedStandby standby : current) {
-      if (!previous.contains(standby)) {
-        Sql.runStatements(
-            connection,
-            STORE_SQL,
-            standby.id,
-            standby.name,
-            standby.senderIds.toArray(String[]::new),
-            standby.disconnectLsn);
-      }
-    }
-  }
-
-  static void storeExclusion(Connection connection, String id) throws SQLException {
-    Sql.runStatements(connection, EXCLUDE_SQL, id);
-  }
-
-  boolean isConnected() {
+  public boolean isConnected() {
     return !senderIds.isEmpty();
   }
 
   UnlistedStandby withSenderIds(Set<String> newSenderIds) {
-    return new UnlistedStandby(id, name, newSenderIds, isExcluded, disconnectLsn);
-  }
-
-  UnlistedStandby withDisconnection(long lsn) {
-    return new UnlistedStandby(id, name, Set.of(), isExcluded, lsn);
+    return new UnlistedStandby(id, name, newSenderIds, isExcluded);
   }
 }

@@ -3,11 +3,15 @@ package dev.fencecache.postgres.failover;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,7 +31,7 @@ final class UnlistedStandbyMonitor {
   private static final Duration MAX_RECORD_AGE = Duration.ofMillis(500);
 
   private record Poll(
-      List<UnlistedStandby> standbys, List<String> senderIds, Map<String, Long> lsnsBySlotName) {}
+      StandbyRecords records, List<String> senderIds, Map<String, Long> lsnsBySlotName) {}
 
   private record Waiter(long timeline, Consumer<@Nullable String> handler) {}
 
@@ -37,6 +41,7 @@ final class UnlistedStandbyMonitor {
   private final SqlExecutor primary;
   private final StandbyMatcher matcher = new StandbyMatcher();
   private final SlotTracker slotTracker = new SlotTracker();
+  private final Map<String, ServerStatus> unrecordedPromotionsByNodeId = new HashMap<>();
   private volatile List<UnlistedStandby> candidates = List.of();
   private List<Waiter> waiters = new ArrayList<>();
   private List<String> scannedSenderIds = List.of();
@@ -56,6 +61,40 @@ final class UnlistedStandbyMonitor {
     this.recordsExpireAtNanos = nextScanNanos;
   }
 
+  /**
+   * Makes the next poll record the server, if {@code status} shows that it replaced the primary.
+   */
+  void addPromotion(String nodeId, ServerStatus status) {
+    if (!isCandidate(nodeId)) {
+      unrecordedPromotionsByNodeId.putIfAbsent(nodeId, status);
+    }
+  }
+
+  boolean hasUnrecordedPromotions() {
+    return !unrecordedPromotionsByNodeId.isEmpty();
+  }
+
+  /** Describes the candidates about which there can be no more evidence, or returns null. */
+  @Nullable String findDisconnectionProblem() {
+    var ids = new TreeSet<>(unrecordedPromotionsByNodeId.keySet());
+    candidates.stream()
+        .filter(standby -> !standby.isConnected())
+        .forEach(standby -> ids.add(standby.id()));
+    if (ids.isEmpty()) {
+      return null;
+    }
+    String problem =
+        executorsByNodeId.containsKey(ids.first())
+            ? "the PostgreSQL server of node_id="
+                + ids.first()
+                + " was promoted, and may still run at another address"
+            : "the unlisted PostgreSQL standby="
+                + ids.first()
+                + " may have been promoted (its connection has ended, and a new one can come from a copy)";
+    return "%s; if no other server is the primary, run \"fencecache postgres exclude %s\""
+        .formatted(problem, String.join(" ", ids));
+  }
+
   /** Reloads the records, and scans all instances if that is due. */
   void pollPrimary() {
     if (isPolling) {
@@ -64,18 +103,14 @@ final class UnlistedStandbyMonitor {
     isPolling = true;
     boolean canScan = !isScanning;
     long startNanos = context.getClock().readNanos();
+    Map<String, ServerStatus> promotionsByNodeId = Map.copyOf(unrecordedPromotionsByNodeId);
     primary.submitTask(
-        connection ->
-            new Poll(
-                UnlistedStandby.loadAll(connection),
-                ReplicationStatus.fetch(connection, primaryId).senders().stream()
-                    .map(ReplicationStatus.Sender::id)
-                    .toList(),
-                SlotTracker.fetchPositions(connection)),
+        connection -> runPoll(connection, promotionsByNodeId),
         poll -> {
+          unrecordedPromotionsByNodeId.keySet().removeAll(promotionsByNodeId.keySet());
           isPolling = false;
           recordsExpireAtNanos = startNanos + MAX_RECORD_AGE.toNanos();
-          setCandidates(poll.standbys);
+          setCandidates(poll.records.listCandidates());
           slotTracker.updatePositions(poll.lsnsBySlotName);
           if (canScan
               && (!poll.senderIds.equals(scannedSenderIds) || startNanos - nextScanNanos >= 0)) {
@@ -103,9 +138,26 @@ final class UnlistedStandbyMonitor {
     }
   }
 
+  /** Runs on a JDBC thread. */
+  private Poll runPoll(Connection connection, Map<String, ServerStatus> promotionsByNodeId)
+      throws SQLException {
+    for (Map.Entry<String, ServerStatus> promotion : promotionsByNodeId.entrySet()) {
+      if (promotion.getValue().isSuccessorOf(ServerStatus.fetch(connection))) {
+        StandbyRecords.storePromotion(connection, promotion.getKey());
+      }
+    }
+    return new Poll(
+        StandbyRecords.load(connection),
+        ReplicationStatus.fetch(connection, primaryId).senders().stream()
+            .map(ReplicationStatus.Sender::id)
+            .toList(),
+        SlotTracker.fetchPositions(connection));
+  }
+
   private void startCheck() {
-    if (candidates.isEmpty()) {
-      takeWaiters().forEach(waiter -> waiter.handler.accept(null));
+    String disconnectionProblem = findDisconnectionProblem();
+    if (candidates.isEmpty() || disconnectionProblem != null) {
+      takeWaiters().forEach(waiter -> waiter.handler.accept(disconnectionProblem));
     } else if (!waiters.isEmpty() && !isChecking) {
       isChecking = true;
       List<Waiter> checkedWaiters = takeWaiters();
@@ -155,15 +207,18 @@ final class UnlistedStandbyMonitor {
     scannedSenderIds = poll.senderIds;
     List<UnlistedStandby> standbys =
         slotTracker.addMissedStandbys(
-            poll.standbys, matcher.matchStandbys(poll.standbys, snapshot, nowNanos), snapshot);
+            poll.records.standbys(),
+            matcher.matchStandbys(poll.records, snapshot, nowNanos),
+            snapshot);
     primary.submitTask(
-        connection -> {
-          UnlistedStandby.storeChanges(connection, poll.standbys, standbys);
-          return standbys;
-        },
-        _ -> {
+        connection -> poll.records.tryReplaceStandbys(connection, standbys),
+        isStored -> {
           isScanning = false;
-          if (!standbys.equals(poll.standbys)) {
+          if (!isStored) {
+            matcher.clearBaseline();
+            nextScanNanos = nowNanos;
+          }
+          if (!standbys.equals(poll.records.standbys())) {
             pollPrimary();
           }
         },
@@ -174,16 +229,20 @@ final class UnlistedStandbyMonitor {
         });
   }
 
-  private void setCandidates(List<UnlistedStandby> standbys) {
-    List<UnlistedStandby> newCandidates =
-        standbys.stream().filter(standby -> !standby.isExcluded()).toList();
+  private void setCandidates(List<UnlistedStandby> newCandidates) {
     for (UnlistedStandby standby : newCandidates) {
       String id = standby.id();
       if (!isCandidate(id)) {
-        LOGGER.warn("The unlisted PostgreSQL standby={} is a failover candidate", id);
+        LOGGER.warn(
+            "Reads stop once the unlisted PostgreSQL standby={} is disconnected, until it is excluded",
+            id);
         context
             .getMetrics()
             .registerGauge("postgres_unlisted_standby", () -> isCandidate(id) ? 1 : 0, "name", id);
+        context
+            .getMetrics()
+            .registerGauge(
+                "postgres_disconnected_standby", () -> isDisconnected(id) ? 1 : 0, "name", id);
       }
     }
     candidates = newCandidates;
@@ -192,5 +251,11 @@ final class UnlistedStandbyMonitor {
   /** Thread-safe. */
   private boolean isCandidate(String id) {
     return candidates.stream().anyMatch(standby -> standby.id().equals(id));
+  }
+
+  /** Thread-safe. */
+  private boolean isDisconnected(String id) {
+    return candidates.stream()
+        .anyMatch(standby -> standby.id().equals(id) && !standby.isConnected());
   }
 }

@@ -14,9 +14,8 @@ ALTER TYPE fencecache.api_write ADD ATTRIBUTE stage integer, ADD ATTRIBUTE reque
 CREATE TABLE fencecache.unlisted_standby (
   id text COLLATE "C" PRIMARY KEY,
   name text NOT NULL,
-  sender_ids text[] NOT NULL,  -- One of these WAL senders serves it. Empty while it is disconnected.
-  is_excluded boolean NOT NULL DEFAULT false,
-  disconnect_lsn bigint NOT NULL DEFAULT 0  -- While it is disconnected, it has no later WAL.
+  sender_ids text[] NOT NULL,  -- One of these WAL senders serves it. Empty once it is disconnected.
+  is_excluded boolean NOT NULL DEFAULT false
 );
 
 -- The ancestors of the history, newest first, each with the last position that it shares.

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class StandbyMatcherTest {
   private final StandbyMatcher matcher = new StandbyMatcher();
   private final Map<String, String> namesBySenderId = new HashMap<>();
-  private final Map<String, Long> startLsnsBySenderId = new HashMap<>();
+  private Set<String> unpromotableNames = Set.of();
   private List<UnlistedStandby> standbys = List.of();
 
   @Test
@@ -93,25 +93,31 @@ class StandbyMatcherTest {
   }
 
   @Test
-  void continuesRecordIfListedInstanceReconnectsInSameScan() {
-    namesBySenderId.put("listed-2", "walreceiver@other");
-    scanWithReceiver("receiver-1", "listed-1");
-    scanWithReceiver("receiver-1", "listed-1", "unlisted-1");
+  void keepsOneDisconnectedRecordWhileStandbyReconnects() {
+    scanWithFailure(Failure.STOPPED, "first");
+    scanWithFailure(Failure.STOPPED, "second");
+    scanWithFailure(Failure.STOPPED, "third");
 
-    scanWithReceiver("receiver-2", "listed-2", "unlisted-2");
-
-    assertThat(listSenderIds()).containsExactly(Set.of("listed-2", "unlisted-2"));
+    assertThat(listSenderIds()).containsExactly(Set.of(), Set.of("third"));
   }
 
   @Test
-  void createsRecordIfAnyAmbiguousSenderIsFromLaterBackup() {
-    startLsnsBySenderId.put("copy", 1L);
+  void keepsDisconnectedRecordIfCopyConnectsWithListedInstance() {
     scanWithReceiver("receiver-1", "listed-1", "promoted");
-    scanWithReceiver("receiver-1", "listed-1");
 
     scanWithReceiver("receiver-2", "listed-2", "copy");
 
     assertThat(listSenderIds()).containsExactly(Set.of(), Set.of("listed-2", "copy"));
+  }
+
+  @Test
+  void recordsCandidateUnlessEveryAmbiguousSenderIsUnpromotable() {
+    unpromotableNames = Set.of("walreceiver@host");
+    namesBySenderId.put("second", "walreceiver@other");
+
+    scanWithReceiver("receiver", "first", "second");
+
+    assertThat(standbys).extracting(UnlistedStandby::name).containsExactly("walreceiver@other");
   }
 
   private List<Set<String>> listSenderIds() {
@@ -119,7 +125,7 @@ class StandbyMatcherTest {
   }
 
   private void scanWithReceiver(String receiverId, String... senderIds) {
-    var replica = new ReplicationStatus(1, 0, "", List.of(), new Receiver(receiverId, null, ""));
+    var replica = new ReplicationStatus(1, "", List.of(), new Receiver(receiverId, null, ""));
     applySnapshot(Map.of("primary-1", createPrimary(senderIds), "replica-1", replica), Map.of());
   }
 
@@ -129,13 +135,16 @@ class StandbyMatcherTest {
 
   private void applySnapshot(
       Map<String, ReplicationStatus> statuses, Map<String, Failure> failures) {
-    standbys = matcher.matchStandbys(standbys, new ReplicationSnapshot(statuses, failures), 0);
+    standbys =
+        matcher.matchStandbys(
+            new StandbyRecords(standbys, unpromotableNames, ""),
+            new ReplicationSnapshot(statuses, failures),
+            0);
   }
 
   private ReplicationStatus createPrimary(String... senderIds) {
     return new ReplicationStatus(
         1,
-        0,
         "",
         Stream.of(senderIds)
             .map(
@@ -146,7 +155,6 @@ class StandbyMatcherTest {
                         namesBySenderId.getOrDefault(id, "walreceiver@host"),
                         "walreceiver",
                         "",
-                        startLsnsBySenderId.getOrDefault(id, 0L),
                         0,
                         0))
             .toList(),
