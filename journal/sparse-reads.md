@@ -62,3 +62,21 @@ Neither stays; f17a5b3 has both.
 **Datagrams.** Gets, and hits up to 1,371 bytes, went through one UDP socket per event loop, under AES-GCM with keys from the connection and a replay window. A get without a reply after 25 to 50 ms was repeated on the connection. We expected to save the pure ACK, a third of a read's packets. No packet was saved. Likely reasons, not measured: at this rate the next request already carries most ACKs, and a fifth of the values still come by TCP, now with no request to carry theirs. The repeats added 4%. The JDK's cipher also has to be compiled: in `warmup`, clients spent 67 µs per key on compilation instead of 47.
 
 **Poll interval.** Wrong guess: that its 30% on one machine would carry over. The busy load machines already had only 0.76 wake-ups per key, and the interval left 0.78.
+
+## Pure ACKs
+
+A profile of eight clients of the flash sale on two 4-core load machines (b4d96b8, 90 to 130 s after their start) gave these milliseconds of CPU per second and client, at 4,000 keys/s:
+
+| Thread | Total | Of which |
+|---|---|---|
+| Event loop | 155 | Sleeping and waking 32, `send` 22, TLS 19, `recv` 11, starting reads 11, handling replies 13, applying the feed 9, timers 8, decoding 7 |
+| Generator | 62 | Its own sleep 26, waking the event loop 10, the rest of a read's call 5 |
+| Compiler, collector | 36, 10 | |
+
+Half of `recv` was the kernel sending an ACK at once. Linux leaves its delayed mode whenever a delayed ACK times out, so with probability p of a 40 ms gap, 1 - (1 - p)² of the replies get their own ACK instead of p. Segments per request on loopback, with 80 connections, Poisson arrivals, and no reply to 12% of the requests:
+
+| Requests a second per connection | 4 | 10 | 22 |
+|---|---|---|---|
+| Default | 2.95 | 2.85 | 2.59 |
+| The client clears `TCP_QUICKACK` after a request (kept, after a gap only) | 2.82 | 2.63 | 2.40 |
+| And the server before each read | 2.80 | 2.61 | 2.36 |

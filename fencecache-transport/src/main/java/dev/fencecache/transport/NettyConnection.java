@@ -47,6 +47,7 @@ final class NettyConnection implements Connection {
   private boolean closed;
   private long measuredBytes;
   private long turnHitBytes;
+  private long flushedAtNanos;
   private boolean flushRequested;
   private boolean delayedFlushScheduled;
 
@@ -310,6 +311,13 @@ final class NettyConnection implements Connection {
   private void completeIteration() {
     flushRequested = false;
     flush();
+    if (!accepted && channel != null) {
+      long nowNanos = runtime.getClock().readNanos();
+      if (nowNanos - flushedAtNanos >= Sockets.MIN_ACK_TIMEOUT_NANOS) {
+        Sockets.enableDelayedAcks(channel);
+      }
+      flushedAtNanos = nowNanos;
+    }
     if (backpressured) {
       runtime.execute(this::endBackpressureIfDrained);
     }

@@ -21,6 +21,9 @@ final class Sockets {
   /** Tasks yield to socket reads and flushes after this long; Netty's default is a second. */
   private static final int TASK_QUANTUM_MILLIS = 1;
 
+  /** Linux's timeout for a delayed ACK is 40 ms, rounded to a timer tick of up to 10 ms. */
+  static final long MIN_ACK_TIMEOUT_NANOS = 30_000_000;
+
   private static final boolean USES_EPOLL =
       NettyDefaults.mayLoadNativeLibraries() && Epoll.isAvailable();
 
@@ -42,6 +45,16 @@ final class Sockets {
 
   static ChannelFactory<ServerChannel> getServerChannelFactory() {
     return USES_EPOLL ? EpollServerSocketChannel::new : NioServerSocketChannel::new;
+  }
+
+  /**
+   * Makes the kernel hold the next ACK for a later request to carry. Linux stops doing so each time
+   * a delayed ACK times out, which on a sparse connection costs a packet for the next reply.
+   */
+  static void enableDelayedAcks(Channel channel) {
+    if (USES_EPOLL && channel.isOpen()) {
+      channel.config().setOption(EpollChannelOption.TCP_QUICKACK, false);
+    }
   }
 
   /**
