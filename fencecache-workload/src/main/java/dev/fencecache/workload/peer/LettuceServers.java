@@ -26,6 +26,7 @@ import io.lettuce.core.resource.ClientResources;
 import io.lettuce.core.resource.DefaultEventLoopGroupProvider;
 import io.lettuce.core.resource.Delay;
 import io.netty.resolver.DefaultAddressResolverGroup;
+import io.netty.util.ResourceLeakDetector;
 import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,8 +39,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Valkey through asynchronous Lettuce, tuned for a small process: one I/O thread, one connection
- * per server, consolidated flushes and no latency metrics. With a memory budget, it keeps entries
- * in a Caffeine cache that server-side tracking invalidates. Thread-safe.
+ * per server, consolidated flushes, and no latency metrics or leak detection. With a memory budget,
+ * it keeps entries in a Caffeine cache that server-side tracking invalidates. Thread-safe.
  */
 final class LettuceServers implements CacheServers {
   private static final Duration COMMAND_TIMEOUT = Duration.ofMillis(250);
@@ -154,7 +155,8 @@ final class LettuceServers implements CacheServers {
   private static void storeEntry(
       RedisAsyncCommands<byte[], byte[]> connection, Key key, byte @Nullable [] entry) {
     if (entry != null) {
-      var _ = connection.set(key.getBytes(), entry, SetArgs.Builder.px(TIME_TO_LIVE));
+      // Without NX, each further fill of the key would invalidate it in every local cache again.
+      var _ = connection.set(key.getBytes(), entry, SetArgs.Builder.px(TIME_TO_LIVE).nx());
     }
   }
 
@@ -163,6 +165,7 @@ final class LettuceServers implements CacheServers {
   }
 
   private static RedisClient createClient(Deployment deployment) {
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     RedisClient client =
         RedisClient.create(
             ClientResources.builder()
@@ -192,6 +195,8 @@ final class LettuceServers implements CacheServers {
       StatefulRedisConnection<byte[], byte[]> connection,
       int serverIndex,
       Set<LocalKey> localKeys) {
+    // A client needs no message about its own fills and deletes.
+    TrackingArgs tracking = TrackingArgs.Builder.enabled().noloop();
     connection.addListener(
         message -> {
           if (message.getType().equals("invalidate")
@@ -206,7 +211,7 @@ final class LettuceServers implements CacheServers {
         new RedisConnectionStateListener() {
           @Override
           public void onRedisConnected(RedisChannelHandler<?, ?> handler, SocketAddress address) {
-            var _ = connection.async().clientTracking(TrackingArgs.Builder.enabled());
+            var _ = connection.async().clientTracking(tracking);
           }
 
           @Override
@@ -214,6 +219,6 @@ final class LettuceServers implements CacheServers {
             localKeys.removeIf(key -> key.serverIndex() == serverIndex);
           }
         });
-    connection.sync().clientTracking(TrackingArgs.Builder.enabled());
+    connection.sync().clientTracking(tracking);
   }
 }
