@@ -73,6 +73,11 @@ public final class Monitor {
     return statistics;
   }
 
+  /** Returns what the samples so far show that an operator must look into. */
+  public List<String> listWarnings() {
+    return trackers.stream().flatMap(tracker -> tracker.findWarning().stream()).toList();
+  }
+
   private void requestSamples(long endMicros) {
     long spacingMicros =
         Math.min(MAX_SAMPLE_SPACING_MICROS, SAMPLING_WINDOW_MICROS / trackers.size());

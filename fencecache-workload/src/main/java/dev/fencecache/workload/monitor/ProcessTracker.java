@@ -25,6 +25,7 @@ final class ProcessTracker {
   // A restarted process replays old records or copies a snapshot, which is not lag.
   private static final long CATCH_UP_MICROS = 3_000_000;
   private static final double BYTES_PER_MIB = 1 << 20;
+  private static final String TLS_FAILURES = "dropped_connections_total{reason=tls}";
   private static final Sample ZERO_SAMPLE = new Sample(0, 0, 0, Map.of());
 
   private record TimedSample(long timeMicros, Sample sample) {}
@@ -37,6 +38,7 @@ final class ProcessTracker {
   private @Nullable TimedSample previous;
   private long caughtUpMicros = Long.MIN_VALUE;
   private long diskBytes;
+  private long maxTlsFailureCount;
 
   ProcessTracker(ProcessSupervisor supervisor, RunClock clock) {
     this.supervisor = supervisor;
@@ -82,6 +84,8 @@ final class ProcessTracker {
         recordIncreases(previous, current, totals, phase, increases);
       }
       previous = current;
+      maxTlsFailureCount =
+          Math.max(maxTlsFailureCount, (long) getMetric(current.sample(), TLS_FAILURES));
     }
     if (previous != null && !supervisor.isKilled()) {
       double residentMib = Math.rint(previous.sample().residentBytes() / BYTES_PER_MIB);
@@ -109,6 +113,15 @@ final class ProcessTracker {
             new PositionSample(
                 replica ? LagKind.REPLICA : LagKind.INVALIDATION, timeMicros, position))
         : Optional.empty();
+  }
+
+  /** Also covers the time before the run, in which most connections open. */
+  Optional<String> findWarning() {
+    return maxTlsFailureCount == 0
+        ? Optional.empty()
+        : Optional.of(
+            "%s reported %s=%d; see its log"
+                .formatted(supervisor.getProcess().getId(), TLS_FAILURES, maxTlsFailureCount));
   }
 
   private Sample addThreadCounters(Sample sample) {

@@ -204,9 +204,9 @@ public final class MachineRun implements AutoCloseable {
         new MachineCounters(
             load == null ? MachineCounters.SERVER_GROUP : MachineCounters.LOAD_GROUP,
             deployment.config().members());
-    ResourceStatistics resources =
-        new Monitor(workload, supervisors, machine, clock)
-            .monitorRun(new ProgressPrinter(workload, output));
+    var monitor = new Monitor(workload, supervisors, machine, clock);
+    ResourceStatistics resources = monitor.monitorRun(new ProgressPrinter(workload, output));
+    warnings.addAll(monitor.listWarnings());
     faultsUndone.join();
     if (load != null) {
       load.waitForGenerators(problems);
