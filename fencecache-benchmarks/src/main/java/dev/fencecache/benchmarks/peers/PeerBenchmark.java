@@ -35,6 +35,10 @@ public final class PeerBenchmark {
 
   /** Runs the selected comparisons. A wrong or missing answer ends them with an exception. */
   public static void runComparisons(PeerSettings settings, Consumer<Comparison> resultConsumer) {
+    // A missing server must end the benchmark before the first comparison.
+    for (PeerProgram program : PeerProgram.values()) {
+      program.findOrInstallExecutable();
+    }
     List<ComparisonKind> timedKinds =
         settings.kinds().stream()
             .filter(kind -> kind != ComparisonKind.ENTRY_OVERHEAD)

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -30,7 +31,14 @@ public final class Programs {
       command.addAll(
           List.of("setpriv", "--reuid=" + NOBODY_ID, "--regid=" + NOBODY_ID, "--clear-groups"));
     }
-    command.add(findProgram(name).toString());
+    command.add(
+        findProgram(name)
+            .orElseThrow(
+                () ->
+                    new IllegalStateException(
+                        "program=%s was not found; install PostgreSQL %d or later and put its bin directory on PATH"
+                            .formatted(name, OLDEST_VERSION)))
+            .toString());
     command.addAll(List.of(arguments));
     var builder =
         new ProcessBuilder(command).directory(directory.toFile()).redirectErrorStream(true);
@@ -59,7 +67,7 @@ public final class Programs {
   }
 
   /** Searches {@code PATH}, then Debian's directories from the newest version down. */
-  private static Path findProgram(String name) {
+  public static Optional<Path> findProgram(String name) {
     return Stream.of(
             Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1)),
             IntStream.iterate(99, version -> version >= OLDEST_VERSION, version -> version - 1)
@@ -68,11 +76,6 @@ public final class Programs {
         .flatMap(
             directories -> directories.map(directory -> Path.of(directory, name).toAbsolutePath()))
         .filter(path -> Files.isRegularFile(path) && Files.isExecutable(path))
-        .findFirst()
-        .orElseThrow(
-            () ->
-                new IllegalStateException(
-                    "program=%s was not found; install PostgreSQL %d or later and put its bin directory on PATH"
-                        .formatted(name, OLDEST_VERSION)));
+        .findFirst();
   }
 }

@@ -1,8 +1,7 @@
 package dev.fencecache.workload.peer;
 
 import dev.fencecache.launcher.config.MemberConfig;
-import dev.fencecache.launcher.process.OwnedProcesses;
-import java.io.File;
+import dev.fencecache.workload.process.PackageInstaller;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,46 +20,23 @@ public enum PeerProgram {
   }
 
   /**
-   * Returns the executable on PATH, such as Debian's. Without one, installs the conda-forge package
-   * under {@code .tools} in the project's directory.
+   * Returns the executable on PATH, and installs it if there is none. Debian 12 lacks Valkey, so
+   * with micromamba that comes from conda-forge, into {@code .tools} in the project's directory.
    */
   public synchronized Path findOrInstallExecutable() {
     Path prefix =
         Path.of(System.getProperty("fencecache.home", "."), ".tools", executableName)
             .toAbsolutePath();
-    Path installed = prefix.resolve("bin").resolve(executableName);
-    Optional<Path> existing =
-        findOnPath(executableName).or(() -> Optional.of(installed).filter(Files::isExecutable));
-    if (existing.isPresent()) {
-      return existing.get();
+    if (findExecutable(prefix).isEmpty()) {
+      if (this == VALKEY && PackageInstaller.findOnPath("micromamba").isPresent()) {
+        PackageInstaller.installCondaPackage(executableName, prefix);
+      } else {
+        PackageInstaller.installDebianPackage(executableName);
+      }
     }
-    Path installer =
-        findOnPath("micromamba")
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        executableName
-                            + " is not on PATH; install it, or install micromamba to have it fetched"));
-    System.err.println("Installing " + executableName + " from conda-forge into " + prefix);
-    Process process =
-        OwnedProcesses.start(
-            new ProcessBuilder(
-                    installer.toString(),
-                    "create",
-                    "-q",
-                    "-y",
-                    "-p",
-                    prefix.toString(),
-                    "-c",
-                    "conda-forge",
-                    executableName)
-                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-                .redirectError(ProcessBuilder.Redirect.INHERIT));
-    if (process.onExit().join().exitValue() != 0) {
-      throw new IllegalStateException(
-          "micromamba could not install " + executableName + ": exit_code=" + process.exitValue());
-    }
-    return installed;
+    return findExecutable(prefix)
+        .orElseThrow(
+            () -> new IllegalStateException(executableName + " is installed, but not on PATH"));
   }
 
   /**
@@ -101,11 +77,8 @@ public enum PeerProgram {
         .toList();
   }
 
-  private static Optional<Path> findOnPath(String name) {
-    return Stream.of(System.getenv().getOrDefault("PATH", "").split(File.pathSeparator, -1))
-        .filter(directory -> !directory.isEmpty())
-        .map(directory -> Path.of(directory, name).toAbsolutePath())
-        .filter(Files::isExecutable)
-        .findFirst();
+  private Optional<Path> findExecutable(Path prefix) {
+    return PackageInstaller.findOnPath(executableName)
+        .or(() -> Optional.of(prefix.resolve("bin", executableName)).filter(Files::isExecutable));
   }
 }

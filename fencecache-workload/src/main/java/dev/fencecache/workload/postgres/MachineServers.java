@@ -51,6 +51,9 @@ public final class MachineServers implements DatabaseServers {
     // Deletes the data directories after Ctrl-C too.
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     List<String> originIds = PostgresConfig.listOriginIds(deployment.config());
+    if (nodeIds.stream().anyMatch(originIds::contains)) {
+      ServerGroup.installPostgres();
+    }
     try {
       if (nodeIds.contains(originIds.getFirst())) {
         startPrimary(workload, originIds);

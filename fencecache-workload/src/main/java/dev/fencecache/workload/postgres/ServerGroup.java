@@ -8,6 +8,8 @@ import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.PortReservation;
 import dev.fencecache.postgres.local.LocalServer;
+import dev.fencecache.postgres.local.Programs;
+import dev.fencecache.workload.process.PackageInstaller;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,9 +32,17 @@ public final class ServerGroup implements AutoCloseable {
   private final List<LocalServer> servers = new CopyOnWriteArrayList<>();
 
   public ServerGroup(int standbyCount) {
+    installPostgres();
     ports = PortReservation.reserve(1 + standbyCount);
     // Deletes the data directories after Ctrl-C too.
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  /** Installs Debian's PostgreSQL unless the machine has a server. */
+  static void installPostgres() {
+    if (Programs.findProgram("initdb").isEmpty()) {
+      PackageInstaller.installDebianPackage("postgresql");
+    }
   }
 
   /** Returns the primary, followed by the standbys. */
