@@ -15,7 +15,7 @@ from .record import load_record
 from .recorder import record_run
 from .report import report_record
 
-PARTS = ["store", "postgres", "promotion", "interfaces", "browser"]
+PARTS = ["store", "postgres", "promotion", "restores", "interfaces", "browser"]
 
 
 def main() -> int:

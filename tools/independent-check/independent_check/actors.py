@@ -45,7 +45,12 @@ class Actor(ABC):
 
     def run_steps(self, stopped: threading.Event) -> None:
         while not stopped.wait(self.random.expovariate(1 / self.mean_delay_s)):
-            self.run_step()
+            if self.is_supported():
+                self.run_step()
+
+    def is_supported(self) -> bool:
+        """Returns whether the running release has the features that this actor uses."""
+        return True
 
     def choose_keys(self, max_count: int) -> list[str]:
         """Often repeats a recent key, because only that tests the session promises."""
@@ -132,7 +137,7 @@ class ClientActor(Actor):
         """Reads half of the rows that have derived keys through one of those."""
         keys = set()
         for key in row_keys:
-            is_derived = self.cluster.has_views and self.random.random() < 0.5
+            is_derived = self.cluster.has_views() and self.random.random() < 0.5
             keys.add(self.random.choice(list_derived_keys(key) or [key]) if is_derived else key)
         return Call(keys=sorted(keys))
 
@@ -204,6 +209,9 @@ class PoolActor(ClientActor):
         super().__init__(name, record, cluster, endpoints)
         self.connections: dict[Endpoint, Connection] = {}
 
+    def is_supported(self) -> bool:
+        return self.cluster.has_shared_session()
+
     def select_connection(self) -> Connection:
         endpoint = self.random.choice(self.endpoints)
         if endpoint not in self.connections or self.connections[endpoint].is_closed():
@@ -222,6 +230,9 @@ class TokenActor(PoolActor):
         super().__init__(name, record, cluster, endpoints)
         self.token = ""
         self.base_name = name
+
+    def is_supported(self) -> bool:
+        return True
 
     def discard_token(self) -> None:
         """Continues as a new actor, to which nothing is promised about the earlier calls."""
@@ -329,6 +340,9 @@ class SyncActor(ClientActor):
         self.writer = SqlActor(f"{name}-writer", record, postgres)
         self.writer.writes_in_bulk = False
 
+    def is_supported(self) -> bool:
+        return not self.cluster.is_early_release
+
     def run_step(self) -> None:
         try:
             connection = self.select_connection()
@@ -354,9 +368,9 @@ def create_actors(record: Record, cluster: Cluster, postgres: Postgres | None) -
         (TokenActor, HTTP_ENDPOINTS),
         (TokenActor, ALL_ENDPOINTS),
         *[(IdleTokenActor, JAVA_ENDPOINTS), (IdleTokenActor, ALL_ENDPOINTS)] * 6,
+        (PoolActor, RESP_ENDPOINTS),
+        (PoolActor, RESP_ENDPOINTS + HTTP_ENDPOINTS),
     ]
-    if cluster.has_shared_session():
-        kinds += [(PoolActor, RESP_ENDPOINTS), (PoolActor, RESP_ENDPOINTS + HTTP_ENDPOINTS)]
     actors: list[Actor] = [
         kind(f"{kind.__name__}-{index}", record, cluster, endpoints)
         for index, (kind, endpoints) in enumerate(kinds)
@@ -365,6 +379,6 @@ def create_actors(record: Record, cluster: Cluster, postgres: Postgres | None) -
         actors += [SqlActor(f"SqlActor-{index}", record, postgres) for index in range(2)]
         actors += [
             SyncActor(f"SyncActor-{index}", record, cluster, endpoint, postgres)
-            for index, endpoint in enumerate(BUSY_ENDPOINTS + HTTP_ENDPOINTS[1:])
+            for index, endpoint in enumerate(BUSY_ENDPOINTS + HTTP_ENDPOINTS[1:2])
         ]
     return actors

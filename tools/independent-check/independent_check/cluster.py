@@ -5,6 +5,7 @@ import os
 import shutil
 import signal
 import socket
+import ssl
 import subprocess
 import time
 import urllib.request
@@ -17,11 +18,10 @@ from .record import UNCACHED_PREFIX
 
 TOOL_DIRECTORY = Path(__file__).resolve().parent.parent
 PROJECT_DIRECTORY = TOOL_DIRECTORY.parent.parent
-FENCECACHE = PROJECT_DIRECTORY / "fencecache"
 DRIVER_SOURCE = TOOL_DIRECTORY / "src/main/java/dev/fencecache/independentcheck/ClientDriver.java"
 NEAR_CACHE_BYTES = {"client-1": 32 << 20, "client-2": 0}
 DRIVERS = list(NEAR_CACHE_BYTES)
-GATEWAYS = ["gateway-1", "gateway-2"]
+GATEWAYS = ["gateway-1", "gateway-2", "gateway-3"]
 BUSY_GATEWAY = GATEWAYS[0]
 DEFAULT_SETTINGS = {"cache_threads": 2, "store_min_log": "8MiB"}
 
@@ -51,15 +51,21 @@ class Cluster:
         self.checkout = PROJECT_DIRECTORY
         # A request id lasts 10 minutes, and a resend can wait 85 s in a paused process.
         self.max_resend_age_s = 500
-        self.has_views = False
+        # An early release has no views, no DB.SYNC and no session across gateways.
+        self.is_early_release = False
+        self.uses_postgres = False
+        self.tls_context: ssl.SSLContext | None = None
         self.data_directory = directory / "cluster"
+        self.secrets_directory = self.data_directory / "secrets"
         self.nodes: dict[str, dict[str, Any]] = {}
         self.drivers: dict[str, subprocess.Popen[bytes]] = {}
         self.driver_ports: dict[str, int] = {}
 
+    def get_program(self) -> str:
+        return str(self.checkout / "fencecache")
+
     def try_command(self, *arguments: str) -> subprocess.CompletedProcess[bytes]:
-        program = str(self.checkout / FENCECACHE.name)
-        command = [program, *arguments, "--data-dir", str(self.data_directory)]
+        command = [self.get_program(), *arguments, "--data-dir", str(self.data_directory)]
         return subprocess.run(command, capture_output=True, timeout=600, check=False)
 
     def run_command(self, *arguments: str) -> None:
@@ -76,13 +82,21 @@ class Cluster:
         settings["authentication"] = self.settings.get("tls", False)
         path = self.directory / "settings.json"
         path.write_text(json.dumps(DEFAULT_SETTINGS | self.settings | settings))
-        self.run_command("up", "--config", str(path), "--relays=2", "--gateways=2", *options)
+        counts = ["--relays=2", f"--gateways={len(GATEWAYS)}"]
+        self.run_command("up", "--config", str(path), *counts, *options)
+        if self.settings.get("tls"):
+            self.tls_context = ssl.create_default_context(cafile=self.secrets_directory / "ca.pem")
+
+    def read_credential(self, name: str) -> str:
+        return (self.secrets_directory / f"{name}.credential").read_text().strip()
 
     def start_driver(self, name: str) -> None:
         self.driver_ports[name] = find_free_port()
         seeds = [f"{HOST}:{self.nodes[node_id]['port']}" for node_id in self.list_nodes("cache")]
         java_home = os.environ.get("CLIENT_JAVA_HOME", os.environ["JAVA_HOME"])
         java = [f"{java_home}/bin/java", "-Xmx256m", "-XX:+UseSerialGC"]
+        if self.tls_context:
+            java.append(f"-Dsecrets.directory={self.secrets_directory}")
         arguments = [str(self.driver_ports[name]), name, str(NEAR_CACHE_BYTES[name]), *seeds]
         source = self.checkout / DRIVER_SOURCE.relative_to(PROJECT_DIRECTORY)
         with (self.data_directory / "logs" / f"{name}.log").open("ab") as log:
@@ -107,12 +121,19 @@ class Cluster:
             return JavaConnection(process, self.driver_ports[process])
         port = self.nodes[process][f"{interface}_port"]
         connection = (RespConnection if interface == "resp" else HttpConnection)(process, port)
+        if self.tls_context:
+            connection.start_tls(self.tls_context)
+            connection.present_credential(self.read_credential("commit"))
         if self.has_shared_session():
             connection.shared_session = "gateways"
         return connection
 
     def has_shared_session(self) -> bool:
-        return bool(self.settings.get("gateway", {}).get("shared_session", True))
+        is_enabled = bool(self.settings.get("gateway", {}).get("shared_session", True))
+        return is_enabled and not self.is_early_release
+
+    def has_views(self) -> bool:
+        return self.uses_postgres and not self.is_early_release
 
     def send_signal(self, process: str, signal_number: signal.Signals) -> None:
         if process in self.drivers:
@@ -121,15 +142,17 @@ class Cluster:
             os.kill(self.nodes[process]["pid"], signal_number)
 
     def request_admin(self, node_id: str, path: str, body: bytes | None = None) -> str:
-        credential = (self.data_directory / "secrets/admin.credential").read_text().strip()
+        scheme = "https" if self.tls_context else "http"
         node = self.nodes[node_id]
         request = urllib.request.Request(
-            f"http://{node['host']}:{node['admin_port']}{path}",
+            f"{scheme}://{node['host']}:{node['admin_port']}{path}",
             body,
-            {"Authorization": f"Bearer {credential}"},
+            {"Authorization": f"Bearer {self.read_credential('admin')}"},
             method="PUT" if body else "GET",
         )
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls_context)
+        )
         with opener.open(request, timeout=30) as response:
             return bytes(response.read()).decode()
 

@@ -158,6 +158,11 @@ class RespError(str):
 class RespConnection(Connection):
     interface = "resp"
 
+    def present_credential(self, credential: str) -> None:
+        self.socket.sendall(f"AUTH {credential}\r\n".encode())
+        if (reply := self.read_reply()) != "+OK":
+            raise RuntimeError(f"AUTH failed with reply={reply}")
+
     def export_token(self) -> str | None:
         self.socket.sendall(b"DB.TOKEN\r\n")
         reply = self.read_reply()
@@ -235,9 +240,15 @@ class RespConnection(Connection):
 
 class HttpConnection(Connection):
     interface = "http"
+    credential = ""
+
+    def present_credential(self, credential: str) -> None:
+        self.credential = credential
 
     def encode_call(self, call: Call) -> str:
         headers: dict[str, object] = {"Host": HOST}
+        if self.credential:
+            headers["Authorization"] = f"Bearer {self.credential}"
         if self.token:
             headers["Fencecache-Token"] = self.token
         body = ""

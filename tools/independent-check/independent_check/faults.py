@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from functools import partial
 
+from . import postgres_restores
 from .cluster import BUSY_GATEWAY, DRIVERS, GATEWAYS, Cluster, wait_until
 from .postgres import Postgres
 from .record import Call, HistoryChange, Interval, Record
@@ -48,7 +49,8 @@ class FaultInjector:
             ),
             "isolate_readers": self.isolate_readers_and_step_clocks,
             "cut_invalidations": self.cut_invalidations,
-            "separate_gateways": self.separate_gateways,
+            "separate_gateways": lambda: self.separate_gateway(["gateway-1", "gateway-3"]),
+            "separate_two_gateways": lambda: self.separate_gateway(["gateway-1"]),
             "cut_feed": self.cut_feed,
             "backlog_and_lag": self.restart_caches_during_backlog,
             "random_links": self.disturb_random_links,
@@ -84,6 +86,23 @@ class FaultInjector:
         return {
             "no_fault": lambda: time.sleep(3),
             "promote_and_stop": lambda: self.promote_and_stop_standby(postgres),
+        }
+
+    def list_restore_phases(self, postgres: Postgres) -> Phases:
+        """These also need a primary that has not been replaced by its standby."""
+
+        def replace_primary(restore: Callable[[Postgres], HistoryChange]) -> None:
+            self.change_history(partial(restore, postgres))
+            postgres_restores.rebuild_standbys(postgres)
+            time.sleep(FAULT_DURATION_S)
+
+        return {
+            "no_fault": self.wait_for_busy_clients,
+            "restore_base_backup": lambda: replace_primary(postgres_restores.restore_base_backup),
+            "restore_dump": lambda: replace_primary(postgres_restores.restore_dump_on_new_server),
+            "restore_dump_in_place": lambda: self.change_history(
+                partial(postgres_restores.restore_dump_in_place, postgres)
+            ),
         }
 
     def wait_for_busy_clients(self) -> None:
@@ -278,11 +297,11 @@ class FaultInjector:
         with self.inject_faults(faults):
             time.sleep(FAULT_DURATION_S + 3)
 
-    def separate_gateways(self) -> None:
-        """In a backlog, one gateway reaches the database but no cache node or other gateway."""
+    def separate_gateway(self, blocked_gateways: list[str]) -> None:
+        """In a backlog, gateway-2 reaches the database but no cache node or `blocked_gateways`."""
         faults: dict[str, dict[str, object]] = {
             **{node_id: {"outbox_records_per_second": 3} for node_id in self.origins},
-            "gateway-2": {"blocked_peer_ids": self.caches + ["gateway-1"]},
+            "gateway-2": {"blocked_peer_ids": self.caches + blocked_gateways},
         }
         with self.inject_faults(faults):
             time.sleep(FAULT_DURATION_S + 3)
@@ -332,7 +351,7 @@ class FaultInjector:
         sql = "ALTER TABLE product DISABLE TRIGGER USER, ENABLE TRIGGER mirror_product"
         postgres.run_sql(postgres.primary, sql, "shop")
         time.sleep(FAULT_DURATION_S)
-        postgres.install_triggers()
+        postgres.install_triggers(self.cluster)
         time.sleep(3)
 
     def rewrite_table(self, postgres: Postgres) -> None:

@@ -2,7 +2,6 @@
 
 import http.client
 import json
-import ssl
 import unittest
 from typing import Any, ClassVar, NamedTuple
 from urllib.parse import quote
@@ -43,8 +42,8 @@ class InterfaceCase(unittest.TestCase):
     last_row_id: ClassVar[int] = 1000
 
     def setUp(self) -> None:
-        self.secrets_directory = self.cluster.data_directory / "secrets"
-        self.tls_context = ssl.create_default_context(cafile=self.secrets_directory / "ca.pem")
+        assert self.cluster.tls_context
+        self.tls_context = self.cluster.tls_context
         self.resp = self.open_resp()
         self.key = self.create_key()
 
@@ -53,16 +52,12 @@ class InterfaceCase(unittest.TestCase):
         InterfaceCase.last_row_id += 1
         return f"product:{InterfaceCase.last_row_id}"
 
-    def read_credential(self, name: str) -> str:
-        return (self.secrets_directory / f"{name}.credential").read_text().strip()
-
     def open_resp(self, gateway: str = "gateway-1", credential: str = "commit") -> RespClient:
         client = RespClient(gateway, self.cluster.nodes[gateway]["resp_port"])
         self.addCleanup(client.close)
         client.start_tls(self.tls_context)
         if credential:
-            reply = client.execute_command("AUTH", self.read_credential(credential))
-            self.assertEqual(reply, "+OK")
+            client.present_credential(self.cluster.read_credential(credential))
         return client
 
     def request_http(
@@ -81,7 +76,7 @@ class InterfaceCase(unittest.TestCase):
         self.addCleanup(connection.close)
         all_headers = dict(headers or {})
         if credential:
-            all_headers["Authorization"] = f"Bearer {self.read_credential(credential)}"
+            all_headers["Authorization"] = f"Bearer {self.cluster.read_credential(credential)}"
         connection.request(method, path, body, all_headers)
         response = connection.getresponse()
         return Response(response.status, response.headers, response.read())

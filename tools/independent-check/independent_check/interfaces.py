@@ -42,7 +42,7 @@ class CommonChecks(InterfaceCase):
         paths = [*(self.cluster.data_directory / "logs").iterdir()]
         paths += [Path(f"/proc/{node['pid']}/cmdline") for node in self.cluster.nodes.values()]
         text = b"".join(path.read_bytes() for path in paths)
-        for path in self.secrets_directory.iterdir():
+        for path in self.cluster.secrets_directory.iterdir():
             if path.suffix != ".pem":
                 self.assertEqual(path.stat().st_mode & 0o777, 0o600, path)
                 self.assertFalse(path.read_bytes().strip() in text, path)
@@ -188,12 +188,12 @@ def check_interfaces(directory: Path) -> bool:
     for name, checks in [("store", StoreChecks), ("postgres", PostgresChecks)]:
         (directory / name).mkdir()
         with ExitStack() as stack:
+            checks.cluster = Cluster(directory / name, SETTINGS)
             options = []
             if checks is PostgresChecks:
                 PostgresChecks.postgres = Postgres()
                 stack.callback(PostgresChecks.postgres.stop_servers)
-                options = PostgresChecks.postgres.start_servers()
-            checks.cluster = Cluster(directory / name, SETTINGS)
+                options = PostgresChecks.postgres.start_servers(checks.cluster)
             stack.callback(checks.cluster.stop_processes)
             checks.cluster.start_nodes("--caches=2", *options)
             suite = unittest.defaultTestLoader.loadTestsFromTestCase(checks)

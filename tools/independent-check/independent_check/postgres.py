@@ -7,17 +7,18 @@ import tempfile
 import time
 from pathlib import Path
 
-from .cluster import FENCECACHE, find_free_port, wait_until
+from .cluster import Cluster, find_free_port, wait_until
 from .connections import HOST
 from .record import HistoryChange
 
 PACKAGE_DIRECTORY = Path(__file__).resolve().parent
 TABLE_OPTIONS = ["--table=product", "--table=stock"]
 INSTALL_OPTIONS = [
-    [*TABLE_OPTIONS, f"--views={PACKAGE_DIRECTORY / 'views.json'}"],
+    TABLE_OPTIONS,
     ["--table=mirror", "--columns=body"],
     ["--table=document", "--value-column=body"],
 ]
+VIEW_OPTIONS = [f"--views={PACKAGE_DIRECTORY / 'views.json'}"]
 APPLY_DELAYS = {"standby": "0", "delayed_standby": "8s"}
 
 
@@ -37,7 +38,7 @@ class Postgres:
     def __init__(self) -> None:
         self.program_directory = find_program_directory()
         self.directory = Path(tempfile.mkdtemp(prefix="independent-check-"))
-        self.ports = {name: find_free_port() for name in ["primary", *APPLY_DELAYS]}
+        self.ports = {name: find_free_port() for name in ["primary", "restored", *APPLY_DELAYS]}
         self.primary = "primary"
         self.bulk_row_count = 0
         # PostgreSQL refuses to run as root.
@@ -55,7 +56,7 @@ class Postgres:
         )
 
     def run_sql(self, server: str, sql: str, role: str = "postgres") -> str:
-        url = f"postgresql://{role}@{HOST}:{self.ports[server]}/postgres"
+        url = self.format_libpq_url(server, role)
         command = [str(self.program_directory / "psql"), "-XqAt", "-v", "ON_ERROR_STOP=1", url]
         result = subprocess.run(
             command, input=sql, capture_output=True, text=True, timeout=90, check=True
@@ -67,29 +68,51 @@ class Postgres:
         options += f" -c recovery_min_apply_delay={APPLY_DELAYS.get(name, 0)} -c wal_keep_size=1GB"
         self.run_program("pg_ctl", "start", "-D", name, "-l", f"{name}.log", "-o", options)
 
-    def start_servers(self) -> list[str]:
+    def start_servers(self, cluster: Cluster) -> list[str]:
         """Creates the servers and tables, and returns the options for `fencecache up`."""
-        self.run_program("initdb", "primary", "-U", "postgres", "-A", "trust", "-E", "UTF8", "-N")
-        self.start_server("primary")
-        self.run_sql("primary", "CREATE ROLE shop LOGIN; ALTER DATABASE postgres OWNER TO shop")
+        self.create_server("primary")
         self.run_sql("primary", (PACKAGE_DIRECTORY / "schema.sql").read_text(), "shop")
         for name in APPLY_DELAYS:
-            source = f"postgresql://postgres@{HOST}:{self.ports['primary']}"
-            self.run_program("pg_basebackup", "-d", source, "-D", name, "-R", "-N", "-c", "fast")
-            self.start_server(name)
-        self.install_triggers()
+            self.create_standby(name)
+        self.install_triggers(cluster)
         replica_options = [
             f"--postgres-replica-url={self.format_url(name)}" for name in APPLY_DELAYS
         ]
         return [f"--postgres-url={self.format_url('primary')}", *replica_options, *TABLE_OPTIONS]
 
+    def create_server(self, name: str) -> None:
+        self.run_program("initdb", name, "-U", "postgres", "-A", "trust", "-E", "UTF8", "-N")
+        self.start_server(name)
+        self.run_sql(name, "CREATE ROLE shop LOGIN IN ROLE pg_read_all_stats")
+        self.run_sql(name, "ALTER DATABASE postgres OWNER TO shop")
+
+    def create_standby(self, name: str) -> None:
+        self.take_base_backup(name, "-R")
+        self.start_server(name)
+
+    def take_base_backup(self, name: str, *options: str) -> None:
+        source = self.format_libpq_url(self.primary)
+        self.run_program("pg_basebackup", "-d", source, "-D", name, "-N", "-c", "fast", *options)
+
+    def delete_server(self, name: str) -> None:
+        self.stop_server(name, "immediate")
+        shutil.rmtree(self.directory / name)
+
+    def format_libpq_url(self, server: str, role: str = "postgres") -> str:
+        return f"postgresql://{role}@{HOST}:{self.ports[server]}/postgres"
+
     def format_url(self, server: str) -> str:
         return f"jdbc:postgresql://{HOST}:{self.ports[server]}/postgres?user=shop"
 
-    def install_triggers(self) -> None:
-        url = self.format_url(self.primary)
+    def install_triggers(self, cluster: Cluster) -> None:
         for options in INSTALL_OPTIONS:
-            subprocess.run([FENCECACHE, "postgres", "install", "--url", url, *options], check=True)
+            self.run_install(cluster, *options)
+        if not cluster.is_early_release:
+            self.run_install(cluster, *VIEW_OPTIONS)
+
+    def run_install(self, cluster: Cluster, *options: str) -> None:
+        command = [cluster.get_program(), "postgres", "install", *options]
+        subprocess.run([*command, "--url", self.format_url(self.primary)], check=True)
 
     def stop_servers(self) -> None:
         for name in self.ports:

@@ -16,7 +16,10 @@ RECOVERY_TIMEOUT_S = 60
 
 
 def record_run(
-    cluster: Cluster, part: str, phase_names: list[str] | None, added_phases: Phases | None = None
+    cluster: Cluster,
+    part: str,
+    phase_names: list[str] | None,
+    list_added_phases: Callable[[Postgres | None], Phases] = lambda _: {},
 ) -> Record:
     record = Record()
     with ExitStack() as stack:
@@ -25,8 +28,8 @@ def record_run(
         if part != "store":
             postgres = Postgres()
             stack.callback(postgres.stop_servers)
-            options = postgres.start_servers()
-            cluster.has_views = True
+            options = postgres.start_servers(cluster)
+            cluster.uses_postgres = True
         stack.callback(cluster.stop_processes)
         cluster.start_nodes(*options)
         for driver in DRIVERS:
@@ -34,8 +37,10 @@ def record_run(
         injector = FaultInjector(cluster, record)
         if postgres and part == "promotion":
             phases = injector.list_promotion_phases(postgres)
+        elif postgres and part == "restores":
+            phases = injector.list_restore_phases(postgres)
         else:
-            phases = injector.list_phases(postgres) | (added_phases or {})
+            phases = injector.list_phases(postgres) | list_added_phases(postgres)
         if unknown_names := set(phase_names or []) - set(phases):
             raise RuntimeError(f"phases={unknown_names} are not among {list(phases)}")
 

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from .cluster import DRIVERS, PROJECT_DIRECTORY, Cluster
 from .faults import FAULT_DURATION_S, Phases
+from .postgres import VIEW_OPTIONS, Postgres
 from .recorder import record_run
 from .report import report_record
 
@@ -20,6 +21,12 @@ source scripts/lib/java.sh && select_java
 source scripts/lib/build.sh && select_build
 echo "$build_directory"
 """
+ROLLING_STEPS = ["rolling_restart", "earlier_clients", "cut_invalidations", "upgrade_clients"]
+# By database, the faults that make the new release recover from the upgraded data.
+LATER_FAULTS = {
+    "store": ["kill_primary_group", "wipe_primary", "restore_backup"],
+    "postgres": ["crash_postgres", "promote_standby"],
+}
 
 
 class UpgradedCluster(Cluster):
@@ -31,31 +38,58 @@ class UpgradedCluster(Cluster):
         os.environ["CLASSPATH"] = f"{build_directory}/lib/*"
         self.checkout = checkout
 
-    def has_shared_session(self) -> bool:
-        """Early releases do not promise one session across gateways."""
-        documented = "shared_session" in (self.checkout / "docs/gateway.md").read_text()
-        return documented and super().has_shared_session()
+    def detect_features(self) -> None:
+        usage = subprocess.check_output([self.get_program(), "postgres", "install", "--help"])
+        self.is_early_release = b"--views" not in usage
 
-    def upgrade_nodes(self, all_at_once: bool) -> None:
-        if all_at_once:
-            self.run_command("down")
+    def install_release(self, postgres: Postgres | None) -> None:
         self.select_checkout(PROJECT_DIRECTORY)
-        self.run_command("up" if all_at_once else "restart")
+        if postgres:
+            postgres.run_install(self)
+
+    def restart_nodes_in_turn(self, postgres: Postgres | None) -> None:
+        self.install_release(postgres)
+        self.run_command("restart")
+
+    def upgrade_all_at_once(self, postgres: Postgres | None) -> None:
+        """Writers in plain SQL keep running. The new nodes can refuse the earlier clients."""
+        self.run_command("down")
+        self.install_release(postgres)
+        self.run_command("up")
+        if postgres and self.is_early_release:
+            postgres.run_install(self, *VIEW_OPTIONS)
+        time.sleep(FAULT_DURATION_S)
+        self.upgrade_clients()
 
     def upgrade_clients(self) -> None:
         for name in DRIVERS:
             self.drivers[name].kill()
             self.drivers[name].wait()
             self.start_driver(name)
+        self.detect_features()
 
-    def list_phases(self, all_at_once: bool) -> Phases:
+    def list_phases(self, postgres: Postgres | None) -> Phases:
         return {
             "before": lambda: time.sleep(FAULT_DURATION_S),
-            "upgrade_nodes": lambda: self.upgrade_nodes(all_at_once),
+            "rolling_restart": lambda: self.restart_nodes_in_turn(postgres),
             "earlier_clients": lambda: time.sleep(FAULT_DURATION_S),
             "upgrade_clients": self.upgrade_clients,
-            "after": lambda: time.sleep(FAULT_DURATION_S),
+            "upgrade_all_at_once": lambda: self.upgrade_all_at_once(postgres),
         }
+
+
+def check_upgrade(directory: Path, database: str, earlier_checkout: Path, steps: list[str]) -> bool:
+    print(f"database={database}", flush=True)
+    directory.mkdir()
+    cluster = UpgradedCluster(directory, {})
+    # Early releases keep a request id for 75 s.
+    cluster.max_resend_age_s = 60
+    # Both builds are complete before the load starts.
+    cluster.select_checkout(PROJECT_DIRECTORY)
+    cluster.select_checkout(earlier_checkout)
+    cluster.detect_features()
+    phase_names = ["before", *steps, "no_fault", *LATER_FAULTS[database]]
+    return report_record(record_run(cluster, database, phase_names, cluster.list_phases))
 
 
 def export_commit(commit: str, checkout: Path) -> None:
@@ -72,6 +106,7 @@ def main() -> int:
         action="store_true",
         help="stop all nodes first, for another protocol version",
     )
+    parser.add_argument("--only", choices=LATER_FAULTS, help="use one database instead of both")
     arguments = parser.parse_args()
 
     signal.signal(signal.SIGTERM, signal.default_int_handler)
@@ -81,22 +116,12 @@ def main() -> int:
         export_commit(arguments.commit, directory / "earlier")
     except subprocess.CalledProcessError:
         parser.error(f"commit={arguments.commit} cannot be exported")
-    cluster = UpgradedCluster(directory, {})
-    # Early releases keep a request id for 75 s.
-    cluster.max_resend_age_s = 30
-    # Both builds are complete before the load starts.
-    cluster.select_checkout(PROJECT_DIRECTORY)
-    cluster.select_checkout(directory / "earlier")
-    phases = cluster.list_phases(arguments.all_at_once)
-    if arguments.all_at_once:
-        # A phase must end with every caller served, and the new nodes refuse the earlier clients.
-        steps = [phases[name] for name in ("upgrade_nodes", "earlier_clients", "upgrade_clients")]
-        phases = {
-            "before": phases["before"],
-            "upgrade": lambda: [step() for step in steps],
-            "after": phases["after"],
-        }
-    return 0 if report_record(record_run(cluster, "store", list(phases), phases)) else 1
+    steps = ["upgrade_all_at_once"] if arguments.all_at_once else ROLLING_STEPS
+    results = [
+        check_upgrade(directory / database, database, directory / "earlier", steps)
+        for database in ([arguments.only] if arguments.only else LATER_FAULTS)
+    ]
+    return 0 if all(results) else 1
 
 
 if __name__ == "__main__":

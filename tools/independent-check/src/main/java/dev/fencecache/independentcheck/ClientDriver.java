@@ -11,12 +11,16 @@ import dev.fencecache.client.ReadResult;
 import dev.fencecache.client.Session;
 import dev.fencecache.client.Transaction;
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.transport.TlsContexts;
+import dev.fencecache.transport.TransportSettings;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
@@ -44,6 +48,7 @@ public final class ClientDriver {
                 .clientId(arguments[1])
                 .nearCacheBytes(Long.parseLong(arguments[2]))
                 .seeds(List.of(arguments).subList(3, arguments.length))
+                .transport(createTransportSettings())
                 .connectTimeout(Duration.ZERO)
                 .build();
         var listener =
@@ -53,6 +58,17 @@ public final class ClientDriver {
         new Thread(() -> new ClientDriver(client).serveRequests(socket)).start();
       }
     }
+  }
+
+  /** Uses TLS and the commit credential if the property {@code secrets.directory} is set. */
+  private static TransportSettings createTransportSettings() throws IOException {
+    String directory = System.getProperty("secrets.directory");
+    TransportSettings settings = TransportSettings.createDefault();
+    return directory == null
+        ? settings
+        : settings
+            .withTls(TlsContexts.loadForClient(Path.of(directory, "ca.pem")))
+            .withCredential(Files.readString(Path.of(directory, "commit.credential")).strip());
   }
 
   private void serveRequests(Socket socket) {
