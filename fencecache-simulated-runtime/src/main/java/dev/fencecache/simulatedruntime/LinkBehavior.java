@@ -21,6 +21,11 @@ public interface LinkBehavior {
     return 1;
   }
 
+  /** Returns what the receiver of {@code message} gets. */
+  default Message transferMessage(Message message) {
+    return message;
+  }
+
   /** Returns the number of unprocessed messages at which a new connection is unwritable. */
   default int drawHighWatermark() {
     return DEFAULT_HIGH_WATERMARK;

@@ -55,12 +55,13 @@ final class SimulatedConnection implements Connection {
       close();
       return;
     }
+    Message received = network.getLinkBehavior().transferMessage(message);
     transmitEvent(
         receiver -> {
           acknowledgeMessage();
-          receiver.receiveMessage(message);
+          receiver.receiveMessage(received);
           for (int index = 1; index < deliveryCount; index++) {
-            receiver.process.schedule(drawDelayNanos(), () -> receiver.receiveMessage(message));
+            receiver.process.schedule(drawDelayNanos(), () -> receiver.receiveMessage(received));
           }
         });
   }

@@ -5,6 +5,8 @@ import dev.fencecache.simulator.check.Invariant;
 import dev.fencecache.simulator.check.InvariantViolationException;
 import dev.fencecache.simulator.cluster.ClusterPlan;
 import dev.fencecache.simulator.cluster.SimulatedCluster;
+import dev.fencecache.simulator.cluster.UnreliableLinks;
+import dev.fencecache.store.StoreCodec;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.Map;
@@ -45,7 +47,7 @@ public final class Simulation {
     var messageCounter = new MessageCounter(workload.getKeys().getFirst().getSlot());
     cluster.getLinks().addInterceptor(trace);
     cluster.getLinks().addInterceptor(messageCounter);
-    cluster.getLinks().setSmallBuffers(new Choices(random.split()).drawChance(25));
+    configureLinks(cluster.getLinks(), new Choices(random.split()));
     network.setMaxTaskCount(MAX_TASKS_PER_PROCESS * cluster.getProcessIds().size());
 
     InvariantViolationException violation = null;
@@ -65,6 +67,13 @@ public final class Simulation {
     counts.put("simulation time_ms", network.getNowNanos() / 1_000_000);
     counts.put("simulation tasks", network.getTaskCount());
     return new SimulationResult(seed, violation, trace.getDigest(), counts);
+  }
+
+  private static void configureLinks(UnreliableLinks links, Choices choices) {
+    links.setSmallBuffers(choices.drawChance(25));
+    if (choices.drawChance(20)) {
+      links.setCodec(StoreCodec.createCodec());
+    }
   }
 
   private static void runPhases(

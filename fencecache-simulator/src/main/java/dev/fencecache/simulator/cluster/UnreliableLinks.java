@@ -1,11 +1,15 @@
 package dev.fencecache.simulator.cluster;
 
+import dev.fencecache.core.codec.MessageCodec;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.simulatedruntime.LinkBehavior;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Loses, duplicates and delays messages, and shows each one to the registered interceptors. */
 public final class UnreliableLinks implements LinkBehavior {
@@ -21,11 +25,13 @@ public final class UnreliableLinks implements LinkBehavior {
   }
 
   private final RandomGenerator random;
+  private final ByteBuf buffer = Unpooled.buffer();
   private List<Interceptor> interceptors = List.of();
   private double lossShare;
   private double duplicateShare;
   private long maxExtraDelayNanos;
   private boolean smallBuffers;
+  private @Nullable MessageCodec codec;
 
   UnreliableLinks(RandomGenerator random) {
     this.random = random;
@@ -54,6 +60,20 @@ public final class UnreliableLinks implements LinkBehavior {
   /** Makes half of the connections that open from now on unwritable after a few messages. */
   public void setSmallBuffers(boolean enabled) {
     smallBuffers = enabled;
+  }
+
+  /** Makes every message pass through {@code codec}, instead of being shared by reference. */
+  public void setCodec(MessageCodec codec) {
+    this.codec = codec;
+  }
+
+  @Override
+  public Message transferMessage(Message message) {
+    if (codec == null) {
+      return message;
+    }
+    codec.encodeMessage(message, buffer.clear());
+    return codec.decodeMessage(buffer);
   }
 
   @Override
