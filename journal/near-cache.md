@@ -141,6 +141,6 @@ Before the polls, a lagging stream left only revalidation. Commit 63d84dd reused
 
 An earlier measurement on a million entries put a Caffeine hit at 1.55 µs of process CPU and a `ConcurrentHashMap` hit at 0.69 µs. Here only the event loop writes, most stream records look up absent keys, an entry must be detached before it leaves the table, and the simulator needs exact replay. A chained table does that.
 
-Commit 71815b4 put Caffeine inside the client, with maintenance on the calling thread. `bench peers --comparisons client_near_cache --rows 300000` ran three times each in alternation: 1.86, 1.87 and 2.16 µs per read with our table, and 2.46, 2.38 and 2.40 with Caffeine, at the same 80% of local reads. Ours stays.
+A trial on top of c8dc38e, which is not in the history, replaced the table's index, admission and eviction with Caffeine, with maintenance on the calling thread. It was 474 lines shorter. `bench peers --comparisons client_near_cache --rows 300000` ran three times each in alternation: 1.86, 1.87 and 2.16 µs per read with our table, and 2.46, 2.38 and 2.40 with Caffeine, at the same 80% of local reads. Ours stays.
 
 Fences are a fixed array indexed by key hash. Each cell has the fence of its last written key and one that its other keys share, so none is ever forgotten, and a false rejection only makes the entry a revalidating one.
