@@ -108,8 +108,11 @@ public sealed interface CacheMessage extends Message {
    * Makes the reader the lease holder. It reads an answer with {@code validThrough >= leaseFloor}
    * from any origin, in the history of its {@link Get}, and sends a {@link Fill}. Such an answer is
    * proven through {@code promisedThrough}, so the holder extends it itself and awaits no reply.
+   *
+   * @param deferrable whether the node is full and lets no reader wait on this lease. The fill may
+   *     then wait to share a packet, and the key's later ranks need no copy
    */
-  record LeaseGrant(long callId, long leaseId, long leaseFloor, long promisedThrough)
+  record LeaseGrant(long callId, long leaseId, long leaseFloor, long promisedThrough, boolean deferrable)
       implements CacheMessage {}
 
   /** Offers an answer for storage. One-way. */

@@ -211,7 +211,7 @@ final class CacheService {
       countOutcome("fills_total", "invalid_signature");
     } else {
       byte[] value = answer.value();
-      if (state.fillEntry(key, answer)) {
+      if (state.fillEntry(key, answer, leaseId != CacheMessage.NO_LEASE || leases.hasMiss(key))) {
         feed.recordFill(key);
         if (value != null) {
           largeKeys.recordFill(key, value.length);

@@ -51,6 +51,7 @@ final class CacheState implements FeedSource {
     rejectedFillCounter = metrics.getCounter("fills_total", "outcome", "rejected");
     redundantFillCounter = metrics.getCounter("fills_total", "outcome", "redundant");
     streamRestartCounter = metrics.getCounter("slot_stream_restarts_total");
+    metrics.registerGauge("memory_spare_bytes", () -> (double) entries.getSpareBytes());
     metrics.registerGauge("fences", fences::getFenceCount);
     metrics.registerGauge("entries", () -> (double) entries.getEntryCount());
     metrics.registerGauge(
@@ -151,8 +152,17 @@ final class CacheState implements FeedSource {
     return entries.borrowHit(address, callId, historyId, validThrough);
   }
 
-  /** Offers an authentic answer of this history for storage, and returns whether it was stored. */
-  boolean fillEntry(Key key, Answer answer) {
+  /** Returns whether a miss of {@code key} is probably due to eviction, and not to a write. */
+  boolean isCapacityMiss(Key key) {
+    return entries.isFull() && getFence(key) <= getFenceFloor(key.getSlot());
+  }
+
+  /**
+   * Offers an authentic answer of this history for storage, and returns whether it was stored.
+   *
+   * @param requested see {@link EntryStore#putEntry(Key, Answer, boolean)}
+   */
+  boolean fillEntry(Key key, Answer answer, boolean requested) {
     if (answer.validThrough() < getFence(key)) {
       rejectedFillCounter.increment();
       return false;
@@ -164,7 +174,7 @@ final class CacheState implements FeedSource {
       redundantFillCounter.increment();
       return false;
     }
-    boolean stored = entries.putEntry(key, proven);
+    boolean stored = entries.putEntry(key, proven, requested);
     if (stored) {
       storedFillCounter.increment();
       highestEntryPosition =

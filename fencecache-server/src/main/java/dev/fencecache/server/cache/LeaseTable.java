@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * invalidation had voided it when the reader arrived. Otherwise the reader gets a lease, or queues
  * for one if the key has too many. A lease that has timed out covers no one, but until it expires
  * its fill still answers waiters, so slow fills starve no reader.
+ *
+ * <p>An evicted key rarely has a second reader soon, so its first lease is deferrable and covers no
+ * one. A burst of readers then costs two database reads instead of one.
  */
 final class LeaseTable {
   private static final int MAX_LEASES_PER_KEY = 4;
@@ -64,7 +67,7 @@ final class LeaseTable {
    * whatever happens later.
    */
   private record Lease(
-      long id, Connection holder, long floor, long promisedThrough, long grantedAtNanos) {}
+      long id, Connection holder, long floor, long promisedThrough, long grantedAtNanos, boolean deferrable) {}
 
   /** A deferred {@link CacheMessage.Get}, with the key's {@code fence} when it arrived. */
   private record Waiter(
@@ -111,6 +114,10 @@ final class LeaseTable {
       countMisses(connection, get.key(), 1);
     }
     scheduleSweep();
+  }
+
+  boolean hasMiss(Key key) {
+    return leasesByKey.containsKey(key);
   }
 
   /** Ends the lease, if any, and answers the waiters for which {@code answer} is fresh enough. */
@@ -255,20 +262,21 @@ final class LeaseTable {
       boolean behind = appliedPosition < waiter.floor();
       long floor = behind ? Math.max(waiter.floor(), state.getFence(key)) : state.getFence(key);
       long promisedThrough = Math.max(floor, appliedPosition);
-      var lease = new Lease(nextLeaseId++, waiter.connection(), floor, promisedThrough, nowNanos);
+      boolean deferrable = !behind && leases.isEmpty() && waiters.isEmpty() && state.isCapacityMiss(key);
+      var lease = new Lease(nextLeaseId++, waiter.connection(), floor, promisedThrough, nowNanos, deferrable);
       leases.add(lease);
       leaseCount++;
       countMisses(lease.holder(), key, 1);
       (behind ? bypassGrantCounter : grantCounter).increment();
       waiter
           .connection()
-          .send(new CacheMessage.LeaseGrant(waiter.callId(), lease.id(), floor, promisedThrough));
+          .send(new CacheMessage.LeaseGrant(waiter.callId(), lease.id(), floor, promisedThrough, deferrable));
       return true;
     }
 
     private boolean isCovered(Waiter waiter, long nowNanos) {
       for (Lease lease : leases) {
-        if (waiter.fence() <= lease.floor()
+        if (!lease.deferrable() && waiter.fence() <= lease.floor()
             && waiter.floor() <= lease.promisedThrough()
             && nowNanos - lease.grantedAtNanos() < timeoutNanos) {
           return true;

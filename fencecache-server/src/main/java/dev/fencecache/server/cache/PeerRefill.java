@@ -238,7 +238,9 @@ final class PeerRefill {
         return 0;
       }
       var page = (CacheMessage.SlotEntries) reply;
-      page.entries().forEach(entry -> state.fillEntry(entry.key(), entry.answer()));
+      Member owner = assignment.getCacheNodes().get(assignment.getPreferenceList(slot)[0]);
+      boolean requested = owner.id().equals(context.getNodeId());
+      page.entries().forEach(entry -> state.fillEntry(entry.key(), entry.answer(), requested));
       return page.nextCursor();
     }
 

@@ -64,8 +64,7 @@ public final class OriginReader {
               Answer answer = result.signed().answer();
               Invariants.requireAtLeast(
                   "validThrough", answer.validThrough(), "leaseFloor", grant.leaseFloor());
-              cacheNode.sendMessage(new CacheMessage.Fill(key, grant.leaseId(), result.signed()));
-              cacheUpdater.copyFill(key, result.signed(), cacheNode);
+              cacheUpdater.sendFills(key, result.signed(), cacheNode, grant);
               callback.onSuccess(answer.extendThrough(grant.promisedThrough()));
             },
             error -> {

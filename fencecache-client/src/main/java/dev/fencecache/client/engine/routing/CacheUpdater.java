@@ -1,5 +1,6 @@
 package dev.fencecache.client.engine.routing;
 
+import java.time.Duration;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.SignedAnswer;
@@ -27,6 +28,8 @@ public final class CacheUpdater {
   private static final long OTHER_COPY_DELAY_NANOS = CacheMessage.DELETE_TIMEOUT.toNanos() / 2;
   private static final long FENCES_ONLY_DELAY_NANOS = CacheMessage.DELETE_TIMEOUT.toNanos() * 3 / 4;
 
+  private static final long DEFERRABLE_FILL_DELAY_NANOS = Duration.ofMillis(200).toNanos();
+
   private final Router router;
   private final TokenBucket urgentWrites;
 
@@ -47,11 +50,21 @@ public final class CacheUpdater {
     }
   }
 
-  /** Offers the fill that {@code filledNode} received to the key's other copies. */
-  public void copyFill(Key key, SignedAnswer answer, Peer filledNode) {
+  /** Fills the lease that {@code filledNode} granted, and offers the answer to the other copies. */
+  public void sendFills(Key key, SignedAnswer answer, Peer filledNode, CacheMessage.LeaseGrant grant) {
+    var leaseFill = new CacheMessage.Fill(key, grant.leaseId(), answer);
+    if (grant.deferrable()) {
+      filledNode.deferMessage(leaseFill, DEFERRABLE_FILL_DELAY_NANOS);
+    } else {
+      filledNode.sendMessage(leaseFill);
+    }
     var fill = new CacheMessage.Fill(key, CacheMessage.NO_LEASE, answer);
     int remainingCopyCount = router.getView().copyCount();
     for (Peer node : router.getPreferenceList(key)) {
+      // An earlier rank that has restarted still needs the answer, for when the key returns to it.
+      if (grant.deferrable() && node.equals(filledNode)) {
+        return;
+      }
       if (node.isConnected()
           && remainingCopyCount-- > 0
           && !node.equals(filledNode)

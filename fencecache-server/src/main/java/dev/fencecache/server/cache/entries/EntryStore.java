@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * displace the main ring. The main ring's tail is compacted to its head; an entry there is evicted
  * only if the ring is full and the entry was not read recently.
  *
+ * <p>A spare entry, such as a second copy or a written value that has no reader, uses only memory
+ * that the other entries do not need, and is evicted first. A read makes it an ordinary entry.
+ *
  * <p>An address is valid until the next call that adds or removes an entry. Not thread-safe.
  */
 public final class EntryStore {
@@ -48,7 +51,11 @@ public final class EntryStore {
   private final long maxMainLiveBytes;
   private final Counter evictionCounter;
   private final Counter oversizeCounter;
+  private final Counter skippedSpareCounter;
   private long entryCount;
+
+  // Includes spare entries that were read, until a tail reaches them: reads run concurrently.
+  private long spareBytes;
 
   /** Creates an empty store in {@code memory}, whose contents can be arbitrary. */
   public EntryStore(MemorySegment memory, Metrics metrics) {
@@ -62,6 +69,7 @@ public final class EntryStore {
     maxMainLiveBytes = mainRing.getCapacityBytes() * MAX_LIVE_PERCENT / 100;
     evictionCounter = metrics.getCounter("evicted_keys_total");
     oversizeCounter = metrics.getCounter("oversize_entries_total");
+    skippedSpareCounter = metrics.getCounter("fills_total", "outcome", "no_memory");
   }
 
   /** Returns the address of the entry for {@code key}, or {@link #NO_ENTRY}. */
@@ -131,21 +139,40 @@ public final class EntryStore {
 
   /** Replaces the entry for {@code key}. Returns false, leaving none, if it does not fit. */
   public boolean putEntry(Key key, Answer answer) {
+    return putEntry(key, answer, /* requested= */ true);
+  }
+
+  /**
+   * Like {@link #putEntry(Key, Answer)}.
+   *
+   * @param requested whether a reader missed the key on this node. If not, the entry is a spare
+   *     one, unless the key was read here before
+   */
+  public boolean putEntry(Key key, Answer answer, boolean requested) {
     long oldAddress = findEntry(key);
+    boolean readBefore =
+        oldAddress == NO_ENTRY
+            ? ghostFilter.mightContainKey(key.getSlot(), EntryIndex.computeTag(key.getHash()))
+            : !isUnreadSpare(oldAddress);
     if (oldAddress != NO_ENTRY) {
       removeEntry(oldAddress);
+    }
+    boolean spare = !requested && !readBefore;
+    if (spare && isFull()) {
+      skippedSpareCounter.increment();
+      return false;
     }
     int slot = key.getSlot();
     int size = Records.computeEntryBytes(key, answer);
     if (size <= mainRing.getCapacityBytes() / 2 && reserveCell(slot)) {
       boolean admitted =
-          oldAddress != NO_ENTRY
-              || fitsInMainRing(size)
-              || size > probationRing.getCapacityBytes() / 2
-              || ghostFilter.mightContainKey(slot, EntryIndex.computeTag(key.getHash()));
+          readBefore
+              || (spare ? fitsInMainRing(size) : fitsWithoutSpareEntries(size))
+              || size > probationRing.getCapacityBytes() / 2;
       long address = admitted ? allocateInMainRing(size) : allocateInProbationRing(size);
       if (address != NO_ENTRY) {
-        records.writeEntry(address, key, answer);
+        records.writeEntry(address, spare ? Records.SPARE_ENTRY : Records.ENTRY, key, answer);
+spareBytes += spare ? size : 0;
         index.insertEntry(address);
         entryCount++;
         return true;
@@ -167,7 +194,7 @@ public final class EntryStore {
     while ((cellIndex = index.findCell(slot, tag, cellIndex)) != EntryIndex.NO_CELL) {
       long address = index.getAddress(slot, cellIndex);
       if (records.getValidThrough(address) < position) {
-        if (records.getFrequency(address) > 0) {
+        if (records.getFrequency(address) > 0 || (!isFull() && !isUnreadSpare(address))) {
           ghostFilter.addKey(slot, tag);
         }
         removeEntry(address);
@@ -247,6 +274,24 @@ public final class EntryStore {
     return ghostBytes + probationRing.getLiveBytes() + mainRing.getLiveBytes();
   }
 
+  /** Returns about how much of {@link #getUsedBytes} belongs to spare entries. */
+  public long getSpareBytes() {
+    return spareBytes;
+  }
+
+  /** Returns whether the entries that were requested leave no memory for spare ones. */
+  public boolean isFull() {
+    return computeRequestedBytes() > maxMainLiveBytes;
+  }
+
+  private long computeRequestedBytes() {
+    return mainRing.getLiveBytes() + probationRing.getLiveBytes() - spareBytes;
+  }
+
+  private boolean isUnreadSpare(long address) {
+    return records.getKind(address) == Records.SPARE_ENTRY && records.getFrequency(address) == 0;
+  }
+
   private boolean reserveCell(int slot) {
     int cellCount = index.computeRequiredCellCount(slot);
     if (cellCount != index.getCellCount(slot)) {
@@ -264,15 +309,19 @@ public final class EntryStore {
     return mainRing.getLiveBytes() + size <= maxMainLiveBytes;
   }
 
+  private boolean fitsWithoutSpareEntries(int size) {
+    return fitsInMainRing(size) || computeRequestedBytes() + size <= maxMainLiveBytes;
+  }
+
   private long allocateInProbationRing(int size) {
     while (probationRing.getAppendableBytes() < size) {
       long address = probationRing.getTailAddress();
-      if (records.getKind(address) == Records.ENTRY) {
+      if (records.isEntry(address)) {
         int tailSize = records.getSize(address);
         boolean promoted = records.getFrequency(address) > 0 || fitsInMainRing(tailSize);
         long newAddress = promoted ? allocateInMainRing(tailSize) : NO_ENTRY;
         if (newAddress == NO_ENTRY) {
-          ghostFilter.addKey(records.getSlot(address), records.getTag(address));
+          if (!isUnreadSpare(address)) { ghostFilter.addKey(records.getSlot(address), records.getTag(address)); }
           evictEntry(address);
         } else {
           moveRecord(address, newAddress);
@@ -293,15 +342,16 @@ public final class EntryStore {
       }
       long address = mainRing.getTailAddress();
       boolean forced = scannedBytes > MAX_COMPACTION_BYTES;
-      if (records.getKind(address) == Records.ENTRY && (forced || !fitsInMainRing(size))) {
+      if (records.isEntry(address) && (forced || !fitsWithoutSpareEntries(size))) {
         int frequency = records.getFrequency(address);
         if (forced || frequency == 0) {
           evictEntry(address);
         } else {
+          clearSpareFlag(address);
           records.setFrequency(address, frequency - 1);
         }
       }
-      scannedBytes += advanceMainTail();
+      scannedBytes += advanceMainTail(size);
     }
     return mainRing.appendRecord(size);
   }
@@ -311,26 +361,30 @@ public final class EntryStore {
    * single insertion has to move a long run of live records.
    */
   private void compactIncrementally(int size) {
-    if (!fitsInMainRing(size)) {
+    if (!fitsWithoutSpareEntries(size)) {
       return;
     }
-    long targetBytes = (mainRing.getCapacityBytes() - mainRing.getLiveBytes()) / 3;
+    long targetBytes = (mainRing.getCapacityBytes() - Math.min(mainRing.getLiveBytes(), maxMainLiveBytes)) / 3;
     if (mainRing.getAppendableBytes() >= targetBytes) {
       return;
     }
     long budgetBytes =
         Math.min(MAX_COMPACTION_BYTES, size * (mainRing.getCapacityBytes() / targetBytes));
     while (budgetBytes > 0 && mainRing.getAppendableBytes() < targetBytes) {
-      budgetBytes -= advanceMainTail();
+      budgetBytes -= advanceMainTail(size);
     }
   }
 
-  /** Drops the main ring's oldest record if it is dead, or else moves it, and returns its size. */
-  private int advanceMainTail() {
+  /** Drops the main ring's oldest record if it is dead, or if it is a spare entry and {@code requiredBytes} do not fit. Otherwise moves it. Returns its size. */
+  private int advanceMainTail(int requiredBytes) {
     long address = mainRing.getTailAddress();
     int size = records.getSize(address);
     if (records.getKind(address) == Records.TABLE) {
       index.freeTableIfEmpty(records.getSlot(address));
+    } else if (!isUnreadSpare(address)) {
+      clearSpareFlag(address);
+    } else if (!fitsInMainRing(requiredBytes)) {
+      evictEntry(address);
     }
     mainRing.removeTail();
     if (records.getKind(address) != Records.DEAD) {
@@ -349,7 +403,15 @@ public final class EntryStore {
     removeEntry(address);
   }
 
+  private void clearSpareFlag(long address) {
+    if (records.getKind(address) == Records.SPARE_ENTRY) {
+      records.setKind(address, Records.ENTRY);
+      spareBytes -= records.getSize(address);
+    }
+  }
+
   private void removeEntry(long address) {
+    clearSpareFlag(address);
     index.removeEntry(address);
     (mainRing.containsAddress(address) ? mainRing : probationRing).freeRecord(address);
     entryCount--;

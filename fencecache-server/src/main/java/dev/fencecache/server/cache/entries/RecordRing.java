@@ -61,7 +61,7 @@ final class RecordRing {
 
   /** Marks a record dead. Its memory is reused once the tail has passed it. */
   void freeRecord(long address) {
-    records.markDead(address);
+    records.setKind(address, Records.DEAD);
     liveBytes -= records.getSize(address);
   }
 

@@ -18,6 +18,9 @@ record Records(StoreMemory memory) {
   static final byte ENTRY = 1;
   static final byte TABLE = 2;
 
+  /** An entry that no reader had requested from this node when it was stored. */
+  static final byte SPARE_ENTRY = 3;
+
   private static final int KIND_OFFSET = 4;
   private static final int FREQUENCY_OFFSET = 5;
   private static final int SLOT_OFFSET = 6;
@@ -42,10 +45,10 @@ record Records(StoreMemory memory) {
     return tableAddress + HEADER_BYTES + (long) index * Long.BYTES;
   }
 
-  void writeEntry(long address, Key key, Answer answer) {
+  void writeEntry(long address, byte kind, Key key, Answer answer) {
     byte[] keyBytes = key.getBytes();
     byte[] value = answer.value();
-    writeHeader(address, computeEntryBytes(key, answer), ENTRY, key.getSlot());
+    writeHeader(address, computeEntryBytes(key, answer), kind, key.getSlot());
     memory.setInt(address + TAG_OFFSET, EntryIndex.computeTag(key.getHash()));
     memory.setShort(address + KEY_LENGTH_OFFSET, (short) keyBytes.length);
     memory.setLong(address + VERSION_OFFSET, answer.version());
@@ -84,8 +87,13 @@ record Records(StoreMemory memory) {
     return memory.getByte(address + KIND_OFFSET);
   }
 
-  void markDead(long address) {
-    memory.setByte(address + KIND_OFFSET, DEAD);
+  boolean isEntry(long address) {
+    byte kind = getKind(address);
+    return kind == ENTRY || kind == SPARE_ENTRY;
+  }
+
+  void setKind(long address, byte kind) {
+    memory.setByte(address + KIND_OFFSET, kind);
   }
 
   int getFrequency(long address) {
