@@ -168,7 +168,7 @@ final class FakeNode implements ConnectionHandler {
               && (ignoresFloors
                   || (entry.historyId() == get.historyId() && entry.validThrough() >= get.floor()));
       if (usable && entry.value() != null && entry.value().length > get.maxValueBytes()) {
-        return new CacheMessage.LargeValue(get.callId());
+        return new CacheMessage.LargeValue(get.callId(), 0);
       }
       if (!usable && get.hitOnly()) {
         return createFailure(get.callId(), ErrorCode.BEHIND);

@@ -28,8 +28,8 @@ final class CacheMessageCodec {
     codec.registerType(
         121,
         CacheMessage.LargeValue.class,
-        (out, message) -> out.writeLong(message.callId()),
-        in -> new CacheMessage.LargeValue(in.readLong()));
+        (out, message) -> out.writeLong(message.callId()).writeInt(message.delayMillis()),
+        in -> new CacheMessage.LargeValue(in.readLong(), in.readAppended(WireReader::readInt, 0)));
     codec.registerType(
         98,
         CacheMessage.LeaseGrant.class,

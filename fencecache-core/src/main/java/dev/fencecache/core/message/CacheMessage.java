@@ -93,8 +93,17 @@ public sealed interface CacheMessage extends Message {
   /**
    * Reports a hit whose value exceeds the request's {@code maxValueBytes}. The reader repeats the
    * request on a second connection, where the value delays no small reply.
+   *
+   * @param delayMillis how long the reader should first go on using an older answer, if it has one
+   *     that is fresh enough
    */
-  record LargeValue(long callId) implements CacheMessage {}
+  record LargeValue(long callId, int delayMillis) implements CacheMessage {
+    public static final int MAX_DELAY_MILLIS = 3000;
+
+    public LargeValue {
+      Limits.checkRange("delay_ms", delayMillis, 0, MAX_DELAY_MILLIS);
+    }
+  }
 
   /**
    * Precedes the reply to a {@link Get} that waits for the node's stream, for at most {@link

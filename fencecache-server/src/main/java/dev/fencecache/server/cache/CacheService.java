@@ -59,14 +59,15 @@ final class CacheService {
     this.repairer = repairer;
     refill = new PeerRefill(context, state);
     exporter = new SlotExporter(state);
-    leases = new LeaseTable(context, state, settings);
+    var transfers = new TransferSchedule(context.getClock());
+    leases = new LeaseTable(context, state, settings, transfers);
     streamWaiters = new StreamWaiters(context, state, this::handleRequest, this::requestFloor);
     follower.setBatchListener(streamWaiters::handleBatch);
     largeKeys = new LargeKeySampler(state);
     clientReads = new HotKeySampler(context);
     feed = new FeedService(context, state, clientReads::recordReads);
     readers = new HitReader[settings.loopCount()];
-    Arrays.setAll(readers, _ -> new HitReader(context, state, repairer, refill));
+    Arrays.setAll(readers, _ -> new HitReader(context, state, repairer, refill, transfers));
     deleteCounter = context.getMetrics().getCounter("deletes_total", "outcome", "applied");
   }
 

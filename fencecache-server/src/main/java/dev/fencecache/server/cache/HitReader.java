@@ -20,6 +20,7 @@ final class HitReader {
   private final CacheState state;
   private final GapRepairer repairer;
   private final PeerRefill refill;
+  private final TransferSchedule transfers;
   private final HotKeySampler sampler;
   private final EntryPrefetcher prefetcher;
   private final Counter hitCounter;
@@ -29,10 +30,11 @@ final class HitReader {
   /** Keeps the compiler from removing the loads that prefetch each slot's stream. */
   long checksum;
 
-  HitReader(NodeContext context, CacheState state, GapRepairer repairer, PeerRefill refill) {
+  HitReader(NodeContext context, CacheState state, GapRepairer repairer, PeerRefill refill, TransferSchedule transfers) {
     this.state = state;
     this.repairer = repairer;
     this.refill = refill;
+    this.transfers = transfers;
     sampler = new HotKeySampler(context);
     prefetcher = state.createPrefetcher();
     hitCounter = context.getMetrics().getCounter("reads_total", "result", "hit");
@@ -77,9 +79,9 @@ final class HitReader {
   }
 
   /** Returns whether the reply has the value. */
-  private static boolean sendReply(Connection connection, CacheMessage.Get get, BorrowedHit hit) {
+  private boolean sendReply(Connection connection, CacheMessage.Get get, BorrowedHit hit) {
     if (hit.valueBytes() > get.maxValueBytes()) {
-      connection.send(new CacheMessage.LargeValue(get.callId()));
+      connection.send(transfers.reserveTransfer(get.callId(), hit.valueBytes()));
       return false;
     }
     connection.sendHit(hit);

@@ -48,6 +48,7 @@ final class LeaseTable {
 
   private final NodeContext context;
   private final CacheState state;
+  private final TransferSchedule transfers;
   private final int maxLeaseCount;
   private final long timeoutNanos;
   private final Map<Key, KeyLeases> leasesByKey = new LinkedHashMap<>();
@@ -78,9 +79,10 @@ final class LeaseTable {
       long fence,
       long arrivedAtNanos) {}
 
-  LeaseTable(NodeContext context, CacheState state, CacheSettings settings) {
+  LeaseTable(NodeContext context, CacheState state, CacheSettings settings, TransferSchedule transfers) {
     this.context = context;
     this.state = state;
+    this.transfers = transfers;
     maxLeaseCount = settings.maxLeaseCount();
     timeoutNanos = settings.leaseTimeout().toNanos();
     // A late fill for a lease of an earlier process must not end an unrelated lease.
@@ -305,7 +307,7 @@ final class LeaseTable {
       if (value != null
           && value.length > waiter.maxValueBytes()
           && state.getEntryBytes(key) >= value.length) {
-        waiter.connection().send(new CacheMessage.LargeValue(waiter.callId()));
+        waiter.connection().send(transfers.reserveTransfer(waiter.callId(), value.length));
       } else {
         coalescedCounter.increment();
         waiter.connection().send(new CacheMessage.Hit(waiter.callId(), answer));

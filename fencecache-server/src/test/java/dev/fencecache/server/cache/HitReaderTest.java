@@ -47,7 +47,7 @@ class HitReaderTest {
   void withholdsOnlyAValueAboveMaxValueBytes() {
     assertThat(node.sendMessage(createLimitedGet("value".length())).getValue()).isEqualTo("value");
     assertThat(node.sendMessage(createLimitedGet("value".length() - 1)).getReply(Message.class))
-        .isEqualTo(new CacheMessage.LargeValue(1));
+        .isEqualTo(new CacheMessage.LargeValue(1, 0));
   }
 
   private CacheMessage.Get createLimitedGet(int maxValueBytes) {

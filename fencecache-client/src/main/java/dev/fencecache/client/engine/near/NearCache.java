@@ -98,6 +98,21 @@ public final class NearCache {
     }
   }
 
+  /**
+   * Goes on serving the key's entry for {@code delayNanos}, unless it expired longer ago than that.
+   *
+   * @return whether the entry is served
+   */
+  public boolean tryExtendReuse(Key key, long delayNanos) {
+    NearEntry entry = entries.findEntry(key);
+    long nowNanos = clock.readNanos();
+    if (entry == null || delayNanos == 0 || !entry.isReusable(nowNanos - delayNanos)) {
+      return false;
+    }
+    entry.setReuseEnd(nowNanos + delayNanos);
+    return true;
+  }
+
   /** Returns the key's answer, even one known to be outdated. */
   public @Nullable Answer findAnswer(Key key) {
     NearEntry entry = entries.findEntry(key);

@@ -1,5 +1,6 @@
 package dev.fencecache.client.engine.near;
 
+import dev.fencecache.client.engine.routing.LargeValueLink;
 import dev.fencecache.client.engine.near.AdmissionSampler.Sample;
 import dev.fencecache.core.data.Key;
 import java.util.ArrayList;
@@ -20,6 +21,7 @@ final class NearTable {
   private static final int HISTORY_CELLS_PER_BUCKET = 2;
   private static final int BUCKETS_PER_SAMPLE_CELL = 128;
   private static final int MIN_ENTRY_COUNT = 8;
+  private static final int MIN_FREQUENT_ENTRY_COUNT = 2;
   private static final int CANDIDATE_COUNT = 16;
   private static final int MAX_RETAINED_VICTIM_COUNT = 64;
   private static final float DECAY_FACTOR = 1 - 1f / 64;
@@ -32,6 +34,12 @@ final class NearTable {
 
   /** A key with this multiple of a victim's priority is always admitted. */
   private static final float DECISIVE_PRIORITY_RATIO = 2;
+
+  /**
+   * The history counts no further than this, which would never outweigh a large value's size. Such a
+   * key is admitted, and stays for as long as it is read between two scans.
+   */
+  private static final float MIN_LARGE_ENTRY_FREQUENCY = 4;
 
   /** A frequency decays over about one read for this many bytes of the table. */
   private static final int BYTES_PER_REMEMBERED_READ = 16;
@@ -77,14 +85,20 @@ final class NearTable {
    * @return the frequency of the entry to add, or {@link #NOT_ADMITTED}
    */
   float admitKey(Key key, int byteCount) {
-    if (byteCount > maxBytes / MIN_ENTRY_COUNT) {
+    if (byteCount > maxBytes / MIN_FREQUENT_ENTRY_COUNT) {
       return NOT_ADMITTED;
     }
     float pastFrequency = history.takeFrequency(key.hashCode());
     sampler.recordMiss(key.hashCode(), byteCount);
     boolean readBefore = pastFrequency > 0;
     float frequency = readBefore ? pastFrequency + 1 : FIRST_READ_FREQUENCY;
-    float priority = frequency / byteCount;
+    boolean frequentAndLarge =
+        frequency >= MIN_LARGE_ENTRY_FREQUENCY && byteCount > LargeValueLink.MAX_SMALL_VALUE_BYTES;
+    if (!frequentAndLarge && byteCount > maxBytes / MIN_ENTRY_COUNT) {
+      history.putFrequency(key.hashCode(), frequency);
+      return NOT_ADMITTED;
+    }
+    float priority = frequentAndLarge ? Float.POSITIVE_INFINITY : frequency / byteCount;
     // Null until a victim has about the key's priority.
     Sample sample = null;
     while (usedBytes + byteCount > maxBytes && !evictionList.isEmpty()) {

@@ -1,5 +1,8 @@
 package dev.fencecache.client.engine.read;
 
+import java.util.concurrent.TimeUnit;
+import java.util.ArrayList;
+import java.util.List;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ProbeWindow;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads one key: from the cache nodes of its preference list, and from an origin if one of them
  * grants a lease or none can serve. Every answer ends at {@link #offerAnswer}.
+ *
+ * <p>A read that transfers a large value leads its key: later reads follow it, and check its answer
+ * against their own floors.
  */
 final class ReadOperation extends RoutedOperation {
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
@@ -36,6 +42,9 @@ final class ReadOperation extends RoutedOperation {
 
   /** How long a read waits for cache nodes while it is likely to be refused anyway. */
   private static final long OVERLOADED_CACHE_WAIT_NANOS = Duration.ofMillis(25).toNanos();
+
+  /** A hedge doubles a large value's traffic, so a node that answers pings gets this long. */
+  private static final long MAX_TRANSFER_NANOS = Duration.ofMillis(500).toNanos();
 
   /** After this many rejected answers the primary is asked, whose answer cannot be outdated. */
   private static final int MAX_REJECTION_COUNT = 3;
@@ -47,6 +56,9 @@ final class ReadOperation extends RoutedOperation {
   // The floor of the first attempt. A session that edits or reads the key faster than it is filled
   // would otherwise reject every answer.
   private @Nullable LogPosition firstFloor;
+  // Null unless this read leads its key.
+  private @Nullable List<ReadOperation> followers;
+
   private int rejectionCount;
   private boolean directReadPending;
   private boolean cacheWaitLimited;
@@ -95,6 +107,9 @@ final class ReadOperation extends RoutedOperation {
     if (firstFloor == null) {
       firstFloor = floor;
     }
+    if (pendingAttemptCount == 0 && tryFollowLeader()) {
+      return;
+    }
     ReadPriority priority = sessionFloor > stalenessFloor ? ReadPriority.HIGH : ReadPriority.NORMAL;
     long cacheWaitNanos = startedAtNanos + OVERLOADED_CACHE_WAIT_NANOS - clock.readNanos();
     cacheWaitLimited = priority == ReadPriority.NORMAL && reader.refusalRate.isRefusalLikely();
@@ -116,7 +131,7 @@ final class ReadOperation extends RoutedOperation {
 
   private void sendGet(Peer target, LogPosition floor, ReadPriority priority) {
     if (reader.largeKeys.containsKey(key)) {
-      target.sendLargeCall(new GetCall(target, target, floor, priority));
+      sendLargeGet(target, floor, priority);
     } else if (isFirstAttempt()) {
       router
           .getBatcher()
@@ -125,6 +140,35 @@ final class ReadOperation extends RoutedOperation {
     } else {
       target.sendCall(new GetCall(target, target, floor, priority));
     }
+  }
+
+  private void sendLargeGet(Peer target, LogPosition floor, ReadPriority priority) {
+    if (reader.leadingReads.putIfAbsent(key, this) == null) {
+      followers = new ArrayList<>();
+    }
+    target.sendLargeCall(new GetCall(target, target, floor, priority));
+  }
+
+  /** A read that has rejected an answer must send its own floor. */
+  private boolean tryFollowLeader() {
+    ReadOperation leader = reader.leadingReads.get(key);
+    if (leader == null || leader.followers == null || followers != null || rejectionCount > 0) {
+      return false;
+    }
+    forgetTriedNodes();
+    leader.followers.add(this);
+    return true;
+  }
+
+  /** Stops leading the key, and returns the reads that the caller must answer or resume. */
+  private List<ReadOperation> takeFollowers() {
+    List<ReadOperation> reads = followers;
+    if (reads == null) {
+      return List.of();
+    }
+    followers = null;
+    reader.leadingReads.remove(key);
+    return reads;
   }
 
   private void readPrimary(LogPosition floor) {
@@ -152,6 +196,7 @@ final class ReadOperation extends RoutedOperation {
   @Override
   protected void deliverFailure(FenceCacheException error) {
     reader.counters.failedReads.increment();
+    takeFollowers().forEach(ReadOperation::resume);
     callback.onFailure(error);
   }
 
@@ -181,6 +226,9 @@ final class ReadOperation extends RoutedOperation {
    * @param cacheNode the node that had the answer, or null if it came from an origin
    */
   private void offerAnswer(Answer answer, @Nullable Peer cacheNode) {
+    if (followers != null) {
+      takeFollowers().forEach(follower -> follower.offerAnswer(answer, cacheNode));
+    }
     reader.refusalRate.recordRead(/* refused= */ false);
     if (isFinished()) {
       return;
@@ -231,6 +279,7 @@ final class ReadOperation extends RoutedOperation {
     }
     reader.counters.nearCacheHits.increment();
     reader.counters.nearCacheFallbacks.increment();
+    takeFollowers().forEach(ReadOperation::resume);
     callback.onAnswer(fresh);
     return true;
   }
@@ -274,6 +323,7 @@ final class ReadOperation extends RoutedOperation {
     private final Peer target;
     private final LogPosition floor;
     private final ReadPriority priority;
+    private final boolean sentByLeader = followers != null;
     private boolean hedgeRefused;
     private boolean heldForStream;
 
@@ -336,16 +386,14 @@ final class ReadOperation extends RoutedOperation {
       }
       if (reply instanceof CacheMessage.Hit hit) {
         pendingAttemptCount--;
-        if (large && !LargeValueLink.isLarge(hit.answer())) {
+        offerAnswer(hit.answer(), target);
+        // A near entry's next transfer can wait, so it starts with a request for its delay.
+        if (large && (!LargeValueLink.isLarge(hit.answer()) || reader.nearCache.findAnswer(key) != null)) {
           reader.largeKeys.removeKey(key);
         }
-        offerAnswer(hit.answer(), target);
         scheduler.refillPipeline(peer);
-      } else if (reply instanceof CacheMessage.LargeValue && !large) {
-        reader.largeKeys.addKey(key);
-        if (!isFinished()) {
-          peer.sendLargeCall(new GetCall(peer, peer, floor, priority));
-        }
+      } else if (reply instanceof CacheMessage.LargeValue redirection && !large) {
+        handleLargeValue(TimeUnit.MILLISECONDS.toNanos(redirection.delayMillis()));
       } else if (reply instanceof CacheMessage.LeaseGrant grant) {
         if (isBypass(grant)) {
           reader.counters.bypassReads.increment();
@@ -354,6 +402,19 @@ final class ReadOperation extends RoutedOperation {
         reader.origins.fillLease(peer, key, floor.historyId(), grant, priority, this);
       } else {
         rejectReply(reply);
+      }
+    }
+
+    private void handleLargeValue(long delayNanos) {
+      reader.largeKeys.addKey(key);
+      boolean transferStarted = followers != null && !sentByLeader;
+      if (isFinished()
+          || transferStarted
+          || (reader.nearCache.tryExtendReuse(key, delayNanos) && tryFallBackOnNearCache())
+          || tryFollowLeader()) {
+        pendingAttemptCount--;
+      } else {
+        sendLargeGet(peer, floor, priority);
       }
     }
 
@@ -385,6 +446,10 @@ final class ReadOperation extends RoutedOperation {
 
     @Override
     protected boolean onSlow() {
+      if (large && peer.isAvailable() && clock.readNanos() - sentAtNanos < MAX_TRANSFER_NANOS) {
+        peer.checkHealth();
+        return isFinished();
+      }
       if (!isFinished() && !tryAcquireHedge(peer, sentAtNanos, hedgeRefused)) {
         hedgeRefused = true;
         return false;

@@ -1,5 +1,7 @@
 package dev.fencecache.client.engine.read;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.FreshnessRule;
 import dev.fencecache.client.engine.freshness.Prober;
@@ -34,6 +36,8 @@ public final class Reader {
   final Revalidator revalidator;
   final BypassReads bypassReads;
   final LargeKeys largeKeys = new LargeKeys();
+  // The read that is transferring each large value.
+  final Map<Key, ReadOperation> leadingReads = new HashMap<>();
   final RefusalRate refusalRate = new RefusalRate();
   final StreamDelay streamDelay = new StreamDelay();
   private final Clock clock;
