@@ -175,7 +175,8 @@ final class FakeNode implements ConnectionHandler {
       }
       return usable
           ? new CacheMessage.Hit(get.callId(), entry)
-          : new CacheMessage.LeaseGrant(get.callId(), get.callId(), get.floor(), get.floor(), /* deferrable= */ false);
+          : new CacheMessage.LeaseGrant(
+              get.callId(), get.callId(), get.floor(), get.floor(), /* deferrable= */ false);
     } else if (message instanceof CacheMessage.Fill fill) {
       entries.put(fill.key(), fill.answer().answer());
     } else if (message instanceof CacheMessage.Delete delete) {

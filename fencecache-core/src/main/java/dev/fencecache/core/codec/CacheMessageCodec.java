@@ -37,10 +37,15 @@ final class CacheMessageCodec {
             out.writeLong(message.callId())
                 .writeLong(message.leaseId())
                 .writeLong(message.leaseFloor())
-                .writeLong(message.promisedThrough()).writeBoolean(message.deferrable()),
+                .writeLong(message.promisedThrough())
+                .writeBoolean(message.deferrable()),
         in ->
             new CacheMessage.LeaseGrant(
-                in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readAppended(WireReader::readBoolean, false)));
+                in.readLong(),
+                in.readLong(),
+                in.readLong(),
+                in.readLong(),
+                in.readAppended(WireReader::readBoolean, false)));
     codec.registerType(
         99,
         CacheMessage.Fill.class,

@@ -121,7 +121,8 @@ public sealed interface CacheMessage extends Message {
    * @param deferrable whether the node is full and lets no reader wait on this lease. The fill may
    *     then wait to share a packet, and the key's later ranks need no copy
    */
-  record LeaseGrant(long callId, long leaseId, long leaseFloor, long promisedThrough, boolean deferrable)
+  record LeaseGrant(
+      long callId, long leaseId, long leaseFloor, long promisedThrough, boolean deferrable)
       implements CacheMessage {}
 
   /** Offers an answer for storage. One-way. */

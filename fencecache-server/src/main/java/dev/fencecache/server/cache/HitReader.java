@@ -30,7 +30,12 @@ final class HitReader {
   /** Keeps the compiler from removing the loads that prefetch each slot's stream. */
   long checksum;
 
-  HitReader(NodeContext context, CacheState state, GapRepairer repairer, PeerRefill refill, TransferSchedule transfers) {
+  HitReader(
+      NodeContext context,
+      CacheState state,
+      GapRepairer repairer,
+      PeerRefill refill,
+      TransferSchedule transfers) {
     this.state = state;
     this.repairer = repairer;
     this.refill = refill;

@@ -68,7 +68,12 @@ final class LeaseTable {
    * whatever happens later.
    */
   private record Lease(
-      long id, Connection holder, long floor, long promisedThrough, long grantedAtNanos, boolean deferrable) {}
+      long id,
+      Connection holder,
+      long floor,
+      long promisedThrough,
+      long grantedAtNanos,
+      boolean deferrable) {}
 
   /** A deferred {@link CacheMessage.Get}, with the key's {@code fence} when it arrived. */
   private record Waiter(
@@ -79,7 +84,8 @@ final class LeaseTable {
       long fence,
       long arrivedAtNanos) {}
 
-  LeaseTable(NodeContext context, CacheState state, CacheSettings settings, TransferSchedule transfers) {
+  LeaseTable(
+      NodeContext context, CacheState state, CacheSettings settings, TransferSchedule transfers) {
     this.context = context;
     this.state = state;
     this.transfers = transfers;
@@ -140,7 +146,8 @@ final class LeaseTable {
     updateKey(
         release.key(),
         keyLeases -> {
-          if (keyLeases.removeLease(release.leaseId()) == null) {
+          Lease lease = keyLeases.removeLease(release.leaseId());
+          if (lease == null || lease.deferrable()) {
             return;
           }
           countEndedLeases("released", 1);
@@ -264,21 +271,27 @@ final class LeaseTable {
       boolean behind = appliedPosition < waiter.floor();
       long floor = behind ? Math.max(waiter.floor(), state.getFence(key)) : state.getFence(key);
       long promisedThrough = Math.max(floor, appliedPosition);
-      boolean deferrable = !behind && leases.isEmpty() && waiters.isEmpty() && state.isCapacityMiss(key);
-      var lease = new Lease(nextLeaseId++, waiter.connection(), floor, promisedThrough, nowNanos, deferrable);
+      boolean deferrable =
+          !behind && leases.isEmpty() && waiters.isEmpty() && state.isCapacityMiss(key);
+      var lease =
+          new Lease(
+              nextLeaseId++, waiter.connection(), floor, promisedThrough, nowNanos, deferrable);
       leases.add(lease);
       leaseCount++;
       countMisses(lease.holder(), key, 1);
       (behind ? bypassGrantCounter : grantCounter).increment();
       waiter
           .connection()
-          .send(new CacheMessage.LeaseGrant(waiter.callId(), lease.id(), floor, promisedThrough, deferrable));
+          .send(
+              new CacheMessage.LeaseGrant(
+                  waiter.callId(), lease.id(), floor, promisedThrough, deferrable));
       return true;
     }
 
     private boolean isCovered(Waiter waiter, long nowNanos) {
       for (Lease lease : leases) {
-        if (!lease.deferrable() && waiter.fence() <= lease.floor()
+        if (!lease.deferrable()
+            && waiter.fence() <= lease.floor()
             && waiter.floor() <= lease.promisedThrough()
             && nowNanos - lease.grantedAtNanos() < timeoutNanos) {
           return true;

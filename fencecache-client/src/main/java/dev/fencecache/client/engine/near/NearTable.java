@@ -1,7 +1,7 @@
 package dev.fencecache.client.engine.near;
 
-import dev.fencecache.client.engine.routing.LargeValueLink;
 import dev.fencecache.client.engine.near.AdmissionSampler.Sample;
+import dev.fencecache.client.engine.routing.LargeValueLink;
 import dev.fencecache.core.data.Key;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,8 +36,8 @@ final class NearTable {
   private static final float DECISIVE_PRIORITY_RATIO = 2;
 
   /**
-   * The history counts no further than this, which would never outweigh a large value's size. Such a
-   * key is admitted, and stays for as long as it is read between two scans.
+   * The history counts no further than this, which would never outweigh a large value's size. Such
+   * a key is admitted, and stays for as long as it is read between two scans.
    */
   private static final float MIN_LARGE_ENTRY_FREQUENCY = 4;
 

@@ -1,8 +1,5 @@
 package dev.fencecache.client.engine.read;
 
-import java.util.concurrent.TimeUnit;
-import java.util.ArrayList;
-import java.util.List;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ProbeWindow;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
@@ -25,6 +22,9 @@ import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage.ReadPriority;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +45,9 @@ final class ReadOperation extends RoutedOperation {
 
   /** A hedge doubles a large value's traffic, so a node that answers pings gets this long. */
   private static final long MAX_TRANSFER_NANOS = Duration.ofMillis(500).toNanos();
+
+  private static final RequestError UNUSED_LEASE_ERROR =
+      RequestError.of(ErrorCode.UNAVAILABLE, "the read no longer needs the lease");
 
   /** After this many rejected answers the primary is asked, whose answer cannot be outdated. */
   private static final int MAX_REJECTION_COUNT = 3;
@@ -388,21 +391,33 @@ final class ReadOperation extends RoutedOperation {
         pendingAttemptCount--;
         offerAnswer(hit.answer(), target);
         // A near entry's next transfer can wait, so it starts with a request for its delay.
-        if (large && (!LargeValueLink.isLarge(hit.answer()) || reader.nearCache.findAnswer(key) != null)) {
+        if (large
+            && (!LargeValueLink.isLarge(hit.answer())
+                || reader.nearCache.findAnswer(key) != null)) {
           reader.largeKeys.removeKey(key);
         }
         scheduler.refillPipeline(peer);
       } else if (reply instanceof CacheMessage.LargeValue redirection && !large) {
         handleLargeValue(TimeUnit.MILLISECONDS.toNanos(redirection.delayMillis()));
       } else if (reply instanceof CacheMessage.LeaseGrant grant) {
-        if (isBypass(grant)) {
-          reader.counters.bypassReads.increment();
-        }
-        pendingFillCount++;
-        reader.origins.fillLease(peer, key, floor.historyId(), grant, priority, this);
+        handleLeaseGrant(grant);
       } else {
         rejectReply(reply);
       }
+    }
+
+    private void handleLeaseGrant(CacheMessage.LeaseGrant grant) {
+      // Full nodes keep no second copy, so every hedge would otherwise cost a database read.
+      if (grant.deferrable() && (isFinished() || pendingFillCount > 0)) {
+        pendingAttemptCount--;
+        peer.deferMessage(new CacheMessage.ReleaseLease(key, grant.leaseId(), UNUSED_LEASE_ERROR));
+        return;
+      }
+      if (isBypass(grant)) {
+        reader.counters.bypassReads.increment();
+      }
+      pendingFillCount++;
+      reader.origins.fillLease(peer, key, floor.historyId(), grant, priority, this);
     }
 
     private void handleLargeValue(long delayNanos) {

@@ -1,6 +1,5 @@
 package dev.fencecache.client.engine.routing;
 
-import java.time.Duration;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.SignedAnswer;
@@ -11,6 +10,7 @@ import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.runtime.Clock;
+import java.time.Duration;
 
 /**
  * Keeps every copy of a key up to date with this client's commits and fills. Confined to the event
@@ -51,7 +51,8 @@ public final class CacheUpdater {
   }
 
   /** Fills the lease that {@code filledNode} granted, and offers the answer to the other copies. */
-  public void sendFills(Key key, SignedAnswer answer, Peer filledNode, CacheMessage.LeaseGrant grant) {
+  public void sendFills(
+      Key key, SignedAnswer answer, Peer filledNode, CacheMessage.LeaseGrant grant) {
     var leaseFill = new CacheMessage.Fill(key, grant.leaseId(), answer);
     if (grant.deferrable()) {
       filledNode.deferMessage(leaseFill, DEFERRABLE_FILL_DELAY_NANOS);

@@ -172,7 +172,7 @@ public final class EntryStore {
       long address = admitted ? allocateInMainRing(size) : allocateInProbationRing(size);
       if (address != NO_ENTRY) {
         records.writeEntry(address, spare ? Records.SPARE_ENTRY : Records.ENTRY, key, answer);
-spareBytes += spare ? size : 0;
+        spareBytes += spare ? size : 0;
         index.insertEntry(address);
         entryCount++;
         return true;
@@ -321,7 +321,9 @@ spareBytes += spare ? size : 0;
         boolean promoted = records.getFrequency(address) > 0 || fitsInMainRing(tailSize);
         long newAddress = promoted ? allocateInMainRing(tailSize) : NO_ENTRY;
         if (newAddress == NO_ENTRY) {
-          if (!isUnreadSpare(address)) { ghostFilter.addKey(records.getSlot(address), records.getTag(address)); }
+          if (!isUnreadSpare(address)) {
+            ghostFilter.addKey(records.getSlot(address), records.getTag(address));
+          }
           evictEntry(address);
         } else {
           moveRecord(address, newAddress);
@@ -364,7 +366,8 @@ spareBytes += spare ? size : 0;
     if (!fitsWithoutSpareEntries(size)) {
       return;
     }
-    long targetBytes = (mainRing.getCapacityBytes() - Math.min(mainRing.getLiveBytes(), maxMainLiveBytes)) / 3;
+    long targetBytes =
+        (mainRing.getCapacityBytes() - Math.min(mainRing.getLiveBytes(), maxMainLiveBytes)) / 3;
     if (mainRing.getAppendableBytes() >= targetBytes) {
       return;
     }
@@ -375,7 +378,10 @@ spareBytes += spare ? size : 0;
     }
   }
 
-  /** Drops the main ring's oldest record if it is dead, or if it is a spare entry and {@code requiredBytes} do not fit. Otherwise moves it. Returns its size. */
+  /**
+   * Drops the main ring's oldest record if it is dead, or if it is a spare entry and {@code
+   * requiredBytes} do not fit. Otherwise moves it. Returns its size.
+   */
   private int advanceMainTail(int requiredBytes) {
     long address = mainRing.getTailAddress();
     int size = records.getSize(address);
