@@ -44,6 +44,15 @@ public final class PeerLink {
     maxBackoffNanos = nanos;
   }
 
+  /** Restarts the current backoff, if any, with a length of half to all of {@code nanos}. */
+  public void restartBackoff(long nanos) {
+    if (retryTimer != null) {
+      retryTimer.cancel();
+      backoffNanos = nanos;
+      startBackoff();
+    }
+  }
+
   /** Ends the current backoff, if any, at a random time within {@code maxDelayNanos}, or sooner. */
   public void shortenBackoff(long maxDelayNanos) {
     if (retryTimer != null && retryAtNanos - context.getClock().readNanos() > maxDelayNanos) {
@@ -91,6 +100,11 @@ public final class PeerLink {
     connection.close();
   }
 
+  private void startBackoff() {
+    scheduleRetry(context.getRandom().nextLong(backoffNanos / 2, backoffNanos));
+    backoffNanos = Math.min(maxBackoffNanos, backoffNanos * 2);
+  }
+
   private void scheduleRetry(long delayNanos) {
     retryAtNanos = context.getClock().readNanos() + delayNanos;
     retryTimer = context.schedule(delayNanos, reconnectTask);
@@ -128,8 +142,7 @@ public final class PeerLink {
       if (closed) {
         return;
       }
-      scheduleRetry(context.getRandom().nextLong(backoffNanos / 2, backoffNanos));
-      backoffNanos = Math.min(maxBackoffNanos, backoffNanos * 2);
+      startBackoff();
       handler.onClose(source);
     }
   }

@@ -11,9 +11,11 @@ import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,10 @@ final class Reconnector implements ConnectionHandler {
 
   // By node id, the links that are down and have not been announced since their last attempt.
   private final Map<String, PeerLink> downLinks = new LinkedHashMap<>();
+  private final Set<String> openNodeIds = new HashSet<>();
   private @Nullable Timer renewalTimer;
+  private long burstStartNanos;
+  private int burstLinkCount;
 
   Reconnector(NodeContext context) {
     this.context = context;
@@ -43,6 +48,7 @@ final class Reconnector implements ConnectionHandler {
   /** An empty view closes all connections. */
   void updateView(ClusterView view) {
     downLinks.values().removeIf(link -> !view.members().contains(link.getMember()));
+    openNodeIds.removeIf(id -> view.findMember(id).isEmpty());
     List<Member> relays = view.getMembers(Role.RELAY);
     relayLinks.values().stream()
         .filter(link -> !relays.contains(link.getMember()))
@@ -66,10 +72,26 @@ final class Reconnector implements ConnectionHandler {
     context.getMetrics().getCounter("cache_connection_failures_total").increment();
     downLinks.put(link.getMember().id(), link);
     link.setMaxBackoff(Math.min(MAX_BACKOFF_NANOS, BACKOFF_PER_NODE_NANOS * downLinks.size()));
+    if (openNodeIds.remove(link.getMember().id())) {
+      spreadFirstRetry(link);
+    }
+  }
+
+  /** Links that fail together would otherwise all make their first, short retries together. */
+  private void spreadFirstRetry(PeerLink link) {
+    long nowNanos = context.getClock().readNanos();
+    if (burstLinkCount == 0 || nowNanos - burstStartNanos > BACKOFF_PER_NODE_NANOS) {
+      burstStartNanos = nowNanos;
+      burstLinkCount = 0;
+    }
+    if (++burstLinkCount > 1) {
+      link.restartBackoff(Math.min(MAX_BACKOFF_NANOS, BACKOFF_PER_NODE_NANOS * burstLinkCount));
+    }
   }
 
   /** A node that returns unannounced suggests that others have too. */
   void recordOpen(PeerLink link) {
+    openNodeIds.add(link.getMember().id());
     if (downLinks.remove(link.getMember().id(), link)) {
       shortenBackoffs();
     }
