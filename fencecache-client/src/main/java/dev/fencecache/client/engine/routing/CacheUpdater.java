@@ -28,7 +28,8 @@ public final class CacheUpdater {
   private static final long OTHER_COPY_DELAY_NANOS = CacheMessage.DELETE_TIMEOUT.toNanos() / 2;
   private static final long FENCES_ONLY_DELAY_NANOS = CacheMessage.DELETE_TIMEOUT.toNanos() * 3 / 4;
 
-  private static final long DEFERRABLE_FILL_DELAY_NANOS = Duration.ofMillis(200).toNanos();
+  /** The same for a fill that no reader waits for. It is half of a lease's lifetime. */
+  private static final long FILL_DELAY_NANOS = Duration.ofMillis(500).toNanos();
 
   private final Router router;
   private final TokenBucket urgentWrites;
@@ -55,7 +56,7 @@ public final class CacheUpdater {
       Key key, SignedAnswer answer, Peer filledNode, CacheMessage.LeaseGrant grant) {
     var leaseFill = new CacheMessage.Fill(key, grant.leaseId(), answer);
     if (grant.deferrable()) {
-      filledNode.deferMessage(leaseFill, DEFERRABLE_FILL_DELAY_NANOS);
+      filledNode.deferMessage(leaseFill, FILL_DELAY_NANOS);
     } else {
       filledNode.sendMessage(leaseFill);
     }
@@ -70,7 +71,7 @@ public final class CacheUpdater {
           && remainingCopyCount-- > 0
           && !node.equals(filledNode)
           && node.canSend(fill)) {
-        node.deferMessage(fill, OTHER_COPY_DELAY_NANOS);
+        node.deferMessage(fill, FILL_DELAY_NANOS);
       }
     }
   }

@@ -53,7 +53,8 @@ class EntryStoreTest {
       } else if (choice < 500) {
         Answer answer = createAnswer(random.nextInt(1 << random.nextInt(11)));
         expectedAnswers.put(key, answer);
-        assertThat(store.putEntry(key, answer)).isEqualTo(containsKey(store, key));
+        assertThat(store.putEntry(key, answer, /* requested= */ choice < 300))
+            .isEqualTo(containsKey(store, key));
       } else if (containsKey(store, key)) {
         long address = store.findEntry(key);
         store.recordAccess(address);
@@ -66,6 +67,7 @@ class EntryStoreTest {
 
     IntStream.range(0, Key.SLOT_COUNT).forEach(store::clearSlot);
     assertThat(store.getUsedBytes()).isEqualTo(createStore(memoryBytes).getUsedBytes());
+    assertThat(store.getSpareBytes()).isZero();
   }
 
   @ParameterizedTest
@@ -95,6 +97,28 @@ class EntryStoreTest {
     scanKeys(store, 200_000, 300_000);
 
     assertThat(IntStream.range(0, 2000)).allMatch(index -> containsKey(store, createKey(index)));
+  }
+
+  @Test
+  void evictsUnreadSpareEntriesFirstAndAdmitsNoneOnceFull() {
+    EntryStore store = createStore(4 << 20);
+    for (int index = 0; index < 3000; index++) {
+      store.putEntry(createKey(index), createAnswer(1000), /* requested= */ false);
+    }
+    IntStream.range(0, 100).forEach(index -> store.recordAccess(store.findEntry(createKey(index))));
+
+    scanKeys(store, 10_000, 13_000);
+
+    assertThat(IntStream.concat(IntStream.range(0, 100), IntStream.range(10_000, 13_000)))
+        .allMatch(index -> containsKey(store, createKey(index)));
+
+    scanKeys(store, 20_000, 21_000);
+    store.recordAccess(store.findEntry(createKey(0)));
+    store.invalidateEntry(createKey(0).getHash(), ++position);
+
+    assertThat(store.putEntry(createKey(0), createAnswer(1000), /* requested= */ false)).isTrue();
+    assertThat(store.putEntry(createKey(5000), createAnswer(1000), /* requested= */ false))
+        .isFalse();
   }
 
   @Test
