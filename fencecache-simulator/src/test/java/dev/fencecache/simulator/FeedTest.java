@@ -3,14 +3,22 @@ package dev.fencecache.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.engine.read.ReadOutcome;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.FeedMessage;
+import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.simulatedruntime.SimulatedProcess;
 import dev.fencecache.simulator.cluster.CheckedSession;
 import dev.fencecache.simulator.cluster.ClusterPlan;
 import dev.fencecache.simulator.cluster.DatabaseKind;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -111,6 +119,101 @@ class FeedTest {
     scenario.runMillis(240);
 
     assertThat(scenario.readValue(scenario.reader)).isEqualTo("new");
+  }
+
+  @Test
+  void replacesAFeedServerThatIsSlowButNotSilent() {
+    long startCount = scenario.getCount(STREAM_STARTS);
+    String slowId = serverIds.get("client-1");
+    writeContinuously();
+
+    scenario
+        .cluster
+        .findProcess(slowId)
+        .orElseThrow()
+        .setFaults(new InjectedFaults(Set.of(), 300, 0, 0, InjectedFaults.UNTHROTTLED));
+
+    assertThat(measureLocalShare(3)).isGreaterThan(0.99);
+    var receiverIds = new HashSet<String>();
+    scenario
+        .cluster
+        .getLinks()
+        .addInterceptor(
+            (senderId, receiverId, message) -> {
+              if (message instanceof FeedMessage.Frame && senderId.equals(slowId)) {
+                receiverIds.add(receiverId);
+              }
+              return true;
+            });
+    assertThat(measureLocalShare(1)).isEqualTo(1);
+    // The other two members of its group have no other source for its own segments.
+    assertThat(receiverIds).hasSize(2).allMatch(id -> id.startsWith("cache-"));
+    assertThat(scenario.getCount(STREAM_STARTS)).isEqualTo(startCount);
+  }
+
+  @Test
+  void keepsEveryEntryAndStreamThroughARollingRestart() {
+    long startCount = scenario.getCount(STREAM_STARTS);
+    long readCount = scenario.getDatabaseReadCount();
+
+    for (String id : scenario.cluster.getNodeIds(Role.CACHE)) {
+      Runnable restart = scenario.faults.crashProcesses(List.of(id));
+      scenario.commitValue("edit without " + id);
+      assertThat(measureLocalShare(1)).isGreaterThan(0.99);
+      assertThat(scenario.readValue(scenario.reader)).isEqualTo("edit without " + id);
+      restart.run();
+      assertThat(measureLocalShare(3)).isGreaterThan(0.99);
+    }
+
+    assertThat(scenario.getCount(STREAM_STARTS)).isEqualTo(startCount);
+    scenario.faults.crashProcesses(List.of("client-3")).run();
+    var outcomes = new ArrayList<ReadOutcome>();
+    scenario
+        .cluster
+        .getClients()
+        .get(2)
+        .openSession()
+        .readKeys(
+            IntStream.range(0, KEY_COUNT).mapToObj(FeedTest::createKey).toList(),
+            ReadRequirement.DEFAULT,
+            outcomes::addAll);
+    scenario.runMillis(500);
+    assertThat(outcomes).hasSize(KEY_COUNT).allMatch(outcome -> outcome.answer() != null);
+    assertThat(scenario.getDatabaseReadCount()).isEqualTo(readCount);
+  }
+
+  @Test
+  void pushesValuesAgainSoonAfterBothCopiesRestart() {
+    var assignment = new SlotAssignment(scenario.cluster.getView());
+    Runnable restart =
+        scenario.faults.crashProcesses(
+            Arrays.stream(assignment.getPreferenceList(Scenario.KEY.getSlot()), 0, 2)
+                .mapToObj(index -> assignment.getCacheNodes().get(index).id())
+                .toList());
+    measureLocalShare(1);
+    restart.run();
+    measureLocalShare(4);
+    scenario.commitValue("first");
+    measureLocalShare(3);
+
+    scenario.commitValue("second");
+    scenario.runMillis(240);
+    long hitCount = scenario.getCount(NEAR_HITS);
+
+    assertThat(scenario.readValue(scenario.reader)).isEqualTo("second");
+    assertThat(scenario.getCount(NEAR_HITS)).isEqualTo(hitCount + 1);
+  }
+
+  @Test
+  void stopsWhileNoKeyIsReadTwiceAndResumesWithPopularKeys() {
+    scenario.generateReads(READS_PER_SECOND, 22, () -> createKey(random.nextInt()));
+    frameCount = 0;
+    scenario.generateReads(2 * READS_PER_SECOND + 300, 2, () -> createKey(random.nextInt()));
+    assertThat(frameCount).isZero();
+
+    measureLocalShare(5);
+
+    assertThat(measureLocalShare(1)).isGreaterThan(0.99);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.fencecache.core.link;
 
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.FeedMessage;
 import dev.fencecache.core.message.FeedMessage.Frame;
 import dev.fencecache.core.message.FeedMessage.Subscribe;
@@ -12,8 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One subscription to the feed. When its source fails or is silent, it moves to another, which
- * replays the ticks in between. Confined to the event loop.
+ * One subscription to the feed. When its source fails, is silent or is slow, it moves to another,
+ * which replays the ticks in between. Confined to the event loop.
  */
 public final class FeedLink {
 
@@ -33,6 +34,10 @@ public final class FeedLink {
   // The source may first have to start the feed on every other node.
   private static final int MAX_STARTING_TICK_COUNT = 40;
   private static final int MAX_BACKOFF_TICK_COUNT = 10;
+  // A ping follows each renewal, and its reply queues behind the frames.
+  private static final int MIN_PING_TIMEOUT_TICK_COUNT = 4;
+  private static final int MAX_LATE_PING_COUNT = 3;
+
   // Another source can be this far ahead of the previous one.
   private static final int OVERLAP_TICK_COUNT = 8;
 
@@ -43,6 +48,12 @@ public final class FeedLink {
   private @Nullable Connection connection;
   private @Nullable Member lastSource;
   private boolean open;
+  private boolean hasOtherSource;
+  private long tick = 1;
+  private int latePingCount;
+
+  // Doubles with each slow source, in case the subscriber or its network is the cause.
+  private long pingTimeoutTickCount = MIN_PING_TIMEOUT_TICK_COUNT;
   private int failureCount;
   private int replayTickCount;
   private int ticksUntilRenewal;
@@ -59,6 +70,7 @@ public final class FeedLink {
 
   /** Must be called once per {@link FeedMessage#TICK}, so a pause of this process is no silence. */
   public void handleTick() {
+    tick++;
     if (replayTickCount > 0) {
       replayTickCount = Math.min(FeedMessage.RETAINED_TICK_COUNT, replayTickCount + 1);
     }
@@ -86,6 +98,8 @@ public final class FeedLink {
     }
     Member source = sources.get(sources.size() > 1 && sources.get(0).equals(lastSource) ? 1 : 0);
     lastSource = source;
+    hasOtherSource = sources.size() > 1;
+    latePingCount = 0;
     connection = context.connect(source, handler);
     remainingTickCount = MAX_SILENT_TICK_COUNT * (1 + failureCount);
   }
@@ -93,6 +107,22 @@ public final class FeedLink {
   private void sendRequest(Connection target) {
     ticksUntilRenewal = RENEWAL_TICK_COUNT;
     target.send(listener.createRequest(replayTickCount));
+    if (hasOtherSource) {
+      target.send(new ControlMessage.Ping(tick));
+    }
+  }
+
+  private void handlePingReply(Connection source, long sentAtTick) {
+    long elapsedTickCount = tick - sentAtTick;
+    if (elapsedTickCount < MIN_PING_TIMEOUT_TICK_COUNT) {
+      pingTimeoutTickCount = MIN_PING_TIMEOUT_TICK_COUNT;
+    }
+    if (elapsedTickCount < pingTimeoutTickCount) {
+      latePingCount = 0;
+    } else if (++latePingCount == MAX_LATE_PING_COUNT) {
+      pingTimeoutTickCount *= 2;
+      source.close();
+    }
   }
 
   private final class Handler implements ConnectionHandler {
@@ -105,7 +135,9 @@ public final class FeedLink {
 
     @Override
     public void onMessage(Connection source, Message message) {
-      if (message instanceof Frame frame
+      if (message instanceof ControlMessage.CacheStatus && message.callId() != 0) {
+        handlePingReply(source, message.callId());
+      } else if (message instanceof Frame frame
           && frame.historyId() == historyId
           && listener.onFrame(frame)) {
         remainingTickCount = MAX_SILENT_TICK_COUNT;

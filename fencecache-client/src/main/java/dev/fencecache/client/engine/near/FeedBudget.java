@@ -20,7 +20,8 @@ final class FeedBudget {
   private static final int FENCE_COST_BYTES = 24;
   // A client subscribes if this share of near hits would repay the frames alone.
   private static final double EXPECTED_HIT_SHARE = 0.25;
-  // The feed may cost this share of the reads without any hit, since popularity can change.
+  // Up to this share of the reads count as saved if they failed or found an expired entry, so that
+  // a fault does not end the subscription.
   private static final double FREE_READ_SHARE = 0.1;
   // A subscription ends after this many checks with a loss, less those with a gain in between.
   private static final int MAX_LOSS_COUNT = 20;
@@ -31,11 +32,14 @@ final class FeedBudget {
   private final NodeContext context;
   private long checkedReadCount;
   private long checkedHitCount;
+  private long checkedFailureCount;
   private double readsPerSecond;
   private long costBytes;
   private int lossCount;
   private int remainingPauseCount;
-  private double pausedReadsPerSecond;
+
+  // The possible hits of the last check of the previous subscription, or -1 if there was none.
+  private long pausedHitCount = -1;
   private boolean subscribed;
 
   FeedBudget(ClientCounters counters, NearCacheSettings settings, NodeContext context) {
@@ -63,30 +67,45 @@ final class FeedBudget {
     }
   }
 
-  /** Called once per {@link #CHECK_INTERVAL}. Returns whether the client should be subscribed. */
-  boolean checkGain() {
+  /**
+   * Called once per {@link #CHECK_INTERVAL}. Returns whether the client should be subscribed.
+   *
+   * @param refetchCount the interval's remote reads of keys that had a near entry
+   */
+  boolean checkGain(long refetchCount) {
     long readCount = countReads() - checkedReadCount;
     long hitCount = counters.nearCacheHits.getCount() - checkedHitCount;
     checkedReadCount += readCount;
     checkedHitCount += hitCount;
+    long failureCount = counters.failedReads.getCount() - checkedFailureCount;
+    checkedFailureCount += failureCount;
+    long possibleHitCount = hitCount + refetchCount;
     // The estimate falls slowly, so that a pause in the reads does not stop the values.
     readsPerSecond =
         Math.max(
             0.9 * readsPerSecond, 1000.0 * (double) readCount / (double) CHECK_INTERVAL.toMillis());
     if (subscribed) {
-      boolean repaid = isRepaid((double) hitCount + FREE_READ_SHARE * (double) readCount);
+      boolean repaid =
+          isRepaid(
+              (double) hitCount
+                  + Math.min(
+                      (double) (refetchCount + failureCount),
+                      FREE_READ_SHARE * (double) readCount));
       lossCount = repaid ? Math.max(0, lossCount - 1) : lossCount + 1;
       if (lossCount == MAX_LOSS_COUNT) {
         subscribed = false;
         lossCount = 0;
         remainingPauseCount =
             context.getRandom().nextInt(MIN_PAUSE_CHECK_COUNT, 3 * MIN_PAUSE_CHECK_COUNT);
-        pausedReadsPerSecond = readsPerSecond;
+        pausedHitCount = possibleHitCount;
       }
-    } else if (remainingPauseCount > 0 && readsPerSecond <= 2 * pausedReadsPerSecond) {
+    } else if (remainingPauseCount > 0 && possibleHitCount <= 2 * pausedHitCount) {
       remainingPauseCount--;
     } else {
-      subscribed = isRepaid(EXPECTED_HIT_SHARE * (double) readCount);
+      // Retries without a prospect of hits would keep the feed running on every node.
+      subscribed =
+          isRepaid(EXPECTED_HIT_SHARE * (double) readCount)
+              && (pausedHitCount < 0 || isRepaid((double) possibleHitCount));
     }
     costBytes = 0;
     return subscribed;

@@ -51,6 +51,7 @@ public final class NearCache {
   private final Counter hotEntryCounter;
   private final @Nullable NearStream[] streams = new NearStream[Key.SLOT_COUNT];
   private long historyId = LogPosition.NO_HISTORY;
+  private long refetchCount;
 
   public NearCache(
       Clock clock, Metrics metrics, Predicate<Key> isUncached, NearCacheSettings settings) {
@@ -124,6 +125,7 @@ public final class NearCache {
     enterHistory(answer.historyId());
     NearEntry previous = entries.findEntry(key);
     if (previous != null) {
+      refetchCount++;
       replaceEntry(key, previous, answer);
       return;
     }
@@ -180,6 +182,13 @@ public final class NearCache {
     for (FeedMessage.HotEntry entry : segment.entries()) {
       storeHotEntry(entry);
     }
+  }
+
+  /** Returns the number of remote reads since the last call whose key had an entry. */
+  long takeRefetchCount() {
+    long count = refetchCount;
+    refetchCount = 0;
+    return count;
   }
 
   public void clear() {

@@ -70,7 +70,7 @@ public final class NearCacheFeed {
   }
 
   private void checkSubscription() {
-    boolean pays = budget.checkGain();
+    boolean pays = budget.checkGain(cache.takeRefetchCount());
     long historyId = prober.getWindow().historyId;
     if (!pays || (subscription != null && subscription.historyId != historyId)) {
       unsubscribe();

@@ -13,7 +13,7 @@ import java.util.List;
  * @param ranks this node's index in each slot's preference list, or -1 if it does not track the
  *     slot
  */
-record FeedLayout(List<Member> nodes, int[] ranks, int storedSlotCount) {
+record FeedLayout(List<Member> nodes, int[] ranks, int copyCount, int storedSlotCount) {
 
   static FeedLayout of(ClusterView view, SlotAssignment assignment, String nodeId) {
     int[] ranks = new int[Key.SLOT_COUNT];
@@ -24,6 +24,9 @@ record FeedLayout(List<Member> nodes, int[] ranks, int storedSlotCount) {
       }
     }
     return new FeedLayout(
-        assignment.getCacheNodes(), ranks, assignment.findSlots(nodeId, view.copyCount()).size());
+        assignment.getCacheNodes(),
+        ranks,
+        view.copyCount(),
+        assignment.findSlots(nodeId, view.copyCount()).size());
   }
 }

@@ -68,7 +68,7 @@ final class RunningFeed implements FeedExchange.Listener {
             context.getClock(), bytesPerSecond, 2 * HotSet.MAX_ENTRY_BYTES + bytesPerSecond / 10);
     sampleBudget = new TokenBucket(context.getClock(), samplesPerSecond, samplesPerSecond);
     ranks = layout.ranks();
-    reporter.setRanks(ranks);
+    reporter.setRanks(ranks, layout.copyCount());
     hotSet.setStoredSlotCount(layout.storedSlotCount());
     exchange.setNodes(layout.nodes());
   }

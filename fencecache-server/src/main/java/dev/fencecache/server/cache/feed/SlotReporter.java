@@ -21,6 +21,9 @@ final class SlotReporter {
   private static final int STARTING_TICK_COUNT = 10;
   // Until its hot set is known, a restarted node leaves its slots to the next rank.
   private static final int WARM_UP_TICK_COUNT = 600;
+  // A rank without values pushes none, so it keeps the slots only until writers have reconnected.
+  private static final int RECONNECTION_TICK_COUNT = 100;
+
   // A report does not count if this node had passed it one to two such intervals ago.
   private static final int LAG_TICK_COUNT = 20;
   private static final int MAX_FENCES_PER_SLOT = 32;
@@ -54,6 +57,7 @@ final class SlotReporter {
   private final @Nullable TrackedSlot[] slotsByNumber = new TrackedSlot[Key.SLOT_COUNT];
   private final List<TrackedSlot> slots = new ArrayList<>();
   private final List<Interval> intervals = new ArrayList<>();
+  private int copyCount;
   private long tick;
   private long reportedFenceNumber;
 
@@ -63,7 +67,8 @@ final class SlotReporter {
   }
 
   /** Sets this node's rank for each slot, which is negative if it does not track the slot. */
-  void setRanks(int[] ranks) {
+  void setRanks(int[] ranks, int copyCount) {
+    this.copyCount = copyCount;
     slots.clear();
     for (int slot = 0; slot < ranks.length; slot++) {
       if (ranks[slot] < 0) {
@@ -95,7 +100,7 @@ final class SlotReporter {
       }
       if (range.rank() < tracked.rank) {
         tracked.betterReportTick = tick;
-      } else {
+      } else if (range.rank() < copyCount || tick < RECONNECTION_TICK_COUNT) {
         tracked.worseReportTick = tick;
       }
     }

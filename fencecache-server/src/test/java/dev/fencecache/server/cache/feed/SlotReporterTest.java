@@ -25,7 +25,7 @@ class SlotReporterTest {
     int[] ranks = new int[Key.SLOT_COUNT];
     Arrays.fill(ranks, -1);
     ranks[KEY.getSlot()] = 0;
-    reporter.setRanks(ranks);
+    reporter.setRanks(ranks, /* copyCount= */ 2);
     for (int tick = 0; tick < 20; tick++) {
       reporter.createReport();
     }
