@@ -28,3 +28,9 @@ Each was found by reasoning while writing the model, and then confirmed by a cou
 - The first near cache model had readers load the stream position before the entry. The code instead attaches entries to a stream and rechecks the attachment, so the model was rewritten. The new one shows that an entry must be detached when it is evicted.
 - The only violation in an unmutated model was the model's own fault: a half-finished drop of a session entry continued in the process to which the session had moved.
 - Frozen values are modelled on a cache node, where they were a candidate. The product has them only in the near cache.
+
+## Models written after the code
+
+`forwarding.pml`, `stream_waits.pml` and `write_numbers.pml` found no violation. The feed's tree got no model of its own: `near_cache.pml` already delivers any segment of any node at any time, which includes whatever a tree can do to whole segments.
+
+`view_forks.pml` found a bug once it had prepared transactions. Two writers of one list took the same odd number. One committed and was lost in a failover. The other was prepared, survived, and committed after the new history's first round, which is the only one that raises the versions of surviving writes. Two values then had one version, and so one ETag. `ForkIT.raisesViewVersionForTransactionThatWasPreparedBeforeFork` reproduced it on PostgreSQL.

@@ -24,3 +24,20 @@ Real fault runs take minutes and cannot be replayed, and the models do not run t
 The mutant `peer_fence_floor_ignored` needed 2,865 seeds, where the other mutants of the cache node needed at most 49. It takes a restart while the pipeline is stopped and a peer has forgotten a fence, which independent faults rarely produce. That combination became a fault of its own, `RESTART_DURING_BACKLOG`. It helped little: the mutant then needed 1,898 seeds, so that guess at the cause was at best incomplete.
 
 Seven of 30,000 seeds at d7240d1 failed `RECOVERY` (950139, 1010391, 1041677, 1061180, 1070111, 1070878, 1071207): a client or replica never reached a restarted node again. The node had been killed during a one-way partition, between accepting a connection and answering its handshake. The real transport closes such a connection after 10 s, but the simulated one waited forever. Both now take the timeout from `Connection.HANDSHAKE_TIMEOUT`, and the seven seeds pass with the check and the faults unchanged.
+
+## Paths that no seed reached
+
+At b4d96b85, 4,000 new seeds passed (`./fencecache simulate --first-seed 19000001 --seed-count 4000`, in two parts). In the first 500, `--counts` showed no forwarded read: a second hop needs six nodes and 500 remote reads a second from one client, and seeds had at most five nodes and about 100 reads. No value exceeded 32 KiB, and messages were passed by reference. A connection became unwritable at 256 messages, which a feed subscription needs 12.8 s to send.
+
+| Change | Share of seeds |
+|---|---|
+| Seven to nine nodes that reply late, while two clients read 125 keys per node and second | 8% |
+| Half of the connections are unwritable at 6 messages | 25% |
+| Values above 32 KiB | 10% |
+| Every message passes through the wire codec | 20% |
+
+Lowering the client's thresholds for the simulator would have been cheaper, but would have added a setting that no user needs. A seed still costs about 0.6 s of CPU. None of these changes found a bug.
+
+Batches and feed segments are now checked on the links too (`RANGE_IS_COMPLETE`). Four new mutants that drop a fence or overstate a range fail that check within 3 seeds. Four mutants of the forwarder's call ids need 55 to 168.
+
+JaCoCo over 300 seeds showed that one branch of the feed that matters for safety is still unreached: a report with too many fences. `SlotReporterTest` covers it. The mutant `near_segment_of_other_history` survived five minutes of seeds, so it has a unit test too.
