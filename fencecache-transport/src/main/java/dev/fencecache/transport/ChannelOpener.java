@@ -14,6 +14,7 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -133,13 +134,13 @@ final class ChannelOpener {
         .whenComplete(
             (connecting, error) -> {
               if (error != null) {
-                opened.completeExceptionally(error.getCause());
+                failAttempt(opened, error.getCause());
                 return;
               }
               connecting.addListener(
                   result -> {
                     if (!result.isSuccess()) {
-                      opened.completeExceptionally(result.cause());
+                      failAttempt(opened, result.cause());
                     }
                   });
             });
@@ -150,6 +151,11 @@ final class ChannelOpener {
   Future<?> close() {
     resolver.close();
     return eventLoop.shutdownGracefully(0, 2, TimeUnit.SECONDS);
+  }
+
+  /** An event loop that is stopping rejects the attempt, which is not an internal error. */
+  private void failAttempt(CompletableFuture<Channel> opened, @Nullable Throwable cause) {
+    opened.completeExceptionally(eventLoop.isShuttingDown() ? new ClosedChannelException() : cause);
   }
 
   private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> initializer) {

@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ChannelOpenerTest extends TransportFixture {
@@ -35,5 +39,25 @@ class ChannelOpenerTest extends TransportFixture {
         .join();
 
     assertThat(threads).containsExactly(client.call(Thread::currentThread));
+  }
+
+  @Test
+  void reportsNoInternalErrorWhenClosedDuringConnectionAttempts() {
+    startServer(settings);
+    var member = new Member("cache-1", Role.CACHE, "127.0.0.1", port);
+    NettyRuntime client = startRuntime("client-1", settings);
+    var attempts =
+        Stream.generate(() -> client.opener.connectChannel(member, null, client.getEventLoop()))
+            .limit(50)
+            .collect(Collectors.toCollection(ArrayList::new));
+
+    client.opener.close().awaitUninterruptibly();
+    attempts.add(client.opener.connectChannel(member, null, client.getEventLoop()));
+
+    assertThat(attempts)
+        .filteredOn(CompletableFuture::isCompletedExceptionally)
+        .extracting(attempt -> attempt.handle((channel, error) -> error).join())
+        .isNotEmpty()
+        .hasOnlyElementsOfType(IOException.class);
   }
 }
