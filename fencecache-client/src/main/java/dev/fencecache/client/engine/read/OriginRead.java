@@ -33,13 +33,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class OriginRead extends DeadlineQueue.Entry {
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
-  private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final int MAX_REPLICA_ATTEMPT_COUNT = 3;
   private static final int REPLICA_WAIT_MILLIS = 2;
   private static final int PRIMARY_WAIT_MILLIS = 100;
 
   /** An origin saves unused capacity for longer than this, so a backoff wastes none. */
   private static final int MAX_BACKOFF_MILLIS = 25;
+
+  /**
+   * While these fills alone exceed the capacity, their refusals keep all other reads in backoff.
+   */
+  private static final long POPULAR_BACKOFF_REDUCTION_NANOS = Duration.ofMillis(20).toNanos();
 
   private static final RequestError BACKOFF_ERROR =
       new RequestError(
@@ -68,14 +72,14 @@ final class OriginRead extends DeadlineQueue.Entry {
   private final LogPosition floor;
   private final ReadPriority priority;
   private final List<ReplicaState> triedReplicas = new ArrayList<>(1);
+  private final List<Call> pendingCalls = new ArrayList<>(1);
+  private long backoffReductionNanos;
   private boolean withProbe;
   private boolean primaryRequired;
   private boolean primaryTried;
   private boolean primaryRefused;
   private boolean substituteTried;
   private @Nullable RequestError overloadError;
-  private long startedAtNanos;
-  private int pendingCallCount;
   private boolean finished;
 
   OriginRead(
@@ -101,9 +105,14 @@ final class OriginRead extends DeadlineQueue.Entry {
   }
 
   final void start() {
-    startedAtNanos = clock.readNanos();
-    deadlines.schedule(this, startedAtNanos + CHECK_INTERVAL_NANOS);
+    deadlines.schedule(this, clock.readNanos() + TIMEOUT_NANOS);
     continueAfter(RequestError.of(ErrorCode.UNAVAILABLE, "no suitable origin is reachable"));
+  }
+
+  /** Starts a fill that many later reads will hit, so it takes precedence in an overload. */
+  final void startPopularFill() {
+    backoffReductionNanos = POPULAR_BACKOFF_REDUCTION_NANOS;
+    start();
   }
 
   /** Starts a linearizable read: the primary probes first, which a deposed primary cannot. */
@@ -115,23 +124,22 @@ final class OriginRead extends DeadlineQueue.Entry {
 
   @Override
   protected final void onDeadline() {
-    long nowNanos = clock.readNanos();
-    if (nowNanos - startedAtNanos >= TIMEOUT_NANOS) {
-      fail(RequestError.of(ErrorCode.UNAVAILABLE, "no origin replied"));
-    } else if (primaryRefused
-        && overloadError != null
-        && triedReplicas.stream()
-            .noneMatch(replica -> replica.peer.hasRepliedSince(nowNanos - CHECK_INTERVAL_NANOS))) {
-      // A refusal does not wait for replicas that have gone silent.
-      fail(overloadError);
-    } else {
-      deadlines.schedule(this, nowNanos + CHECK_INTERVAL_NANOS);
-    }
+    fail(RequestError.of(ErrorCode.UNAVAILABLE, "no origin replied"));
   }
 
   private void continueAfter(RequestError error) {
-    if (!trySendNextCall() && pendingCallCount == 0) {
+    if (!trySendNextCall() && pendingCalls.isEmpty()) {
       fail(overloadError == null ? error : overloadError);
+    }
+    failIfRefused();
+  }
+
+  /** A refusal does not wait for replicas that have stopped replying. */
+  private void failIfRefused() {
+    if (primaryRefused
+        && overloadError != null
+        && pendingCalls.stream().noneMatch(call -> call.peer.isAvailable())) {
+      fail(overloadError);
     }
   }
 
@@ -174,7 +182,8 @@ final class OriginRead extends DeadlineQueue.Entry {
     if (primary == null) {
       return false;
     }
-    if (priority != ReadPriority.HIGH && primary.isInBackoff(clock.readNanos())) {
+    if (priority != ReadPriority.HIGH
+        && primary.isInBackoff(clock.readNanos() + backoffReductionNanos)) {
       counters.backoffRefusals.increment();
       overloadError = BACKOFF_ERROR;
       primaryRefused = true;
@@ -185,7 +194,7 @@ final class OriginRead extends DeadlineQueue.Entry {
   }
 
   private void sendCall(ReadCall call) {
-    pendingCallCount++;
+    pendingCalls.add(call);
     call.peer.sendCall(call);
   }
 
@@ -227,6 +236,7 @@ final class OriginRead extends DeadlineQueue.Entry {
   private class ReadCall extends Call {
     private final @Nullable ReplicaState replica;
     private final Prober.@Nullable Ticket ticket = withProbe ? prober.issueTicket() : null;
+    private boolean hedged;
 
     ReadCall(Peer origin, @Nullable ReplicaState replica) {
       super(origin);
@@ -273,7 +283,7 @@ final class OriginRead extends DeadlineQueue.Entry {
 
     @Override
     protected void onError(RequestError error) {
-      pendingCallCount--;
+      pendingCalls.remove(this);
       if (error.code() == ErrorCode.HISTORY_MISMATCH) {
         prober.reportHistoryMismatch();
       } else if (error.code() == ErrorCode.OVERLOADED && priority != ReadPriority.BACKGROUND) {
@@ -301,14 +311,16 @@ final class OriginRead extends DeadlineQueue.Entry {
         router.reportSlowPrimary();
         return finished;
       }
-      if (finished || primaryTried) {
-        return true;
+      if (!finished
+          && !primaryTried
+          && !hedged
+          && (!peer.isAvailable() || router.getHedgeBudget().tryAcquire())) {
+        hedged = true;
+        trySendNextCall();
       }
-      if (peer.isAvailable() && !router.getHedgeBudget().tryAcquire()) {
-        return false;
-      }
-      trySendNextCall();
-      return true;
+      peer.checkHealth();
+      failIfRefused();
+      return finished;
     }
 
     private void recordPosition(long position) {
@@ -342,7 +354,7 @@ final class OriginRead extends DeadlineQueue.Entry {
 
     @Override
     protected void onError(RequestError error) {
-      pendingCallCount--;
+      pendingCalls.remove(this);
       router.reportPrimaryError(error);
       continueAfter(error);
     }

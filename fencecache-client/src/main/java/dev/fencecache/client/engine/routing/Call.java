@@ -16,6 +16,7 @@ public abstract class Call extends DeadlineQueue.Entry {
   public long callId;
   public long sentAtNanos;
   boolean slow;
+  boolean awaited;
   public boolean large;
 
   /** Whether the latency of the reply is a sample for the estimates. */

@@ -205,6 +205,14 @@ public final class Peer implements ConnectionHandler {
     link.flush();
   }
 
+  /** Repeats {@link Call#onSlow} now for the overdue calls on which something still depends. */
+  void notifyWaitingCalls() {
+    long nowNanos = clock.readNanos();
+    calls.values().stream()
+        .filter(call -> call.awaited)
+        .forEach(call -> deadlines.schedule(call, nowNanos));
+  }
+
   void abandonLargeCalls() {
     abandonCalls(call -> call.large, "closed the connection for large values");
   }
@@ -226,7 +234,8 @@ public final class Peer implements ConnectionHandler {
         health.recordSilence();
       }
       deadlines.schedule(call, nowNanos + CALL_TIMEOUT_NANOS);
-      if (!call.onSlow()) {
+      call.awaited = !call.onSlow();
+      if (call.awaited) {
         deadlines.schedule(call, nowNanos + Math.min(elapsedNanos + 1, CALL_TIMEOUT_NANOS));
       }
       return;

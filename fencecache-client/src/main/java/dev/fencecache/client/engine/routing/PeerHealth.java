@@ -180,6 +180,7 @@ final class PeerHealth {
       if (state != State.UNAVAILABLE && !peer.hasRepliedSince(sentAtNanos)) {
         state = State.UNAVAILABLE;
         unavailableCounter.increment();
+        peer.notifyWaitingCalls();
       }
       return true;
     }
