@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -43,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  * }</pre>
  */
 public final class FenceCacheClient extends Session implements AutoCloseable {
+  /** The default of {@link Builder#warmUpTimeout}. */
+  public static final Duration DEFAULT_WARM_UP_TIMEOUT = Duration.ofSeconds(3);
+
   private static final long CONNECT_POLL_MILLIS = 50;
 
   private final NodeContext context;
@@ -164,6 +168,7 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
     private ClientSettings settings = ClientSettings.DEFAULTS;
     private TransportSettings transport = TransportSettings.createDefault();
     private Duration connectTimeout = Duration.ofSeconds(10);
+    private @Nullable Duration warmUpTimeout;
     private @Nullable String clientId;
     private @Nullable NodeContext runtime;
 
@@ -204,6 +209,21 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
         ClientSettings.checkTimeout(connectTimeout);
       }
       this.connectTimeout = connectTimeout;
+      return this;
+    }
+
+    /**
+     * Sets how long {@link #build} may prepare the connected client for full traffic, by opening
+     * its connections and reading the keys that other clients read most. It uses all of this time
+     * only in a cluster that is serving reads, and never fails for it. The default is 3 s, or none
+     * with a {@link #connectTimeout} of zero. A short-lived program should pass {@link
+     * Duration#ZERO}.
+     */
+    public Builder warmUpTimeout(Duration warmUpTimeout) {
+      if (!warmUpTimeout.isZero()) {
+        ClientSettings.checkTimeout(warmUpTimeout);
+      }
+      this.warmUpTimeout = warmUpTimeout;
       return this;
     }
 
@@ -280,6 +300,12 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
       try {
         if (!connectTimeout.isZero()) {
           client.awaitFirstProbe(connectTimeout, seeds);
+        }
+        Duration warmUp =
+            Objects.requireNonNullElse(
+                warmUpTimeout, connectTimeout.isZero() ? Duration.ZERO : DEFAULT_WARM_UP_TIMEOUT);
+        if (!warmUp.isZero()) {
+          new ClientWarmUp(client, warmUp).run();
         }
       } catch (InterruptedException e) {
         // The client goes on connecting, as it does without a connect timeout.

@@ -49,6 +49,14 @@ class FenceCacheClientTest {
   }
 
   @Test
+  void returnsClientWhoseWarmUpGetsNoReply() {
+    builder.timeout(Duration.ofHours(1)).warmUpTimeout(Duration.ofMillis(100));
+    try (FenceCacheClient client = builder.build()) {
+      assertThat(client.getStatistics().failedReadCount()).isZero();
+    }
+  }
+
+  @Test
   void throwsFromBlockingCallWithCallersStack() {
     try (FenceCacheClient client = builder.build()) {
       assertThatThrownBy(() -> client.get("a"))

@@ -215,19 +215,36 @@ class ReadTest {
 
   @Test
   void refusesNewReadsWhileEventLoopIsSaturatedAndFinishesAcceptedOnes() {
-    cluster.readText(client, "a");
-    var futures = IntStream.range(0, 2000).mapToObj(index -> client.getAsync("a")).toList();
-    SimulatedProcess process = cluster.network.findProcess("client-1");
-    var lateRead = new CompletableFuture<CompletableFuture<ReadResult>>();
-    process.execute(() -> lateRead.complete(client.getAsync("a")));
-    process.pause();
-    cluster.advanceMillis(300);
-    process.resume();
+    cluster.advanceMillis(10_000);
 
-    assertThat(cluster.awaitFailure(cluster.awaitResult(lateRead)))
+    assertThat(cluster.awaitFailure(readBehindBacklog(300)))
         .isInstanceOf(OverloadedException.class);
-    futures.forEach(cluster::awaitResult);
     assertThat(cluster.readText(client, "a")).isEqualTo("old");
+  }
+
+  @Test
+  void queuesReadsOfNewClientForHalfOfTheTimeout() {
+    assertThat(cluster.awaitResult(readBehindBacklog(1400)).decode(Codec.UTF_8)).isEqualTo("old");
+    assertThat(cluster.awaitFailure(readBehindBacklog(1600)))
+        .isInstanceOf(OverloadedException.class);
+  }
+
+  @Test
+  void refusesWithin50MillisWhenReplicasPauseAndPrimaryIsOverloaded() {
+    cluster
+        .getPrimary()
+        .refuseRequests(
+            OriginMessage.ReadRequest.class, RequestError.of(ErrorCode.OVERLOADED, "at capacity"));
+    cluster.listNodes(Role.REPLICA).forEach(replica -> replica.process.pause());
+
+    // These exceed the hedge budget.
+    var reads = IntStream.range(0, 200).mapToObj(index -> client.getAsync("cold" + index)).toList();
+    cluster.advanceMillis(45);
+
+    assertThat(reads).allMatch(CompletableFuture::isDone);
+    assertThat(reads)
+        .extracting(cluster::awaitFailure)
+        .hasOnlyElementsOfType(OverloadedException.class);
   }
 
   @Test
@@ -258,6 +275,39 @@ class ReadTest {
   }
 
   @Test
+  void sendsOneRequestForReadsOfOneKeyInOneBatch() {
+    cluster.database.putRow("a", "value");
+    cluster.advanceMillis(200);
+
+    var results = cluster.awaitResult(client.getAllAsync(List.of("a", "b", "a", "a")));
+
+    assertThat(results)
+        .extracting(result -> result.getResult().decode(Codec.UTF_8))
+        .containsExactly("value", null, "value", "value");
+    assertThat(cluster.listReceived(CacheMessage.Get.class)).hasSize(2);
+  }
+
+  @Test
+  void fillsKeyWithExpiredNearEntryWhileOtherKeysBackOff() {
+    FenceCacheClient nearClient = cluster.startClient(FenceCacheClient.builder());
+    cluster.readText(nearClient, "a");
+    cluster.database.putRow("a", "new");
+    cluster.advanceMillis(5000);
+    var overload = new RequestError(ErrorCode.OVERLOADED, "at capacity", 25, null, null);
+    cluster
+        .listNodes(Role.PRIMARY_GROUP, Role.REPLICA)
+        .forEach(origin -> origin.refuseRequests(OriginMessage.ReadRequest.class, overload));
+    cluster.awaitFailure(nearClient.getAsync("cold"));
+    cluster.getPrimary().refusalPolicy = message -> null;
+    cluster.advanceMillis(5);
+
+    List<KeyResult> results = cluster.awaitResult(nearClient.getAllAsync(List.of("cold", "a")));
+
+    assertThat(results.get(0).getError()).isInstanceOf(OverloadedException.class);
+    assertThat(results.get(1).getResult().decode(Codec.UTF_8)).isEqualTo("new");
+  }
+
+  @Test
   void answersReadAfterTheReadThatItFollowedTimedOut() {
     cluster.database.putRow("a", "value");
     cluster.listNodes(Role.CACHE).forEach(node -> node.replyDelay = Duration.ofMillis(2));
@@ -280,6 +330,22 @@ class ReadTest {
     assertThat(cluster.awaitFailure(read)).isInstanceOf(UnavailableException.class);
     assertThat(cluster.awaitFailure(commit)).isInstanceOf(CommitOutcomeUnknownException.class);
     assertThat(cluster.awaitFailure(client.getAsync("a"))).hasMessageContaining("closed");
+  }
+
+  /**
+   * Returns a read that began behind 2,000 others of {@code ageMillis}, once those have succeeded.
+   */
+  private CompletableFuture<ReadResult> readBehindBacklog(int ageMillis) {
+    cluster.readText(client, "a");
+    var futures = IntStream.range(0, 2000).mapToObj(index -> client.getAsync("a")).toList();
+    SimulatedProcess process = cluster.network.findProcess("client-1");
+    var lateRead = new CompletableFuture<CompletableFuture<ReadResult>>();
+    process.execute(() -> lateRead.complete(client.getAsync("a")));
+    process.pause();
+    cluster.advanceMillis(ageMillis);
+    process.resume();
+    futures.forEach(cluster::awaitResult);
+    return cluster.awaitResult(lateRead);
   }
 
   private void serveOldValueFromEveryCacheNode() {

@@ -22,6 +22,7 @@ import org.springframework.util.unit.DataSize;
  * @param caFile Certificate of the cluster's authority, secrets/ca.pem. Turns on TLS.
  * @param timeout Limit on each call.
  * @param connectTimeout How long start-up waits for the cluster. With 0 it does not wait.
+ * @param warmUpTimeout How long start-up may prepare the client for full traffic. 0 skips that.
  * @param nearCacheSize Heap for answers kept in this process. 0 turns the near cache off.
  * @param cookie The cookies that carry each user's session.
  */
@@ -33,6 +34,7 @@ public record FenceCacheProperties(
     @Nullable File caFile,
     @Nullable Duration timeout,
     @Nullable Duration connectTimeout,
+    @Nullable Duration warmUpTimeout,
     @Nullable DataSize nearCacheSize,
     @DefaultValue Cookie cookie) {
 
@@ -74,6 +76,9 @@ public record FenceCacheProperties(
     }
     if (connectTimeout != null) {
       builder.connectTimeout(connectTimeout);
+    }
+    if (warmUpTimeout != null) {
+      builder.warmUpTimeout(warmUpTimeout);
     }
     if (nearCacheSize != null) {
       builder.nearCacheBytes(nearCacheSize.toBytes());

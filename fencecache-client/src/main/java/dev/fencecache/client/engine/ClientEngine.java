@@ -15,6 +15,7 @@ import dev.fencecache.client.engine.operation.ClientCounters;
 import dev.fencecache.client.engine.operation.OperationScheduler;
 import dev.fencecache.client.engine.operation.ProbeOperation;
 import dev.fencecache.client.engine.operation.ResultCallback;
+import dev.fencecache.client.engine.read.HotKeyQuery;
 import dev.fencecache.client.engine.read.OriginReader;
 import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.client.engine.read.ReadOutcome;
@@ -35,6 +36,7 @@ import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ public final class ClientEngine {
   private final NodeContext context;
   private final Clock clock;
   private final ClientCounters counters;
+  private final DeadlineQueue deadlines;
   private final Prober prober;
   private final FreshnessRule rule;
   private final Router router;
@@ -68,7 +71,7 @@ public final class ClientEngine {
     this.context = context;
     clock = context.getClock();
     counters = new ClientCounters(context.getMetrics());
-    var deadlines = new DeadlineQueue(context);
+    deadlines = new DeadlineQueue(context);
     prober = new Prober(context, settings.probeInterval());
     rule = new FreshnessRule(clock, prober);
     router = new Router(context, deadlines, settings.minHedgeDelay());
@@ -95,7 +98,8 @@ public final class ClientEngine {
             settings.timeout(),
             "max_pending_commit_bytes",
             settings.maxPendingCommitBytes());
-    var origins = new OriginReader(context, deadlines, prober, router, counters, cacheUpdater);
+    var origins =
+        new OriginReader(context, deadlines, prober, router, counters, cacheUpdater, nearCache);
     reader = new Reader(context, prober, readScheduler, rule, router, nearCache, origins, counters);
     maxSessionKeyCount = settings.maxSessionKeyCount();
   }
@@ -166,6 +170,19 @@ public final class ClientEngine {
   public void read(
       SessionState session, Key key, ReadRequirement requirement, ReadCallback callback) {
     reader.readKey(session, key, requirement, callback);
+  }
+
+  /** Reads one key from a cache node, even if the near cache has it. */
+  public void readRemotely(SessionState session, Key key, ReadCallback callback) {
+    reader.readRemotely(session, key, ReadRequirement.DEFAULT, clock.readNanos(), callback);
+  }
+
+  /** Returns some of the keys that the cluster's clients read most. Call it after a probe. */
+  public CompletableFuture<List<Key>> listHotKeys() {
+    var result = new CompletableFuture<List<Key>>();
+    var query = new HotKeyQuery(deadlines, result);
+    context.execute(() -> query.start(router, getHistoryId(), context.getRandom()));
+    return result;
   }
 
   /**

@@ -11,6 +11,7 @@ import dev.fencecache.transport.TlsContexts;
 import dev.fencecache.transport.TransportSettings;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
@@ -50,10 +51,14 @@ public record Deployment(Path configFile, ClusterConfig config, Secrets secrets)
     }
   }
 
-  /** Returns a client builder with the cluster's seeds, TLS settings and credential. */
+  /**
+   * Returns a builder for tools, with the cluster's seeds, TLS settings and credential, and no
+   * warm-up.
+   */
   public FenceCacheClient.Builder createClientBuilder(Permission permission) {
     return FenceCacheClient.builder()
         .seeds(config.toView())
+        .warmUpTimeout(Duration.ZERO)
         .transport(createTransportSettings(permission));
   }
 

@@ -11,8 +11,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param runtime the event loop to which the process's faults apply
  * @param sqlWriter null if the database has no SQL
- * @param restarted whether the run is in progress. Such a client must not wait for the cluster,
- *     because its requests are excluded from the score until it takes them
+ * @param restarted whether the run is in progress. Such a client waits for the cluster no longer
+ *     than the default warm-up, because its requests are excluded from the score until it takes
+ *     them
  */
 public record ClientEnvironment(
     Workload workload,

@@ -35,6 +35,7 @@ final class FenceCacheSystem implements SystemUnderTest {
             .nearCacheBytes(environment.memory().clientBytes())
             .timeout(workload.getTimeout())
             .connectTimeout(environment.restarted() ? Duration.ZERO : CONNECT_TIMEOUT)
+            .warmUpTimeout(FenceCacheClient.DEFAULT_WARM_UP_TIMEOUT)
             .build();
     return new FenceCacheSystemClient(client, environment);
   }

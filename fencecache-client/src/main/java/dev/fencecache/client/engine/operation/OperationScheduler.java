@@ -4,9 +4,14 @@ import dev.fencecache.client.engine.freshness.Prober;
 import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.client.engine.routing.Peer;
 import dev.fencecache.client.exception.UnavailableException;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Starts submitted operations in batches, each of which costs one write per connection. Confined to
@@ -18,12 +23,21 @@ public final class OperationScheduler {
   private static final int REPLIES_PER_QUEUE_CHECK = 8;
   private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
 
+  /**
+   * For this long after its start, a client tolerates a backlog of half the timeout. A new JVM
+   * becomes several times faster as it compiles, and so catches up without refusals.
+   */
+  private static final long START_UP_NANOS = Duration.ofSeconds(10).toNanos();
+
   public final SubmissionQueue queue;
   final NodeContext context;
   final DeadlineQueue deadlines;
   final Prober prober;
   final long timeoutNanos;
   private final ArrayDeque<Operation> backlog = new ArrayDeque<>();
+  private final long createdAtNanos;
+  // The first read of each key. Null unless a chunk of several operations is being started.
+  private @Nullable Map<Key, Operation> chunkReads;
   private int unfinishedCount;
   private boolean chunkScheduled;
 
@@ -39,12 +53,22 @@ public final class OperationScheduler {
     this.deadlines = deadlines;
     this.prober = prober;
     this.timeoutNanos = timeout.toNanos();
+    this.createdAtNanos = deadlines.clock.readNanos();
     Runnable takeTask = this::takeOperations;
     this.queue = new SubmissionQueue(limitName, maxWeight, () -> context.execute(takeTask));
   }
 
   public int getUnfinishedCount() {
     return unfinishedCount;
+  }
+
+  /**
+   * Returns the first read of {@code key} in the chunk being started, which can be {@code read}.
+   */
+  public Operation registerRead(Key key, Operation read) {
+    return chunkReads == null
+        ? read
+        : Objects.requireNonNullElse(chunkReads.putIfAbsent(key, read), read);
   }
 
   void recordFinish(Operation operation) {
@@ -92,19 +116,24 @@ public final class OperationScheduler {
    */
   private void startChunk() {
     chunkScheduled = false;
+    chunkReads =
+        backlog.size() > 1 ? new HashMap<>(2 * Math.min(CHUNK_SIZE, backlog.size())) : null;
     try {
       for (int count = 0; count < CHUNK_SIZE && !backlog.isEmpty(); count++) {
         backlog.remove().start();
       }
     } finally {
+      chunkReads = null;
       Operation oldest = backlog.peek();
       if (oldest != null) {
         context.schedule(0, this::startChunk);
         chunkScheduled = true;
       }
-      queue.setSaturated(
-          oldest != null
-              && deadlines.clock.readNanos() - oldest.startedAtNanos > MAX_BACKLOG_NANOS);
+      long nowNanos = deadlines.clock.readNanos();
+      long maxBacklogNanos =
+          Math.max(
+              MAX_BACKLOG_NANOS, nowNanos - createdAtNanos < START_UP_NANOS ? timeoutNanos / 2 : 0);
+      queue.setSaturated(oldest != null && nowNanos - oldest.startedAtNanos > maxBacklogNanos);
     }
   }
 }

@@ -2,6 +2,7 @@ package dev.fencecache.client.engine.read;
 
 import dev.fencecache.client.engine.freshness.Prober;
 import dev.fencecache.client.engine.loop.DeadlineQueue;
+import dev.fencecache.client.engine.near.NearCache;
 import dev.fencecache.client.engine.operation.ClientCounters;
 import dev.fencecache.client.engine.routing.CacheUpdater;
 import dev.fencecache.client.engine.routing.Peer;
@@ -23,6 +24,7 @@ public final class OriginReader {
   private final Router router;
   private final ClientCounters counters;
   private final CacheUpdater cacheUpdater;
+  private final NearCache nearCache;
 
   public OriginReader(
       NodeContext context,
@@ -30,13 +32,15 @@ public final class OriginReader {
       Prober prober,
       Router router,
       ClientCounters counters,
-      CacheUpdater cacheUpdater) {
+      CacheUpdater cacheUpdater,
+      NearCache nearCache) {
     this.context = context;
     this.deadlines = deadlines;
     this.prober = prober;
     this.router = router;
     this.counters = counters;
     this.cacheUpdater = cacheUpdater;
+    this.nearCache = nearCache;
   }
 
   OriginRead createRead(
@@ -71,6 +75,12 @@ public final class OriginReader {
               cacheNode.sendMessage(new CacheMessage.ReleaseLease(key, grant.leaseId(), error));
               callback.onFailure(error);
             });
-    createRead(key, new LogPosition(historyId, grant.leaseFloor()), priority, filler).start();
+    OriginRead read =
+        createRead(key, new LogPosition(historyId, grant.leaseFloor()), priority, filler);
+    if (priority == ReadPriority.NORMAL && nearCache.findAnswer(key) != null) {
+      read.startPopularFill();
+    } else {
+      read.start();
+    }
   }
 }

@@ -24,6 +24,7 @@ import dev.fencecache.core.message.OriginMessage.ReadPriority;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,9 @@ import org.jspecify.annotations.Nullable;
  * Reads one key: from the cache nodes of its preference list, and from an origin if one of them
  * grants a lease or none can serve. Every answer ends at {@link #offerAnswer}.
  *
- * <p>A read that transfers a large value leads its key: later reads follow it, and check its answer
- * against their own floors.
+ * <p>A read can follow another of its key, and check that one's answer against its own floors. It
+ * follows a read that started in the same chunk, or the leader, which is transferring a large
+ * value.
  */
 final class ReadOperation extends RoutedOperation {
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(20).toNanos();
@@ -59,8 +61,8 @@ final class ReadOperation extends RoutedOperation {
   // The floor of the first attempt. A session that edits or reads the key faster than it is filled
   // would otherwise reject every answer.
   private @Nullable LogPosition firstFloor;
-  // Null unless this read leads its key.
   private @Nullable List<ReadOperation> followers;
+  private boolean leading;
 
   private int rejectionCount;
   private boolean directReadPending;
@@ -109,6 +111,9 @@ final class ReadOperation extends RoutedOperation {
     var floor = new LogPosition(window.historyId, Math.max(stalenessFloor, sessionFloor));
     if (firstFloor == null) {
       firstFloor = floor;
+      if (tryShareRequest()) {
+        return;
+      }
     }
     if (pendingAttemptCount == 0 && tryFollowLeader()) {
       return;
@@ -147,7 +152,7 @@ final class ReadOperation extends RoutedOperation {
 
   private void sendLargeGet(Peer target, LogPosition floor, ReadPriority priority) {
     if (reader.leadingReads.putIfAbsent(key, this) == null) {
-      followers = new ArrayList<>();
+      leading = true;
     }
     target.sendLargeCall(new GetCall(target, target, floor, priority));
   }
@@ -155,22 +160,43 @@ final class ReadOperation extends RoutedOperation {
   /** A read that has rejected an answer must send its own floor. */
   private boolean tryFollowLeader() {
     ReadOperation leader = reader.leadingReads.get(key);
-    if (leader == null || leader.followers == null || followers != null || rejectionCount > 0) {
+    if (leader == null || leading || rejectionCount > 0) {
       return false;
     }
     forgetTriedNodes();
-    leader.followers.add(this);
+    leader.addFollower(this);
     return true;
+  }
+
+  /**
+   * The shared request is sent after both reads began, so it is as recent as their own would be.
+   */
+  private boolean tryShareRequest() {
+    if (scheduler.registerRead(key, this) instanceof ReadOperation first
+        && !first.equals(this)
+        && !first.isFinished()
+        && Objects.equals(firstFloor, first.firstFloor)) {
+      first.addFollower(this);
+      return true;
+    }
+    return false;
+  }
+
+  private void addFollower(ReadOperation read) {
+    if (followers == null) {
+      followers = new ArrayList<>();
+    }
+    followers.add(read);
   }
 
   /** Stops leading the key, and returns the reads that the caller must answer or resume. */
   private List<ReadOperation> takeFollowers() {
-    List<ReadOperation> reads = followers;
-    if (reads == null) {
-      return List.of();
+    if (leading) {
+      leading = false;
+      reader.leadingReads.remove(key);
     }
+    List<ReadOperation> reads = followers == null ? List.of() : followers;
     followers = null;
-    reader.leadingReads.remove(key);
     return reads;
   }
 
@@ -229,9 +255,7 @@ final class ReadOperation extends RoutedOperation {
    * @param cacheNode the node that had the answer, or null if it came from an origin
    */
   private void offerAnswer(Answer answer, @Nullable Peer cacheNode) {
-    if (followers != null) {
-      takeFollowers().forEach(follower -> follower.offerAnswer(answer, cacheNode));
-    }
+    takeFollowers().forEach(follower -> follower.offerAnswer(answer, cacheNode));
     reader.refusalRate.recordRead(/* refused= */ false);
     if (isFinished()) {
       return;
@@ -326,7 +350,7 @@ final class ReadOperation extends RoutedOperation {
     private final Peer target;
     private final LogPosition floor;
     private final ReadPriority priority;
-    private final boolean sentByLeader = followers != null;
+    private final boolean sentByLeader = leading;
     private boolean hedgeRefused;
     private boolean heldForStream;
 
@@ -422,7 +446,7 @@ final class ReadOperation extends RoutedOperation {
 
     private void handleLargeValue(long delayNanos) {
       reader.largeKeys.addKey(key);
-      boolean transferStarted = followers != null && !sentByLeader;
+      boolean transferStarted = leading && !sentByLeader;
       if (isFinished()
           || transferStarted
           || (reader.nearCache.tryExtendReuse(key, delayNanos) && tryFallBackOnNearCache())

@@ -72,10 +72,19 @@ public final class Reader {
     nearCache.prefetcher.prefetchKey(session, key);
     FreshAnswer fresh = findNearAnswer(session, key, requirement, nowNanos, nowWallMillis);
     if (fresh == null) {
-      scheduler.queue.submit(List.of(createRead(session, key, requirement, nowNanos, callback)));
+      readRemotely(session, key, requirement, nowNanos, callback);
     } else {
       callback.onAnswer(fresh);
     }
+  }
+
+  public void readRemotely(
+      SessionState session,
+      Key key,
+      ReadRequirement requirement,
+      long nowNanos,
+      ReadCallback callback) {
+    scheduler.queue.submit(List.of(createRead(session, key, requirement, nowNanos, callback)));
   }
 
   public void readKeys(
