@@ -164,9 +164,13 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
     private static final Pattern ADDRESS =
         Pattern.compile("(?:\\[(?<ipv6>[^]]+)]|(?<host>[^:\\s/]+)):(?<port>\\d{1,5})");
 
+    private static final Pattern LOOPBACK_HOST =
+        Pattern.compile("(?i)localhost|127(\\.\\d{1,3}){3}|::1|(0:){7}1");
+
     private List<Member> seeds = List.of();
     private ClientSettings settings = ClientSettings.DEFAULTS;
     private TransportSettings transport = TransportSettings.createDefault();
+    private boolean transportSet;
     private Duration connectTimeout = Duration.ofSeconds(10);
     private @Nullable Duration warmUpTimeout;
     private @Nullable String clientId;
@@ -252,7 +256,10 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
       return this;
     }
 
-    /** Sets the cluster's credential for reading, or the one for reading and committing. */
+    /**
+     * Sets the cluster's credential for reading, or the one for reading and committing. Unless all
+     * seeds are on loopback, call {@link #transport} first, to choose between TLS and plaintext.
+     */
     public Builder credential(String credential) {
       transport = transport.withCredential(credential);
       return this;
@@ -261,6 +268,7 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
     /** Replaces the credential, TLS settings and buffer limits together. */
     public Builder transport(TransportSettings transport) {
       this.transport = transport;
+      transportSet = true;
       return this;
     }
 
@@ -286,6 +294,7 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
       NettyRuntime ownedRuntime = null;
       NodeContext context = runtime;
       if (context == null) {
+        seeds.forEach(this::checkCredentialProtection);
         String id = clientId == null ? "client-" + UUID.randomUUID() : clientId;
         ownedRuntime = new NettyRuntime(id, transport);
         context = ownedRuntime;
@@ -316,6 +325,21 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
         throw e;
       }
       return client;
+    }
+
+    private void checkCredentialProtection(Member seed) {
+      if (!transportSet
+          && !transport.credential().isEmpty()
+          && !LOOPBACK_HOST.matcher(seed.host()).matches()) {
+        throw new IllegalArgumentException(
+            "the credential would be sent unencrypted to seed="
+                + seed.host()
+                + ":"
+                + seed.port()
+                + "; call transport() before credential(), with TLS settings or, for a cluster"
+                + " without TLS, TransportSettings.createDefault(). In Spring Boot, set"
+                + " fencecache.ca-file or fencecache.plaintext=true");
+      }
     }
 
     private static Member parseSeed(String address) {

@@ -57,6 +57,20 @@ class FenceCacheClientTest {
   }
 
   @Test
+  void refusesToSendCredentialUnencryptedBeyondLoopbackByDefault() {
+    builder.credential("secret").build().close();
+
+    // This address reaches the silent seed, but is not a loopback address.
+    builder.seeds("0.0.0.0:" + silentSeed.getLocalPort());
+    assertThatThrownBy(builder::build)
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("unencrypted to seed=0.0.0.0")
+        .hasMessageNotContaining("secret");
+
+    builder.transport(TransportSettings.createDefault()).credential("secret").build().close();
+  }
+
+  @Test
   void throwsFromBlockingCallWithCallersStack() {
     try (FenceCacheClient client = builder.build()) {
       assertThatThrownBy(() -> client.get("a"))
@@ -83,6 +97,9 @@ class FenceCacheClientTest {
     try (var runtime = new NettyRuntime("client-1", TransportSettings.createDefault());
         FenceCacheClient client = builder.runtime(runtime).build()) {
       runtime.execute(() -> blockThread(release));
+      while (!release.hasQueuedThreads()) {
+        Thread.onSpinWait();
+      }
       try {
         var blocked = client.getAsync("a").whenComplete((result, error) -> blockThread(release));
 

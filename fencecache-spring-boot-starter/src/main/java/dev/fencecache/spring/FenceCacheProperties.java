@@ -20,6 +20,7 @@ import org.springframework.util.unit.DataSize;
  * @param credential The cluster's read or commit credential.
  * @param credentialFile File that holds the credential, such as secrets/read.credential.
  * @param caFile Certificate of the cluster's authority, secrets/ca.pem. Turns on TLS.
+ * @param plaintext Without caFile, allows sending the credential unencrypted beyond loopback.
  * @param timeout Limit on each call.
  * @param connectTimeout How long start-up waits for the cluster. With 0 it does not wait.
  * @param warmUpTimeout How long start-up may prepare the client for full traffic. 0 skips that.
@@ -32,6 +33,7 @@ public record FenceCacheProperties(
     @Nullable String credential,
     @Nullable File credentialFile,
     @Nullable File caFile,
+    boolean plaintext,
     @Nullable Duration timeout,
     @Nullable Duration connectTimeout,
     @Nullable Duration warmUpTimeout,
@@ -66,6 +68,8 @@ public record FenceCacheProperties(
     if (caFile != null) {
       builder.transport(
           TransportSettings.createDefault().withTls(TlsContexts.loadForClient(caFile.toPath())));
+    } else if (plaintext) {
+      builder.transport(TransportSettings.createDefault());
     }
     String secret = credentialFile == null ? credential : Files.readString(credentialFile.toPath());
     if (secret != null) {
