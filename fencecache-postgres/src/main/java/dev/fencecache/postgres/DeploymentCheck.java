@@ -199,7 +199,7 @@ public final class DeploymentCheck {
               .formatted(
                   standby.id(),
                   standby.isConnected()
-                      ? "is an unlisted failover candidate: reads stop once its connection ends"
+                      ? "is an unlisted failover candidate: reads will stop when its connection ends"
                       : "may have been promoted: reads are stopped"));
     }
   }

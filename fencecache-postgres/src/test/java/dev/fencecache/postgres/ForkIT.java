@@ -10,6 +10,9 @@ import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.local.LocalServer;
 import dev.fencecache.postgres.schema.Installer;
 import dev.fencecache.postgres.schema.TableCatalog;
@@ -23,6 +26,8 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A new history shares the surviving log, and its versions, with the previous one. */
 class ForkIT extends PostgresFixture {
@@ -95,6 +100,45 @@ class ForkIT extends PostgresFixture {
     assertThat(promoted.read("product:2").version()).isGreaterThan(lastVersion);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void raisesViewVersionForTransactionThatWasPreparedBeforeFork(boolean commitsBeforeFirstRound)
+      throws Exception {
+    runSql("CREATE INDEX ON product (stock)");
+    new Installer(connection)
+        .installViews(
+            ViewFile.parseViews(
+                """
+                {"views": {"list": {"table": "product", "key": ["stock"], "list": true}}}
+                """
+                    .getBytes(StandardCharsets.UTF_8)));
+    origin.probe();
+    closeResource(origin);
+    // The write to list:5 follows more than one page of other writes.
+    runSql(
+        """
+        BEGIN; INSERT INTO product SELECT id, 0, id FROM generate_series(100000, 112000) id;
+        UPDATE product SET price = 11 WHERE id = 1; PREPARE TRANSACTION 'surviving'
+        """);
+    registerResource(() -> runSql("ROLLBACK PREPARED 'surviving'"));
+    runSql("BEGIN; UPDATE product SET price = 21 WHERE id = 2");
+    origin = startPrimaryOrigin();
+    origin.commit(createWrite("product:3", "{}"));
+    LocalServer standby = copyServer();
+    runSql("COMMIT");
+    long lostVersion = origin.read("list:5").version();
+
+    TestOrigin promoted;
+    if (commitsBeforeFirstRound) {
+      promoted = promoteServer(standby, "COMMIT PREPARED 'surviving'");
+    } else {
+      promoted = promoteServer(standby);
+      standby.runSql("COMMIT PREPARED 'surviving'");
+    }
+
+    assertThat(promoted.read("list:5").version()).isGreaterThan(lostVersion);
+  }
+
   @Test
   void repeatsSurvivingCommitThatHadNoPositionWithItsNewVersion() throws Exception {
     closeResource(origin);
@@ -120,6 +164,23 @@ class ForkIT extends PostgresFixture {
             () ->
                 applyWithoutRound(openSession(), createTransaction(createWrite("product:1", null))))
         .hasMessageContaining("has no history");
+  }
+
+  @Test
+  void raisesVersionsInCopyOfDatabaseOnSameServer() throws Exception {
+    closeResource(origin);
+    runSql("CREATE DATABASE copy TEMPLATE postgres");
+    var copyUrl = new JdbcUrl(server.getUrl().replace("/postgres?", "/copy?"));
+    runSql("UPDATE product SET price = 11");
+    long lostVersion = startPrimaryOrigin().read("product:1").version();
+
+    Sql.runStatements(
+        registerResource(copyUrl.openConnection(Duration.ZERO)), "UPDATE product SET price = 12");
+
+    TestOrigin restored =
+        startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(new Instance(PRIMARY_ID, copyUrl, true)));
+    assertThat(restored.read("product:1").version()).isGreaterThan(lostVersion);
+    assertThat(restored.probe().historyId()).isNotEqualTo(start.historyId());
   }
 
   private static void applyWithoutRound(Connection session, Transaction transaction)

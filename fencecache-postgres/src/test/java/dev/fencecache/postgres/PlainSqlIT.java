@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Installer;
 import dev.fencecache.postgres.schema.TableOptions;
 import dev.fencecache.postgres.schema.ViewFile;
@@ -234,6 +235,34 @@ class PlainSqlIT extends PostgresFixture {
 
     assertThat(origin.readText("product:1")).contains("99");
     assertThat(origin.read("product:1").version()).isGreaterThan(oldVersion);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT OR DELETE ON product FOR EACH ROW",
+        "INSERT OR DELETE OR UPDATE OF stock ON product FOR EACH ROW",
+        "INSERT OR DELETE OR UPDATE ON product FOR EACH ROW WHEN (current_user = 'shop')"
+      })
+  void refusesReadsWhileTriggerSkipsSomeWrites(String events) throws SQLException {
+    String function =
+        Sql.queryRow(
+                connection,
+                "SELECT tgfoid::regproc::text AS name FROM pg_trigger WHERE tgrelid = 'product'::regclass")
+            .getString("name");
+
+    runSql(
+        """
+        CREATE OR REPLACE TRIGGER fencecache_record_write AFTER %s EXECUTE FUNCTION %s();
+        ALTER TABLE product ENABLE ALWAYS TRIGGER fencecache_record_write
+        """
+            .formatted(events, function));
+
+    assertThatThrownBy(() -> origin.read("product:1")).hasMessageContaining("lacks the trigger");
+    installTable("product");
+    LogPosition repaired = origin.probe();
+    runSql("UPDATE product SET price = 11 WHERE id = 1");
+    assertThat(origin.listInvalidations(repaired)).containsExactly("product:1");
   }
 
   @Test

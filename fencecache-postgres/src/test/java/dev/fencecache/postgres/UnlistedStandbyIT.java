@@ -223,6 +223,19 @@ class UnlistedStandbyIT extends PostgresFixture {
   }
 
   @Test
+  void recordsStandbyAgainAfterReinstallation() throws Exception {
+    TestOrigin origin = startPrimaryOrigin();
+    startStandby();
+    waitForCandidate(origin);
+    var installer = new Installer(connection);
+
+    installer.runScript(installer.planUninstall(List.of("product")));
+    installTable("product");
+
+    waitUntil(() -> countRecords("true") == 1);
+  }
+
+  @Test
   void deletesRecordOnceStandbyIsListed() throws Exception {
     TestOrigin origin = startShopOrigin(true);
     LocalServer standby = startStandbyWithoutSlot(server);

@@ -3,6 +3,9 @@ package dev.fencecache.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.Transaction;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.schema.Installer;
 import java.io.IOException;
@@ -49,6 +52,40 @@ class UpgradeIT extends PostgresFixture {
     origin.commit(TestOrigin.createWrite("product:1", "{\"price\": 12}", version));
     assertThat(origin.listInvalidations(upgraded)).containsExactly("product:3", "product:1");
     assertThat(origin.read("product:1").version()).isGreaterThan(version);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void appliesRequestOnceAcrossUpgrade(int formatVersion) throws IOException, SQLException {
+    installOldFormat(formatVersion);
+    // The second history has a version_base, to which the old formats' versions are relative.
+    runSql(
+        "SELECT fencecache.append_batch('primary-1', 0, 0); DELETE FROM fencecache.crash_marker");
+    runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
+    // The earlier releases hash the expected version, the two lengths, the key and the value.
+    long version =
+        queryLong(
+            connection,
+            """
+        SELECT versions[1] FROM fencecache.apply_transactions(ARRAY[ROW(
+          0, '00000000-0000-0001-0000-000000000002',
+          sha256(int8send(-1) || int4send(9) || int4send(12) || 'product:1{"price":11}'),
+          0, 'product:', '1', '{"price":11}', -1)::fencecache.api_write])
+        """);
+    runSql("UPDATE product SET price = price + 1");
+    installTables();
+    TestOrigin origin = startPrimaryOrigin();
+
+    Receipt receipt =
+        origin
+            .startCommit(
+                new Transaction(
+                    new RequestId(1, 2),
+                    List.of(TestOrigin.createWrite("product:1", "{\"price\":11}"))))
+            .join();
+
+    assertThat(origin.readText("product:1")).contains("\"price\":12");
+    assertThat(receipt.versions()).containsExactly(version);
   }
 
   @ParameterizedTest

@@ -33,10 +33,16 @@ final class StandbyMatcher {
   /** The last snapshot in which every sender was accounted for. */
   private @Nullable ReplicationSnapshot baseline;
 
+  private Set<String> recordedSenderIds = Set.of();
+
   /** Returns {@code records} as updated by {@code snapshot}, which covers every listed instance. */
   List<UnlistedStandby> matchStandbys(
       StandbyRecords records, ReplicationSnapshot snapshot, long nowNanos) {
     var standbys = new ArrayList<>(records.standbys());
+    if (!collectRecordedIds(standbys).equals(recordedSenderIds)) {
+      // The last result was not stored, or a restore has replaced it.
+      baseline = null;
+    }
     Set<String> unclassifiedIds = collectSenderIds(ClientKind.UNKNOWN);
     classifySenders(snapshot, nowNanos);
     Set<String> backupIds = collectSenderIds(ClientKind.BACKUP);
@@ -58,12 +64,8 @@ final class StandbyMatcher {
         standby ->
             !standby.isConnected()
                 && !(records.isCandidate(standby) && disconnectedNames.add(standby.name())));
+    recordedSenderIds = collectRecordedIds(standbys);
     return List.copyOf(standbys);
-  }
-
-  /** Makes the next call examine every sender again, because the last result was not stored. */
-  void clearBaseline() {
-    baseline = null;
   }
 
   private void classifySenders(ReplicationSnapshot snapshot, long nowNanos) {
@@ -221,6 +223,12 @@ final class StandbyMatcher {
 
   private static long countConnected(List<UnlistedStandby> standbys) {
     return standbys.stream().filter(UnlistedStandby::isConnected).count();
+  }
+
+  private static Set<String> collectRecordedIds(List<UnlistedStandby> standbys) {
+    return standbys.stream()
+        .flatMap(standby -> standby.senderIds().stream())
+        .collect(Collectors.toSet());
   }
 
   private static Set<String> collectIds(List<Sender> senders) {

@@ -215,7 +215,6 @@ final class UnlistedStandbyMonitor {
         isStored -> {
           isScanning = false;
           if (!isStored) {
-            matcher.clearBaseline();
             nextScanNanos = nowNanos;
           }
           if (!standbys.equals(poll.records.standbys())) {
@@ -224,7 +223,6 @@ final class UnlistedStandbyMonitor {
         },
         exception -> {
           isScanning = false;
-          matcher.clearBaseline();
           LOGGER.warn("Recording the unlisted standbys failed: {}", Sql.describeFailure(exception));
         });
   }

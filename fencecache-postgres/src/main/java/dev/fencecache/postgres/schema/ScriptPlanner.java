@@ -41,6 +41,7 @@ final class ScriptPlanner {
           "cleanup.sql",
           "install.sql");
 
+  /** Requires of the trigger what {@code fencecache.describe_source} does. */
   private static final String TRIGGER_QUERY =
       """
       WITH root AS (SELECT oid FROM pg_class WHERE oid = to_regclass(?) AND relkind IN ('r', 'p')),
@@ -50,7 +51,8 @@ final class ScriptPlanner {
       SELECT EXISTS (TABLE root) AS has_table, (SELECT prosrc FROM recorder) AS body,
              EXISTS (SELECT tgrelid FROM attached EXCEPT TABLE member) AS is_on_other_table,
              EXISTS (TABLE member EXCEPT SELECT tgrelid FROM attached
-                      WHERE tgname = 'fencecache_record_write' AND tgenabled = 'A') AS lacks_trigger
+                      WHERE tgname = 'fencecache_record_write' AND tgenabled = 'A'
+                        AND tgtype = 29 AND tgattr[0] IS NULL AND tgqual IS NULL) AS lacks_trigger
       """;
 
   /** The table of the reserved rows may not exist yet. Its columns are listed in their order. */

@@ -110,6 +110,8 @@ BEGIN
                  || array_agg(coalesce(
              (SELECT format('the trigger of %s#%s:%s', subject, c.oid, t.xmin) FROM pg_trigger t
                WHERE t.tgrelid = c.oid AND t.tgname = 'fencecache_record_write' AND t.tgenabled = 'A'
+                 -- AFTER INSERT OR UPDATE OR DELETE FOR EACH ROW, with no column list or condition.
+                 AND t.tgtype = 29 AND t.tgattr[0] IS NULL AND t.tgqual IS NULL
                  AND (SELECT proname FROM pg_proc WHERE oid = t.tgfoid) = source.trigger_function),
              format('!%s or a partition lacks the trigger fencecache_record_write in state ENABLE ALWAYS',
                     subject))),

@@ -18,6 +18,10 @@ CREATE TABLE fencecache.unlisted_standby (
   is_excluded boolean NOT NULL DEFAULT false
 );
 
+-- The identity now includes the database's OID.
+UPDATE fencecache.history
+   SET database_identity = database_identity || ':' || (SELECT oid FROM pg_database WHERE datname = current_database());
+
 -- The ancestors of the history, newest first, each with the last position that it shares.
 ALTER TABLE fencecache.history
   ADD ancestor_ids bigint[] NOT NULL DEFAULT '{}', ADD fork_positions bigint[] NOT NULL DEFAULT '{}';

@@ -1,14 +1,21 @@
+-- Only a physical copy of the whole server has the same identity.
+CREATE OR REPLACE FUNCTION fencecache.get_database_identity() RETURNS text LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN concat_ws(':', (pg_control_system()).system_identifier, 'fencecache.batch'::regclass::oid,
+                   (SELECT oid FROM pg_database WHERE datname = current_database()));
+END $$;
+
 -- Whether the current history began on this run of this server. A restored copy of a cleanly stopped
 -- server looks like a restart, so every restart ends a history.
 CREATE OR REPLACE FUNCTION fencecache.has_current_history() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN EXISTS (SELECT FROM fencecache.history JOIN fencecache.crash_marker ON history_id = id
-                  WHERE server_started_at = pg_postmaster_start_time());
+                  WHERE server_started_at = pg_postmaster_start_time()
+                    AND database_identity = fencecache.get_database_identity());
 END $$;
 
 -- Raises the versions of the writes that follow head, and of no other: caches keep the earlier ones.
-CREATE OR REPLACE FUNCTION fencecache.fork_history(
-  head fencecache.batch, current_snapshot pg_snapshot, version_increase bigint)
+CREATE OR REPLACE FUNCTION fencecache.fork_history(head fencecache.batch, version_increase bigint)
 RETURNS void LANGUAGE sql AS $$
   UPDATE fencecache.cached_table
      SET fork_numbers = fork_numbers || head.next_write_number,
@@ -18,8 +25,10 @@ RETURNS void LANGUAGE sql AS $$
   -- highest number and the count that the lost one gave it.
   INSERT INTO fencecache.outbox
   SELECT DISTINCT pg_current_xact_id(), head.next_write_number + 1, key, true
-    FROM fencecache.list_writes(head.snapshot, current_snapshot)
-   WHERE is_view AND write_number < head.next_write_number;
+    FROM fencecache.outbox
+   WHERE transaction_id >= pg_snapshot_xmin(head.snapshot)
+     AND NOT pg_visible_in_snapshot(transaction_id, head.snapshot)
+     AND is_view AND write_number < head.next_write_number;
   UPDATE fencecache.history
      SET ancestor_ids = (id || ancestor_ids)[:64], fork_positions = (head.position || fork_positions)[:64];
 $$;
@@ -48,16 +57,14 @@ DECLARE
   max_fork_count CONSTANT integer := 1000;
   history record;
   version_increase bigint;
-  current_identity CONSTANT text :=
-    (pg_control_system()).system_identifier || ':' || 'fencecache.batch'::regclass::oid;
 BEGIN
-  -- Only a physical copy has a prefix of the log, with the same transaction ids.
-  SELECT id, server_started_at, database_identity = current_identity AS is_same_database
-    INTO history FROM fencecache.history;
-  IF history.is_same_database AND history.id = head.history_id AND fencecache.has_current_history()
-     AND (known_history_id <> history.id OR known_position <= head.position) THEN
+  IF head.history_id = (SELECT id FROM fencecache.history) AND fencecache.has_current_history()
+     AND (known_history_id <> head.history_id OR known_position <= head.position) THEN
     RETURN;
   END IF;
+  -- Only a physical copy has a prefix of the log, with the same transaction ids.
+  SELECT id, server_started_at, database_identity = fencecache.get_database_identity() AS is_same_database
+    INTO history FROM fencecache.history;
 
   appended.history_id := (uuid_hash_extended(gen_random_uuid(), 0) & ~(1::bigint << 63)) | 1;
   -- No version may equal one of a lost commit, or a conditional write could match another value.
@@ -65,14 +72,17 @@ BEGIN
   version_increase := CASE WHEN history.id = 0 THEN 0 ELSE
     (1::bigint << 32) + abs(extract(epoch FROM now() - history.server_started_at) * 1e6) END;
   IF history.is_same_database AND history.id = head.history_id AND head.next_write_number IS NOT NULL
-     AND (SELECT max(cardinality(fork_numbers)) FROM fencecache.cached_table) < max_fork_count THEN
-    PERFORM fencecache.fork_history(head, appended.snapshot, version_increase);
+     AND (SELECT max(cardinality(fork_numbers)) FROM fencecache.cached_table) < max_fork_count
+     -- A fork raises the view keys of the transactions that survived, and cannot see a prepared one's.
+     AND NOT EXISTS (SELECT FROM pg_prepared_xacts, fencecache.cached_table
+                      WHERE database = current_database() AND definition::json ->> 'kind' = 'view') THEN
+    PERFORM fencecache.fork_history(head, version_increase);
   ELSE
     PERFORM fencecache.reset_history(appended.position, version_increase);
     appended.is_every_key := true;
   END IF;
   UPDATE fencecache.history
-     SET id = appended.history_id, database_identity = current_identity,
+     SET id = appended.history_id, database_identity = fencecache.get_database_identity(),
          server_started_at = pg_postmaster_start_time(), primary_id = node_id,
          version_base = version_base + version_increase,
          former_primary_ids =
