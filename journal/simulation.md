@@ -16,6 +16,7 @@ Real fault runs take minutes and cannot be replayed, and the models do not run t
 | Found by | Bug | Fix |
 |---|---|---|
 | Seed 122 at d47477d, the only failure in 3,000 seeds | A commit sent in one history and acknowledged in the next moved the session and deferred the error to its next call. A token exported in between belonged to the new history, so the error was never raised. | The commit itself reports the change. |
+| Seed 19104383 at b46367bf, the only failure in 5,000 | A replica copied a snapshot with a new leader's reservation, and the group was then restored to a log that had a write in place of that start entry. The replica applied the write above the reservation, and threw with a wrong position and version in its state. | A replica ignores reservations, since each entry carries its position. |
 | The stampede scenario | A released lease passed to the next waiter at once. One key with failing database reads caused 39,422 of them in 10 s. | Grants pause for 10 ms after a release: 456 leases. |
 | The same scenario, after hedging was added | Reads that gave up on the cache node retried the database with no delay: 7,524 reads, 7,047 of them bypasses. | A failed bypass read delays the next one. |
 
@@ -38,6 +39,6 @@ At b4d96b85, 4,000 new seeds passed (`./fencecache simulate --first-seed 1900000
 
 Lowering the client's thresholds for the simulator would have been cheaper, but would have added a setting that no user needs. A seed still costs about 0.6 s of CPU. None of these changes found a bug.
 
-Batches and feed segments are now checked on the links too (`RANGE_IS_COMPLETE`). Four new mutants that drop a fence or overstate a range fail that check within 3 seeds. Four mutants of the forwarder's call ids need 55 to 168.
+Batches and feed segments are now checked on the links too (`RANGE_IS_COMPLETE`). Four new mutants that drop a fence or overstate a range fail that check within 4 seeds, and `peer_fence_floor_ignored` now needs 79 instead of 1,898. Four mutants of the forwarder's call ids need 55 to 261.
 
 JaCoCo over 300 seeds showed that one branch of the feed that matters for safety is still unreached: a report with too many fences. `SlotReporterTest` covers it. The mutant `near_segment_of_other_history` survived five minutes of seeds, so it has a unit test too.

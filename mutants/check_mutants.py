@@ -13,7 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 MUTANT_DIRECTORY = Path(__file__).resolve().parent
-# The rarest mutant is caught by about one seed in 2,000.
+# The rarest mutant is caught by about one seed in 300.
 MAX_SEED_COUNT = 30_000
 THREADS_PER_MUTANT = 2
 FAILURE_PATTERN = re.compile(r"^FAILED seed=(\d+) (\w+):", re.MULTILINE)

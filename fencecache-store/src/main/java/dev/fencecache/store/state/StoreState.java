@@ -192,6 +192,8 @@ public final class StoreState {
     truncateThrough(applied.entry().decodeHeader().truncateThrough());
     lineage = applied.advanceLineage(lineage);
     // A replica receives no entry that only reserves a position, so it cannot compute a jump.
+    // Its snapshot can have a reservation that a restored log lacks.
+    reservedPosition = 0;
     int commitCount = transactions.size() - applied.skippedTransactions().cardinality();
     position = Math.max(position, applied.through() - commitCount);
     for (int i = 0; i < transactions.size(); i++) {

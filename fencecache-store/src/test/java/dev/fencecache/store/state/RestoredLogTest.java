@@ -64,6 +64,19 @@ class RestoredLogTest {
   }
 
   @Test
+  void replicaFollowsRestoredLogThatLacksReservationOfItsSnapshot() {
+    StoreState replica = reloadSnapshot(applyLog(firstStart, keptWrite, createFailover(10)));
+    StoreState restored = applyLog(firstStart, keptWrite);
+
+    replica.replayEntry(restored.applyEntry(createWrite("overwritten"), _ -> {}));
+    replica.replayEntry(restored.applyEntry(createRestart(60), _ -> {}));
+
+    assertThat(replica.readRow(Key.of("key")))
+        .usingRecursiveComparison()
+        .isEqualTo(restored.readRow(Key.of("key")));
+  }
+
+  @Test
   void restartDirectlyAfterFailoverKeepsEveryPosition() {
     LogEntry failover = createFailover(10);
     LogPosition head = getHead(applyLog(firstStart, keptWrite, failover));
