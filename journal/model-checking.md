@@ -34,3 +34,5 @@ Each was found by reasoning while writing the model, and then confirmed by a cou
 `forwarding.pml`, `stream_waits.pml` and `write_numbers.pml` found no violation. The feed's tree got no model of its own: `near_cache.pml` already delivers any segment of any node at any time, which includes whatever a tree can do to whole segments.
 
 `view_forks.pml` found a bug once it had prepared transactions. Two writers of one list took the same odd number. One committed and was lost in a failover. The other was prepared, survived, and committed after the new history's first round, which is the only one that raises the versions of surviving writes. Two values then had one version, and so one ETag. `ForkIT.raisesViewVersionForTransactionThatWasPreparedBeforeFork` reproduced it on PostgreSQL.
+
+Reading the fix showed a second case, which no model had: DDL or a bulk write that the new history's first round is the first to see. That round raised the table's offset only by a sequence value, and the fork's 2^32 applied only to later write numbers. In `ForkIT.exceedsLostVersionsInTableThatChangedBeforeFirstRound` the new version was 203 below a lost one, and the mutant `CHANGED_TABLE_NOT_RAISED` gives two values one version. The fork now raises such a table's offset.

@@ -4,12 +4,17 @@
  * Properties: no version denotes two values, a new value's version exceeds every earlier one, and a
  * value that caches may keep across a fork keeps its version.
  *
- * A promoted server accepts plain SQL before its origin has started the new history.
+ * A promoted server accepts plain SQL before its origin has started the new history. With
+ * TABLE_CHANGE, one write fires no trigger, and the next round raises the table's offset.
  */
 #include "include/choice.pml"
 
 /* Exceeds every write number of the model, as 2^32 exceeds the numbers that a failover loses. */
+#ifdef TABLE_CHANGE
+#define RAISE (4 * (WRITE_COUNT + ROUND_COUNT + FAILOVER_COUNT) + 4)
+#else
 #define RAISE (2 * (WRITE_COUNT + ROUND_COUNT + FAILOVER_COUNT) + 2)
+#endif
 
 typedef Database {
   byte sequence = 2;
@@ -19,15 +24,18 @@ typedef Database {
   byte fork_count;
   byte fork_numbers[FAILOVER_COUNT];
   byte fork_raises[FAILOVER_COUNT];
+  byte version_offset;
+  bool has_table_change;
   bool needs_history
 }
 
 Database primary, standby;
 byte write_count, round_count, failover_count;
+bool was_table_changed;
 
 /* The checker's record. */
 byte max_value, max_version, cached_value, cached_version;
-byte values_by_version[RAISE * (FAILOVER_COUNT + 1)];
+byte values_by_version[RAISE << FAILOVER_COUNT];
 bool is_cached;
 
 byte i, version;
@@ -38,6 +46,8 @@ inline copy_database(source, target) {
   target.write_number = source.write_number;
   target.batch_value = source.batch_value;
   target.batch_number = source.batch_number;
+  target.version_offset = source.version_offset;
+  target.has_table_change = source.has_table_change;
   target.fork_count = source.fork_count;
   for (i : 0 .. FAILOVER_COUNT - 1) {
     target.fork_numbers[i] = source.fork_numbers[i];
@@ -56,11 +66,44 @@ inline write_row() {
   if
   :: draw_number(); primary.write_number = primary.sequence
   :: primary.write_number = (MAX(primary.sequence, primary.write_number) + 1) | 1
+#ifdef TABLE_CHANGE
+  :: !was_table_changed -> was_table_changed = true; primary.has_table_change = true
+#endif
   fi
+}
+
+inline compute_version(number) {
+  version = primary.version_offset + number;
+  for (i : 0 .. FAILOVER_COUNT - 1) {
+    if
+    :: i < primary.fork_count && number >= primary.fork_numbers[i] ->
+       version = primary.version_offset + number + primary.fork_raises[i]
+    :: else
+    fi
+  }
+}
+
+inline record_table_change() {
+  primary.has_table_change = false;
+  primary.sequence = primary.sequence + 2;
+  compute_version(primary.sequence);
+  primary.version_offset = version;
+  primary.fork_count = 0;
+  is_cached = false;
+#ifndef MUTANT_CHANGED_TABLE_NOT_RAISED
+  primary.version_offset = version + (primary.needs_history -> RAISE * failover_count : 0);
+  primary.needs_history = false
+#endif
 }
 
 inline run_round() {
   round_count++;
+#ifdef TABLE_CHANGE
+  if
+  :: primary.has_table_change -> record_table_change()
+  :: else
+  fi;
+#endif
 #ifdef MUTANT_BATCH_NUMBER_BELOW_WRITE
   primary.sequence = primary.sequence + 2;
 #else
@@ -86,14 +129,7 @@ inline run_round() {
 }
 
 inline read_row() {
-  version = primary.write_number;
-  for (i : 0 .. FAILOVER_COUNT - 1) {
-    if
-    :: i < primary.fork_count && primary.write_number >= primary.fork_numbers[i] ->
-       version = primary.write_number + primary.fork_raises[i]
-    :: else
-    fi
-  }
+  compute_version(primary.write_number);
   assert(values_by_version[version] == 0 || values_by_version[version] == primary.value + 1);
   assert(primary.value <= max_value || version > max_version);
   assert(!is_cached || primary.value != cached_value || version == cached_version);

@@ -4,7 +4,8 @@
  * Properties: no version denotes two values, and the value at the fork keeps its version.
  *
  * A value is the set of visible writers. They share no lock, so two can have one number, and they
- * can become visible in another order than that of their commit records.
+ * can become visible in another order than that of their commit records. A prepared writer can
+ * commit on the promoted server.
  */
 #include "include/choice.pml"
 
@@ -67,10 +68,19 @@ inline fork_history() {
 #endif
 }
 
+#define NEEDS_HISTORY (is_promoted && fork_number == 0 && version_offset == 0)
+
+#ifdef MUTANT_PREPARED_WRITER_IGNORED
+#define HAS_PREPARED_WRITER false
+#else
+#define HAS_PREPARED_WRITER ((primary.prepared & ~visible) != 0)
+#endif
+
 inline run_round() {
   round_count++;
   if
-  :: is_promoted && fork_number == 0 -> fork_history()
+  :: NEEDS_HISTORY && !HAS_PREPARED_WRITER -> fork_history()
+  :: NEEDS_HISTORY && HAS_PREPARED_WRITER -> version_offset = RAISE /* It has no ancestor. */
   :: else
   fi;
   primary.sequence = primary.sequence + 2;
@@ -99,9 +109,7 @@ inline continue_writer() {
   choose_value(i, 0, WRITER_COUNT - 1);
   if
   :: numbers[i] == 0 -> numbers[i] = primary.sequence + 1; open = open | WRITER_BIT
-#ifdef PREPARED
   :: open & WRITER_BIT -> primary.prepared = primary.prepared | WRITER_BIT
-#endif
   :: open & WRITER_BIT -> open = open & ~WRITER_BIT; primary.logged = primary.logged | WRITER_BIT
   :: else -> visible = visible | (primary.logged & WRITER_BIT)
   fi
@@ -113,7 +121,7 @@ active proctype deployment() {
        if
        :: continue_writer()
        :: round_count < ROUND_COUNT -> run_round()
-       :: !is_promoted || fork_number != 0 -> read_key()
+       :: !NEEDS_HISTORY -> read_key()
        :: !is_promoted -> copy_database(primary, standby)
        :: !is_promoted -> promote_standby()
        fi;

@@ -140,6 +140,21 @@ class ForkIT extends PostgresFixture {
   }
 
   @Test
+  void exceedsLostVersionsInTableThatChangedBeforeFirstRound() throws Exception {
+    LocalServer standby = copyServer();
+    for (int price = 100; price < 200; price++) {
+      runSql("UPDATE product SET price = " + price);
+    }
+    long lostVersion = origin.read("product:1").version();
+    long lostViewVersion = origin.read("page:1").version();
+
+    TestOrigin promoted = promoteServer(standby, "ALTER TABLE product ADD color text");
+
+    assertThat(promoted.read("product:1").version()).isGreaterThan(lostVersion);
+    assertThat(promoted.read("page:1").version()).isGreaterThan(lostViewVersion);
+  }
+
+  @Test
   void repeatsSurvivingCommitThatHadNoPositionWithItsNewVersion() throws Exception {
     closeResource(origin);
     Transaction transaction = createTransaction(createWrite("product:3", "{}", 0));

@@ -15,12 +15,17 @@ BEGIN
 END $$;
 
 -- Raises the versions of the writes that follow head, and of no other: caches keep the earlier ones.
-CREATE OR REPLACE FUNCTION fencecache.fork_history(head fencecache.batch, version_increase bigint)
+-- Every key with one of changed_prefixes has such a write, whatever its write number.
+CREATE OR REPLACE FUNCTION fencecache.fork_history(
+  head fencecache.batch, changed_prefixes text[], version_increase bigint)
 RETURNS void LANGUAGE sql AS $$
+  UPDATE fencecache.cached_table SET version_offset = version_offset + version_increase
+   WHERE key_prefix = ANY (changed_prefixes);
   UPDATE fencecache.cached_table
      SET fork_numbers = fork_numbers || head.next_write_number,
          fork_offsets =
-           fork_offsets || (coalesce(fork_offsets[cardinality(fork_offsets)], 0) + version_increase);
+           fork_offsets || (coalesce(fork_offsets[cardinality(fork_offsets)], 0) + version_increase)
+   WHERE key_prefix <> ALL (changed_prefixes);
   -- Of two transactions that were open at head, the one that survived can give a view's key the
   -- highest number and the count that the lost one gave it.
   INSERT INTO fencecache.outbox
@@ -76,7 +81,7 @@ BEGIN
      -- A fork raises the view keys of the transactions that survived, and cannot see a prepared one's.
      AND NOT EXISTS (SELECT FROM pg_prepared_xacts, fencecache.cached_table
                       WHERE database = current_database() AND definition::json ->> 'kind' = 'view') THEN
-    PERFORM fencecache.fork_history(head, version_increase);
+    PERFORM fencecache.fork_history(head, appended.changed_prefixes, version_increase);
   ELSE
     PERFORM fencecache.reset_history(appended.position, version_increase);
     appended.is_every_key := true;
