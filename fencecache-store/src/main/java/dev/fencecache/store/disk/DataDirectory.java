@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -38,11 +39,12 @@ public final class DataDirectory implements Closeable {
   private final IoMode snapshotIoMode;
   private final FileChannel lockFile;
 
-  /** Creates the directory if needed, and locks it. */
+  /** Creates the directory if needed, closes it to other users, and locks it. */
   public DataDirectory(Path path, IoMode snapshotIoMode) throws IOException {
     this.snapshotIoMode = snapshotIoMode;
     root = path.toAbsolutePath().normalize();
     groupDirectory = Files.createDirectories(getRaftDirectory()).resolve(GROUP_ID.toString());
+    Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwx------"));
     lockFile =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (lockFile.tryLock() == null) {
