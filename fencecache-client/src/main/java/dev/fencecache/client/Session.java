@@ -250,7 +250,7 @@ public sealed class Session permits FenceCacheClient {
 
   private ClientFuture<CommitResult> startCommit(Transaction transaction) {
     var future = new ResultFuture<Receipt, CommitResult>(guard, CommitResult::new);
-    engine.commit(state, transaction.request, future);
+    engine.commit(state, transaction.registerCall(future), future);
     return guard.enforceTimeout(future, 0, transaction.getRequestId());
   }
 

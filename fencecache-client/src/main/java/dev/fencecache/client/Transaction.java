@@ -1,5 +1,7 @@
 package dev.fencecache.client;
 
+import dev.fencecache.client.exception.CommitOutcomeUnknownException;
+import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
@@ -9,17 +11,22 @@ import dev.fencecache.core.text.Utf8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes that commit atomically, or not at all if a condition fails. Immutable.
+ * Writes that commit atomically, or not at all if a condition fails. Thread-safe.
  *
  * <p>A transaction has a request id and commits at most once under it. Committing the same object
- * again returns the first result, for as long as the database remembers the id.
+ * again returns the first result, for as long as the database remembers the id. Once the built-in
+ * store may have forgotten a generated id, a repeat changes nothing and throws {@link
+ * CommitOutcomeUnknownException}.
  */
 public final class Transaction {
 
   final dev.fencecache.core.data.Transaction request;
+  // The earliest call that has committed the transaction, or still may.
+  private @Nullable CompletableFuture<?> firstCall;
 
   private Transaction(@Nullable RequestId chosenId, List<Write> writes) {
     this.request =
@@ -38,13 +45,33 @@ public final class Transaction {
   }
 
   /**
+   * Returns the request that {@code call} sends. A repeat can be of any age, so its id counts as
+   * supplied by the caller.
+   */
+  synchronized dev.fencecache.core.data.Transaction registerCall(CompletableFuture<?> call) {
+    if (firstCall == null || firstCall.handle((result, error) -> isRefusal(error)).getNow(false)) {
+      firstCall = call;
+      return request;
+    }
+    return new dev.fencecache.core.data.Transaction(
+        request.requestId(), request.writes(), /* callerChosenId= */ true);
+  }
+
+  private static boolean isRefusal(@Nullable Throwable error) {
+    return error instanceof FenceCacheException
+        && !(error instanceof CommitOutcomeUnknownException);
+  }
+
+  /**
    * Clones of a JVM snapshot share their heap, so no id may follow from it alone. The clock covers
    * a {@code SecureRandom} provider that does not read the kernel's generator each time.
    */
   private static RequestId generateRequestId() {
     UUID random = UUID.randomUUID();
-    return new RequestId(
-        random.getMostSignificantBits(), random.getLeastSignificantBits() ^ System.nanoTime());
+    return RequestId.createTimestamped(
+        random.getMostSignificantBits() ^ random.getLeastSignificantBits() ^ System.nanoTime(),
+        (byte) random.getLeastSignificantBits(),
+        System.currentTimeMillis());
   }
 
   /**

@@ -17,6 +17,7 @@ import dev.fencecache.simulatedruntime.LinkBehavior;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,21 @@ class CommitTest {
 
     assertThat(builder.build().request.callerChosenId()).isFalse();
     assertThat(builder.requestId("order-1").build().request.callerChosenId()).isTrue();
+  }
+
+  @Test
+  void marksRepeatOfGeneratedIdUnlessEarlierCallsWereRefused() {
+    Transaction transaction = Transaction.builder().delete("a").build();
+    var refused = CompletableFuture.failedFuture(new UnavailableException("no primary"));
+    var unknown =
+        CompletableFuture.failedFuture(
+            new CommitOutcomeUnknownException("no reply", transaction.getRequestId()));
+
+    assertThat(List.of(refused, unknown, refused, refused))
+        .map(call -> transaction.registerCall(call).callerChosenId())
+        .containsExactly(false, false, true, true);
+    assertThat(transaction.request.requestId().wasGeneratedBefore(System.currentTimeMillis()))
+        .isTrue();
   }
 
   @Test

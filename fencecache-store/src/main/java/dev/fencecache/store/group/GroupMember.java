@@ -5,6 +5,7 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.DatabaseState.Mode;
@@ -23,7 +24,9 @@ import dev.fencecache.store.state.StoreState.Duplicate;
 import dev.fencecache.store.state.StoreState.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,8 @@ public final class GroupMember extends StoreInstance {
   private final RequestRetention chosenIds;
   private final Counter entryCount;
   private final Counter duplicateCount;
+  // The other members that have restarted since the last start entry.
+  private final Set<String> restartedPeerIds = new HashSet<>();
   private long maxRowBytes = Long.MAX_VALUE;
   private Mode role = Mode.UNAVAILABLE;
   private @Nullable String leaderId;
@@ -92,11 +97,11 @@ public final class GroupMember extends StoreInstance {
 
   @Override
   public void commit(Transaction transaction, Callback<Receipt> callback) {
-    RequestError idRefusal =
-        (transaction.callerChosenId() ? chosenIds : generatedIds)
-            .checkCapacity(getStoreState(), transaction.requestId());
+    RequestError idRefusal = checkRequestId(transaction);
     if (getState().mode() != Mode.PRIMARY) {
       callback.onFailure(createNotPrimaryError());
+    } else if (idRefusal != null) {
+      callback.onFailure(idRefusal);
     } else if (getStoreState().estimateRowMemoryBytes() >= maxRowBytes
         && transaction.writes().stream().anyMatch(getStoreState()::isGrowingWrite)
         && !getStoreState().containsRequest(transaction.requestId())) {
@@ -104,8 +109,6 @@ public final class GroupMember extends StoreInstance {
           "the store is full at row_bytes=" + maxRowBytes + "; delete rows or raise store_heap";
       callback.onFailure(
           new RequestError(ErrorCode.OVERLOADED, detail, FULL_RETRY_AFTER_MILLIS, null, null));
-    } else if (idRefusal != null) {
-      callback.onFailure(idRefusal);
     } else if (!proposals.offerCommit(transaction, callback)) {
       callback.onFailure(createError(ErrorCode.OVERLOADED, "the commit queue is full"));
     }
@@ -144,6 +147,14 @@ public final class GroupMember extends StoreInstance {
     confirmedHistoryId = getHistoryId();
   }
 
+  /**
+   * Records that another member has restarted, possibly on an old or empty disk. Once both have,
+   * writes that only they held may be lost, so this member may not continue the history.
+   */
+  public void recordPeerRestart(String peerId) {
+    restartedPeerIds.add(peerId);
+  }
+
   /** Leads a new history from position 0. Only for data that replaces none. */
   void startWithoutLog() {
     applyEntry(LogEntry.encode(0, context.getRandom().nextLong(1, Long.MAX_VALUE), 0, List.of()));
@@ -163,8 +174,11 @@ public final class GroupMember extends StoreInstance {
     var outcomes = new ArrayList<Outcome>();
     AppliedEntry applied = state.applyEntry(entry, outcomes::add);
     entryCount.increment();
-    generatedIds.recordPosition(applied.through());
-    chosenIds.recordPosition(applied.through());
+    if (entry.decodeHeader().startPosition() != 0) {
+      restartedPeerIds.clear();
+    }
+    generatedIds.recordPosition(state, applied.through());
+    chosenIds.recordPosition(state, applied.through());
     if (proposal != null && !started) {
       started = true;
       confirmHistory();
@@ -195,6 +209,16 @@ public final class GroupMember extends StoreInstance {
     return replicationSource.getBacklogBytes();
   }
 
+  /** A caller that repeats a commit supplies its generated id like a chosen one. */
+  private @Nullable RequestError checkRequestId(Transaction transaction) {
+    RequestId id = transaction.requestId();
+    if (!transaction.callerChosenId()) {
+      return generatedIds.checkCapacity(getStoreState(), id);
+    }
+    RequestError expiryError = generatedIds.checkExpiry(getStoreState(), id);
+    return expiryError != null ? expiryError : chosenIds.checkCapacity(getStoreState(), id);
+  }
+
   private void publishRole() {
     publishState(role == Mode.PRIMARY && !started ? Mode.UNAVAILABLE : role, leaderId);
   }
@@ -214,7 +238,8 @@ public final class GroupMember extends StoreInstance {
     boolean continuesHistory =
         started
             || (confirmedHistoryId != LogPosition.NO_HISTORY
-                && confirmedHistoryId == getHistoryId());
+                && confirmedHistoryId == getHistoryId()
+                && restartedPeerIds.size() < 2);
     long queuedNanos = context.getClock().readNanos() - proposal.createdAtNanos;
     var header =
         new LogEntry.Header(

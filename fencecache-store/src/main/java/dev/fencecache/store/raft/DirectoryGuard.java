@@ -8,6 +8,7 @@ import dev.fencecache.store.raft.StartReport.Decision;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,14 +29,21 @@ final class DirectoryGuard {
   private final GroupPeers peers;
   private final DataDirectory directory;
   private final StartRecordFile file;
+  private final Consumer<String> peerStartListener;
   private @Nullable StartReport report;
 
-  DirectoryGuard(String nodeId, List<String> memberIds, GroupPeers peers, DataDirectory directory) {
+  DirectoryGuard(
+      String nodeId,
+      List<String> memberIds,
+      GroupPeers peers,
+      DataDirectory directory,
+      Consumer<String> peerStartListener) {
     this.nodeId = nodeId;
     this.memberIds = memberIds;
     this.peers = peers;
     this.directory = directory;
     this.file = new StartRecordFile(directory);
+    this.peerStartListener = peerStartListener;
   }
 
   synchronized void loadStartRecord() throws IOException {
@@ -99,6 +107,7 @@ final class DirectoryGuard {
       saveStartRecord(
           own.startRecord()
               .withStarts(peerId, List.of(other.startRecord().getStarts(peerId).getLast())));
+      peerStartListener.accept(peerId);
     }
   }
 

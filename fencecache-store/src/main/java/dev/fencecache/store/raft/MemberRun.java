@@ -72,7 +72,9 @@ final class MemberRun implements Closeable {
     directory = services.directory;
     peers = services.peers;
     member = services.member;
-    directoryGuard = new DirectoryGuard(context.getNodeId(), services.memberIds, peers, directory);
+    directoryGuard =
+        new DirectoryGuard(
+            context.getNodeId(), services.memberIds, peers, directory, this::handlePeerStart);
     forwarder = new AppendForwarder(context, peers);
     requestHandler =
         new RaftRequestHandler(context, peers, directoryGuard, forwarder, services.stallLog);
@@ -171,6 +173,12 @@ final class MemberRun implements Closeable {
     RatisMember ratis = getRatis();
     while (ratis != null && ratis.getInfo().getLifeCycleState() != LifeCycle.State.CLOSED) {
       Thread.sleep(CLOSE_POLL_INTERVAL);
+    }
+  }
+
+  private void handlePeerStart(String peerId) {
+    if (gate.isOpen()) {
+      context.execute(() -> member.recordPeerRestart(peerId));
     }
   }
 

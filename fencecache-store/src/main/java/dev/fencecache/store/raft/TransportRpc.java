@@ -63,8 +63,12 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
     if (!request.getPreVote()) {
       directory.syncLogDirectory();
     }
-    return RequestVoteReplyProto.parseFrom(
-        callPeer(Procedure.REQUEST_VOTE, request.getServerRequest(), request));
+    // Ratis ignores a vote from an empty log, so one member could never refill two empty ones. The
+    // voter's StartupGate has already compared the candidate's log with those of all members.
+    return RequestVoteReplyProto.newBuilder()
+        .mergeFrom(callPeer(Procedure.REQUEST_VOTE, request.getServerRequest(), request))
+        .setLastEntry(request.getCandidateLastEntry())
+        .build();
   }
 
   @Override

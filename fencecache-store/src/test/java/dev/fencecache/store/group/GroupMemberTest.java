@@ -37,6 +37,8 @@ import java.util.Queue;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class GroupMemberTest {
   private static final Key KEY = Key.of("key");
@@ -255,6 +257,29 @@ class GroupMemberTest {
     assertThat(member.getState().position()).isEqualTo(100);
   }
 
+  @ParameterizedTest
+  @CsvSource({"30, true", "300, false"})
+  void repeatOfGeneratedIdNeverCommitsAgainInBusyStore(int ageSeconds, boolean isKept) {
+    member.setMaxRequestBytes(24L * StoreState.REQUEST_MEMORY_BYTES, Long.MAX_VALUE);
+    commitPeriodically(Duration.ofSeconds(100));
+    long nowMillis = process.getClock().readWallMillis();
+    RequestId committedId = RequestId.createTimestamped(1, (byte) 0, nowMillis);
+    RequestId undeliveredId = RequestId.createTimestamped(2, (byte) 0, nowMillis);
+    var transaction = new Transaction(committedId, List.of(createPut("key", "chosen")));
+    member.commit(transaction, new RecordingCallback<>());
+    commitPeriodically(Duration.ofSeconds(ageSeconds));
+
+    var repeat = startChosenCommit(committedId);
+    commitEntries();
+    assertThat(readKeys(1).getResult().getFirst().value()).asString(UTF_8).isEqualTo("value");
+    var firstDelivery = startChosenCommit(undeliveredId);
+    commitEntries();
+
+    assertThat(List.of(repeat, firstDelivery))
+        .allMatch(
+            call -> isKept ? call.hasSucceeded() : call.getErrorCode() == ErrorCode.INDETERMINATE);
+  }
+
   @Test
   void queuedRepeatCommitsOnceAfterLongPause() {
     startChosenCommit(1);
@@ -403,9 +428,12 @@ class GroupMemberTest {
   }
 
   private RecordingCallback<Receipt> startChosenCommit(long id) {
+    return startChosenCommit(new RequestId(-1, id));
+  }
+
+  private RecordingCallback<Receipt> startChosenCommit(RequestId id) {
     var transaction =
-        new Transaction(
-            new RequestId(-1, id), List.of(createPut("key", "chosen")), /* callerChosenId= */ true);
+        new Transaction(id, List.of(createPut("key", "chosen")), /* callerChosenId= */ true);
     return recordCall(callback -> member.commit(transaction, callback));
   }
 
