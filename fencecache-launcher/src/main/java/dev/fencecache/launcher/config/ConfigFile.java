@@ -1,5 +1,7 @@
 package dev.fencecache.launcher.config;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -12,13 +14,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Locale;
+import java.util.regex.Pattern;
 
 /** Reads and writes the configuration file. */
 public final class ConfigFile {
   public static final String DEFAULT_NAME = "fencecache.json";
+  private static final Pattern COMMENT_START = Pattern.compile("#|//|/\\*");
 
   private ConfigFile() {}
 
@@ -57,7 +62,18 @@ public final class ConfigFile {
     }
   }
 
+  /**
+   * Replaces the file. Comments do not survive that, so a file that may have any is copied first.
+   */
   public static void write(Path file, ClusterConfig config) {
+    try {
+      if (Files.exists(file) && COMMENT_START.matcher(Files.readString(file, ISO_8859_1)).find()) {
+        String suffix = ".before-" + Instant.now().toString().replaceAll("[-:]", "");
+        Files.copy(file, file.resolveSibling(file.getFileName() + suffix));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
     FileOperations.replaceFile(file, Json.formatIndented(config));
   }
 

@@ -40,6 +40,19 @@ class ConfigFileTest {
   }
 
   @Test
+  void keepsCopyOnlyOfReplacedFileWithComments() throws IOException {
+    String commented = "// Staging\n" + MINIMAL_CONFIG;
+    Path file = Files.writeString(directory.resolve(ConfigFile.DEFAULT_NAME), commented);
+
+    ConfigFile.write(file, ConfigFile.read(file));
+    ConfigFile.write(file, ConfigFile.read(file));
+
+    assertThat(directory.toFile().listFiles((_, name) -> name.contains(".before-")))
+        .singleElement()
+        .satisfies(copy -> assertThat(copy).hasContent(commented));
+  }
+
+  @Test
   void readsWhatItWrote() throws IOException {
     ClusterConfig config =
         readConfig(MINIMAL_CONFIG).toBuilder()
