@@ -120,6 +120,9 @@ public final class InitCommand implements Runnable {
         clusterOptions.overrideSettings(ClusterConfig.builder()).members(members).build();
     config.checkPrimaryGroup();
     checkReachability(members);
+    if (config.postgres() == null) {
+      checkDiskSeparation();
+    }
     clusterOptions.getPostgresOptions().saveUrls(configFile, console);
     Deployment deployment = Deployment.save(configFile, config);
     console.printLine(
@@ -144,6 +147,16 @@ public final class InitCommand implements Runnable {
       throw new IllegalArgumentException(
           "node_ids=%s have a loopback address, which the other hosts cannot reach; set --hosts or the host list of their role"
               .formatted(loopbackIds));
+    }
+  }
+
+  /** One host is plainly not replicated. Two look replicated, but one of them holds a majority. */
+  private void checkDiskSeparation() {
+    if (!hostsByRole.containsKey(Role.PRIMARY_GROUP)
+        && sharedHosts.stream().limit(Topology.PRIMARY_GROUP_SIZE).distinct().count() == 2) {
+      throw new IllegalArgumentException(
+          "--hosts=%s puts two primary group members on one host, whose loss would lose acknowledged writes; give three hosts, or place the members with --primary-hosts"
+              .formatted(String.join(",", sharedHosts)));
     }
   }
 

@@ -101,6 +101,13 @@ class InitCommandTest {
   }
 
   @Test
+  void refusesToPutMajorityOnOneOfTwoHosts() {
+    CommandResult.runCommand(
+            "init", "--output", directory.resolve("other"), "--hosts=a.example,b.example")
+        .assertError(2, "two primary group members on one host");
+  }
+
+  @Test
   void refusesToOverwriteACluster() {
     CommandResult.runCommand("init", "--output", directory).assertError(2, "already holds");
   }
