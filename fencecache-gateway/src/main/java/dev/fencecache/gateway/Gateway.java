@@ -82,13 +82,16 @@ public final class Gateway {
     }
   }
 
-  /** Returns true, or sends the refusal and closes the channel. */
+  /** Returns true, or closes the channel. At the connection limit, it first sends the refusal. */
   private boolean tryAccept(Channel channel, String refusalFormat) {
+    if (registry.isDraining()) {
+      // Its caller reconnects, as those of idle connections do. An error would fail its request.
+      var _ = channel.close();
+      return false;
+    }
     if (!registry.tryAccept()) {
       String reason =
-          "the gateway is at max_connection_count="
-              + settings.limits().maxConnectionCount()
-              + " or draining";
+          "the gateway is at max_connection_count=" + settings.limits().maxConnectionCount();
       channel
           .writeAndFlush(Unpooled.copiedBuffer(refusalFormat.formatted(reason), UTF_8))
           .addListener(ChannelFutureListener.CLOSE);

@@ -2,15 +2,20 @@ package dev.fencecache.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchIOException;
 
 import dev.fencecache.gateway.resp.RedisWriteMode;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.transport.TransportSettings;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -80,6 +85,27 @@ class GatewaySocketTest {
     }
     for (Socket caller : callers) {
       caller.close();
+    }
+  }
+
+  @Test
+  void closesConnectionThatOpensAsDrainBeginsWithoutError() throws IOException {
+    var accepted = new CompletableFuture<Void>();
+    runtime.execute(
+        () -> {
+          accepted.join();
+          gateway.drain(() -> {});
+        });
+
+    try (Socket caller = sendText(gateway.getHttpAddress(), "")) {
+      // Another thread accepts the connection, and queues it for the blocked event loop.
+      var _ = accepted.completeOnTimeout(null, 200, TimeUnit.MILLISECONDS);
+      caller.setSoTimeout(30_000);
+      var received = new ByteArrayOutputStream();
+      // The connection is reset if the listener closed before accepting it.
+      IOException error = catchIOException(() -> caller.getInputStream().transferTo(received));
+      assertThat(error instanceof SocketTimeoutException).isFalse();
+      assertThat(received.toString(UTF_8)).isEmpty();
     }
   }
 

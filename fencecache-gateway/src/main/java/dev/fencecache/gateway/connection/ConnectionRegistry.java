@@ -68,7 +68,11 @@ public final class ConnectionRegistry {
       countDisconnect("connection_limit");
       return false;
     }
-    return drainListener == null;
+    return true;
+  }
+
+  public boolean isDraining() {
+    return drainListener != null;
   }
 
   /** Closes each connection that has stalled for the timeout, as sampled by successive calls. */
