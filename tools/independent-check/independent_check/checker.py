@@ -124,7 +124,13 @@ class Checker:
                     promise, version == state.version, call, "expected", state.version
                 )
 
+        receipts: dict[str, list[int]] = {}
         for call in calls:
+            # Unlike a row's version, a receipt stays the same when versions are raised.
+            if call.versions and history.transactions[call.transaction_id].start > history.start:
+                expected = receipts.setdefault(call.transaction_id, call.versions)
+                holds = call.versions == expected
+                self.check_promise("request_id_commits_once", holds, call, "expected", expected)
             for index, write in enumerate(call.writes):
                 state = history.states[call.transaction_id, write.key]
                 # A repeated receipt can name a version of the previous history.

@@ -280,7 +280,10 @@ class HttpConnection(Connection):
     def receive_reply(self, call: Call) -> None:
         status = int(self.read_line().split(" ")[1])
         headers = http.client.parse_headers(self.reader)
-        content = self.read_bytes(int(headers.get("Content-Length", 0)))
+        if status != 204 and "Content-Length" not in headers and headers["Connection"] == "close":
+            content = self.reader.read()
+        else:
+            content = self.read_bytes(int(headers.get("Content-Length", 0)))
         # The ETag of a view with references is a hash.
         is_expanded = any(key.startswith("page:") for key in call.keys)
         version = 0 if is_expanded else int(headers.get("ETag", "0").strip('"'))

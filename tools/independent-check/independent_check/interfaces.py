@@ -152,7 +152,11 @@ class PostgresChecks(CommonChecks):
             f" UPDATE product SET id = {target} WHERE id = {moved};"
             f" COPY product FROM STDIN;\n{copied}\tv3\n\\.\n"
         )
-        for sql, bodies in [(changes, ["v2", None, "v1", "v3"]), ("TRUNCATE product", [None] * 4)]:
+        bodies_by_sql: dict[str, list[str | None]] = {
+            changes: ["v2", None, "v1", "v3"],
+            "TRUNCATE product": [None] * 4,
+        }
+        for sql, bodies in bodies_by_sql.items():
             self.resp.execute_command("MGET", *keys)
             self.postgres.run_sql("primary", sql, "shop")
             time.sleep(STALENESS_BOUND_S)

@@ -19,7 +19,7 @@ def record_run(
     cluster: Cluster,
     part: str,
     phase_names: list[str] | None,
-    list_added_phases: Callable[[Postgres | None], Phases] = lambda _: {},
+    list_added_phases: Callable[[Record, Postgres | None], Phases] = lambda *_: {},
 ) -> Record:
     record = Record()
     with ExitStack() as stack:
@@ -40,7 +40,7 @@ def record_run(
         elif postgres and part == "restores":
             phases = injector.list_restore_phases(postgres)
         else:
-            phases = injector.list_phases(postgres) | list_added_phases(postgres)
+            phases = injector.list_phases(postgres) | list_added_phases(record, postgres)
         if unknown_names := set(phase_names or []) - set(phases):
             raise RuntimeError(f"phases={unknown_names} are not among {list(phases)}")
 

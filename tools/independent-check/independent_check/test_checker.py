@@ -131,6 +131,13 @@ class CheckerTest(unittest.TestCase):
         self.add_commit(12, "old", 3)
         self.assert_violations("request_id_commits_once")
 
+    def test_request_id_commits_twice_after_versions_were_raised(self) -> None:
+        self.record.versions_raised_at = 10.5
+        self.add_commit(11, "new", 2)
+        self.assert_violations()
+        self.add_commit(12, "new", 7)
+        self.assert_violations("request_id_commits_once")
+
     def test_transaction_is_partly_applied(self) -> None:
         writes = [Write(KEY, "first"), Write("product:2", "second")]
         self.add_commit(11, "both", None, writes=writes, error="INDETERMINATE")

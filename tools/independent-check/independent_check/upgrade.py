@@ -12,6 +12,7 @@ from pathlib import Path
 from .cluster import DRIVERS, PROJECT_DIRECTORY, Cluster
 from .faults import FAULT_DURATION_S, Phases
 from .postgres import VIEW_OPTIONS, Postgres
+from .record import Record
 from .recorder import record_run
 from .report import report_record
 
@@ -51,9 +52,12 @@ class UpgradedCluster(Cluster):
         self.install_release(postgres)
         self.run_command("restart")
 
-    def upgrade_all_at_once(self, postgres: Postgres | None) -> None:
+    def upgrade_all_at_once(self, record: Record, postgres: Postgres | None) -> None:
         """Writers in plain SQL keep running. The new nodes can refuse the earlier clients."""
         self.run_command("down")
+        if postgres and self.is_early_release:
+            # A new schema format changes every table's fingerprint.
+            record.versions_raised_at = time.monotonic()
         self.install_release(postgres)
         self.run_command("up")
         if postgres and self.is_early_release:
@@ -68,13 +72,13 @@ class UpgradedCluster(Cluster):
             self.start_driver(name)
         self.detect_features()
 
-    def list_phases(self, postgres: Postgres | None) -> Phases:
+    def list_phases(self, record: Record, postgres: Postgres | None) -> Phases:
         return {
             "before": lambda: time.sleep(FAULT_DURATION_S),
             "rolling_restart": lambda: self.restart_nodes_in_turn(postgres),
             "earlier_clients": lambda: time.sleep(FAULT_DURATION_S),
             "upgrade_clients": self.upgrade_clients,
-            "upgrade_all_at_once": lambda: self.upgrade_all_at_once(postgres),
+            "upgrade_all_at_once": lambda: self.upgrade_all_at_once(record, postgres),
         }
 
 
