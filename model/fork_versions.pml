@@ -35,7 +35,7 @@ bool was_table_changed;
 
 /* The checker's record. */
 byte max_value, max_version, cached_value, cached_version;
-byte values_by_version[RAISE << FAILOVER_COUNT];
+byte values_by_version[RAISE * (1 + FAILOVER_COUNT * (FAILOVER_COUNT + 1) / 2)];
 bool is_cached;
 
 byte i, version;
