@@ -125,12 +125,7 @@ class UnlistedStandbyIT extends PostgresFixture {
   @ValueSource(booleans = {true, false})
   void distinguishesStandbyFromListedOneWithSameName(boolean isCascaded) throws Exception {
     LocalServer listed = startStandbyWithoutSlot(server);
-    TestOrigin origin =
-        startOrigin(
-            PRIMARY_ID,
-            Mode.PRIMARY,
-            List.of(
-                createShopInstance(PRIMARY_ID, server), createShopInstance("replica-1", listed)));
+    TestOrigin origin = startOriginWithListedStandby(listed);
     LocalServer unlisted = startStandbyWithoutSlot(isCascaded ? listed : server);
     waitForCandidate(origin);
     origin.probe();
@@ -223,6 +218,19 @@ class UnlistedStandbyIT extends PostgresFixture {
   }
 
   @Test
+  void recordsStandbyFromWhichListedOneStreams() throws Exception {
+    LocalServer unlisted = startStandbyWithoutSlot(server);
+    LocalServer listed = startStandbyWithoutSlot(unlisted);
+    TestOrigin origin = startOriginWithListedStandby(listed);
+    waitForCandidate(origin);
+
+    listed.stop();
+    unlisted.runSql("SELECT pg_promote()");
+
+    assertThatThrownBy(origin::probe).hasMessageContaining("unlisted");
+  }
+
+  @Test
   void recordsStandbyAgainAfterReinstallation() throws Exception {
     TestOrigin origin = startPrimaryOrigin();
     startStandby();
@@ -242,12 +250,7 @@ class UnlistedStandbyIT extends PostgresFixture {
     waitForCandidate(origin);
     closeResource(origin);
 
-    TestOrigin restarted =
-        startOrigin(
-            PRIMARY_ID,
-            Mode.PRIMARY,
-            List.of(
-                createShopInstance(PRIMARY_ID, server), createShopInstance("replica-1", standby)));
+    TestOrigin restarted = startOriginWithListedStandby(standby);
 
     waitUntil(() -> countRecords("true") == 0);
     assertThat(restarted.canProbe()).isTrue();
@@ -299,6 +302,13 @@ class UnlistedStandbyIT extends PostgresFixture {
       runSql("REVOKE pg_read_all_stats FROM shop");
     }
     return startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(createShopInstance(PRIMARY_ID, server)));
+  }
+
+  private TestOrigin startOriginWithListedStandby(LocalServer listed) {
+    return startOrigin(
+        PRIMARY_ID,
+        Mode.PRIMARY,
+        List.of(createShopInstance(PRIMARY_ID, server), createShopInstance("replica-1", listed)));
   }
 
   private LocalServer startStandbyWithoutSlot(LocalServer upstream) throws IOException {

@@ -6,11 +6,14 @@ import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
 import java.net.ConnectException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -51,7 +54,8 @@ record ReplicationSnapshot(Map<String, ReplicationStatus> statuses, Map<String, 
     executors.forEach(
         (nodeId, executor) ->
             executor.submitTask(
-                connection -> ReplicationStatus.fetch(connection, nodeId),
+                connection ->
+                    ReplicationStatus.fetch(connection, nodeId, executor.getUrl().getPort()),
                 status -> {
                   snapshot.statuses.put(nodeId, status);
                   completionCheck.run();
@@ -67,17 +71,36 @@ record ReplicationSnapshot(Map<String, ReplicationStatus> statuses, Map<String, 
     return statuses.values().stream().flatMap(status -> status.senders().stream()).toList();
   }
 
+  /**
+   * Returns the receivers that can each have a sender of their own on a listed instance. One that
+   * streams from an unlisted standby would otherwise account for that standby's sender.
+   */
   List<Receiver> listReceivers() {
-    return listReceivers(statuses.keySet());
+    var unmatchedSenders = new ArrayList<>(listSenders());
+    var receivers = new ArrayList<Receiver>();
+    for (Receiver receiver :
+        streamReceivers(statuses.keySet())
+            .filter(this::mayUseListedPort)
+            .sorted(Comparator.comparing(Receiver::hasHiddenField).thenComparing(Receiver::id))
+            .toList()) {
+      Optional<Sender> sender =
+          unmatchedSenders.stream().filter(receiver::mayBeClientOf).findFirst();
+      if (sender.isPresent()) {
+        unmatchedSenders.remove(sender.get());
+        receivers.add(receiver);
+      }
+    }
+    return receivers;
   }
 
+  /** Returns those of {@link #listReceivers()} that run on the instances of {@code nodeIds}. */
   List<Receiver> listReceivers(Set<String> nodeIds) {
-    return nodeIds.stream()
-        .map(statuses::get)
-        .filter(Objects::nonNull)
-        .map(ReplicationStatus::receiver)
-        .filter(Objects::nonNull)
-        .toList();
+    return streamReceivers(nodeIds).filter(listReceivers()::contains).toList();
+  }
+
+  /** Returns whether every instance has answered or is stopped. */
+  boolean hasAllReceivers() {
+    return failures.values().stream().allMatch(Failure.STOPPED::equals);
   }
 
   /** Returns the ids of all senders and receivers. */
@@ -85,5 +108,21 @@ record ReplicationSnapshot(Map<String, ReplicationStatus> statuses, Map<String, 
     return Stream.concat(
             listSenders().stream().map(Sender::id), listReceivers().stream().map(Receiver::id))
         .collect(Collectors.toSet());
+  }
+
+  private Stream<Receiver> streamReceivers(Set<String> nodeIds) {
+    return nodeIds.stream()
+        .map(statuses::get)
+        .filter(Objects::nonNull)
+        .map(ReplicationStatus::receiver)
+        .filter(Objects::nonNull);
+  }
+
+  /** A slot identifies the connection even through a proxy on another port. */
+  private boolean mayUseListedPort(Receiver receiver) {
+    return receiver.senderPort() == 0
+        || !receiver.slotName().isEmpty()
+        || statuses.values().stream()
+            .anyMatch(status -> status.ports().contains(receiver.senderPort()));
   }
 }

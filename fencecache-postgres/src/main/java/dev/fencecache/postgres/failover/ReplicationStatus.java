@@ -10,10 +10,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * The ends of physical replication connections on one server.
  *
+ * @param ports its own port and that of its URL
  * @param primarySlotName the slot that it is configured to stream from, or empty
  */
 record ReplicationStatus(
-    long timeline, String primarySlotName, List<Sender> senders, @Nullable Receiver receiver) {
+    long timeline,
+    List<Long> ports,
+    String primarySlotName,
+    List<Sender> senders,
+    @Nullable Receiver receiver) {
   /** What a WAL sender's client is. Only a role with {@code pg_read_all_stats} can always tell. */
   enum ClientKind {
     STANDBY,
@@ -27,6 +32,7 @@ record ReplicationStatus(
    * @param id unique across servers and their restarts
    * @param name the client's name for operators, which stays the same when it reconnects
    * @param slotName empty without a permanent replication slot
+   * @param startLsn where the client began to stream, or {@link #HIDDEN_LSN}
    * @param sentLsn no later WAL has been sent; {@link #HIDDEN_LSN} if the role may not read {@code
    *     acknowledgedLsn}
    */
@@ -36,6 +42,7 @@ record ReplicationStatus(
       String name,
       String applicationName,
       String slotName,
+      long startLsn,
       long sentLsn,
       long acknowledgedLsn) {}
 
@@ -43,11 +50,25 @@ record ReplicationStatus(
    * A WAL receiver process.
    *
    * @param applicationName null if the role may not read it
+   * @param startLsn where it began to stream, or {@link #HIDDEN_LSN}
+   * @param senderPort the port to which it connected; 0 if the role may not read it
    */
-  record Receiver(String id, @Nullable String applicationName, String slotName) {
+  record Receiver(
+      String id,
+      @Nullable String applicationName,
+      String slotName,
+      long startLsn,
+      long senderPort) {
     boolean mayBeClientOf(Sender sender) {
       return slotName.equals(sender.slotName)
-          && (applicationName == null || applicationName.equals(sender.applicationName));
+          && (applicationName == null || applicationName.equals(sender.applicationName))
+          && (startLsn == sender.startLsn
+              || startLsn == HIDDEN_LSN
+              || sender.startLsn == HIDDEN_LSN);
+    }
+
+    boolean hasHiddenField() {
+      return applicationName == null || startLsn == HIDDEN_LSN;
     }
   }
 
@@ -65,6 +86,8 @@ record ReplicationStatus(
       BEGIN ISOLATION LEVEL READ COMMITTED;
       SELECT s.pid, a.application_name, coalesce(slot_name, '') AS slot_name,
              coalesce(slot_name, concat_ws('@', a.application_name, host(a.client_addr))) AS name,
+             coalesce(substring(a.query FROM '^START_REPLICATION.* ([0-9A-F]+/[0-9A-F]+)')::pg_lsn
+                      - '0/0', -1) AS start_lsn,
              coalesce(CASE WHEN s.state IS NOT NULL OR slot_name IS NOT NULL
                            THEN coalesce(s.sent_lsn, %s) END - '0/0', -1) AS sent_lsn,
              coalesce(coalesce(s.write_lsn, restart_lsn) - '0/0', -1) AS acknowledged_lsn,
@@ -78,20 +101,23 @@ record ReplicationStatus(
         LEFT JOIN pg_replication_slots ON active_pid = s.pid AND NOT temporary
        WHERE a.datid IS NULL AND s.state IS DISTINCT FROM 'startup'
          AND (s.state IS NULL OR s.replay_lsn IS NOT NULL OR a.application_name = 'walreceiver');
-      SELECT current_setting('primary_slot_name') AS slot_name;
+      SELECT current_setting('primary_slot_name') AS slot_name, current_setting('port')::integer AS port;
       SELECT pid, current_setting('primary_slot_name') AS slot_name,
-             substring(conninfo FROM 'application_name=([^ ]*)') AS application_name
+             substring(conninfo FROM 'application_name=(.*?) [a-z_]+=') AS application_name,
+             coalesce(receive_start_lsn - '0/0', -1) AS start_lsn, coalesce(sender_port, 0) AS sender_port
         FROM pg_stat_wal_receiver;
       COMMIT
       """
           .formatted(WAL_END);
 
-  static ReplicationStatus fetch(Connection connection, String nodeId) throws SQLException {
+  static ReplicationStatus fetch(Connection connection, String nodeId, long urlPort)
+      throws SQLException {
     ServerStatus server = ServerStatus.fetch(connection);
     String idPrefix = nodeId + "/" + server.startTime() + "/";
     List<List<Row>> results = Sql.runStatements(connection, QUERY);
     return new ReplicationStatus(
         server.timeline(),
+        List.of(results.get(1).getFirst().getLong("port"), urlPort),
         results.get(1).getFirst().getString("slot_name"),
         results.getFirst().stream().map(row -> decodeSender(idPrefix, row)).toList(),
         results.getLast().isEmpty()
@@ -112,6 +138,7 @@ record ReplicationStatus(
         row.getString("name").replaceAll("[^\\w.:@-]|^[@-]|^$", "_"),
         row.getString("application_name"),
         row.getString("slot_name"),
+        row.getLong("start_lsn"),
         row.getLong("sent_lsn"),
         row.getLong("acknowledged_lsn"));
   }
@@ -122,6 +149,8 @@ record ReplicationStatus(
         idPrefix + row.getLong("pid"),
         // The sender's server may have escaped or truncated any other name.
         name != null && name.matches("[\\w./-]{1,63}") ? name : null,
-        row.getString("slot_name"));
+        row.getString("slot_name"),
+        row.getLong("start_lsn"),
+        row.getLong("sender_port"));
   }
 }

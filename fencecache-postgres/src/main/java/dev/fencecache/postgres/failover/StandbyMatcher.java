@@ -55,6 +55,9 @@ final class StandbyMatcher {
     int surplusCount = senders.size() - snapshot.listReceivers().size();
     removeEndedSenders(standbys, collectIds(senders), snapshot, surplusCount);
     removeListedStandbys(standbys, senders, snapshot, surplusCount);
+    if (countProvenSurplus(senders, snapshot) > countConnected(standbys)) {
+      baseline = null;
+    }
     if (addNewSenders(standbys, senders, snapshot, surplusCount, records)) {
       baseline = snapshot;
     }
@@ -106,8 +109,6 @@ final class StandbyMatcher {
             - countNewReceivers(snapshot, knownIds);
     boolean isSenderMissing =
         surplusCount - Math.max(0, newSurplusCount) < countConnected(standbys);
-    boolean hasAllReceivers =
-        snapshot.failures().values().stream().allMatch(Failure.STOPPED::equals);
     standbys.replaceAll(
         standby -> {
           var remainingIds = new HashSet<>(standby.senderIds());
@@ -115,7 +116,7 @@ final class StandbyMatcher {
           if (hasEndedSender && (isSenderMissing || remainingIds.isEmpty())) {
             return standby.withSenderIds(Set.of());
           }
-          return hasAllReceivers ? standby.withSenderIds(remainingIds) : standby;
+          return snapshot.hasAllReceivers() ? standby.withSenderIds(remainingIds) : standby;
         });
   }
 
@@ -145,6 +146,27 @@ final class StandbyMatcher {
             standby -> matches.contains(standby) ? standby.withSenderIds(mergedIds) : standby);
       }
     }
+  }
+
+  /**
+   * Returns how many more senders have had new WAL acknowledged since the baseline than there were
+   * listed receivers. It reveals a sender that was attributed to a receiver in cascade behind it.
+   */
+  private long countProvenSurplus(List<Sender> senders, ReplicationSnapshot snapshot) {
+    if (baseline == null || !baseline.hasAllReceivers() || !snapshot.hasAllReceivers()) {
+      return 0;
+    }
+    Map<String, Long> sentLsnsBySenderId =
+        baseline.listSenders().stream()
+            .filter(sender -> sender.sentLsn() != ReplicationStatus.HIDDEN_LSN)
+            .collect(Collectors.toMap(Sender::id, Sender::sentLsn));
+    return senders.stream()
+            .filter(
+                sender ->
+                    sender.acknowledgedLsn()
+                        > sentLsnsBySenderId.getOrDefault(sender.id(), Long.MAX_VALUE))
+            .count()
+        - baseline.listReceivers().size();
   }
 
   /** Returns false if a new sender may belong to a listed instance that does not answer yet. */

@@ -148,7 +148,9 @@ final class UnlistedStandbyMonitor {
     }
     return new Poll(
         StandbyRecords.load(connection),
-        ReplicationStatus.fetch(connection, primaryId).senders().stream()
+        ReplicationStatus.fetch(connection, primaryId, primary.getUrl().getPort())
+            .senders()
+            .stream()
             .map(ReplicationStatus.Sender::id)
             .toList(),
         SlotTracker.fetchPositions(connection));

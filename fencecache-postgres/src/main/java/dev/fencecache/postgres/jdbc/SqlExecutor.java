@@ -57,6 +57,10 @@ public final class SqlExecutor implements AutoCloseable {
     this.context = context;
   }
 
+  public JdbcUrl getUrl() {
+    return url;
+  }
+
   /** Runs {@code task}, then one of the handlers on the event loop, unless closed by then. */
   public <T> void submitTask(
       Task<T> task, Consumer<T> successHandler, Consumer<SQLException> failureHandler) {

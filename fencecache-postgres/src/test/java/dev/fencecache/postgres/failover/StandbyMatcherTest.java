@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Test;
 class StandbyMatcherTest {
   private final StandbyMatcher matcher = new StandbyMatcher();
   private final Map<String, String> namesBySenderId = new HashMap<>();
+  private long receiverStartLsn;
+  private long walLsn;
   private Set<String> unpromotableNames = Set.of();
   private List<UnlistedStandby> standbys = List.of();
 
@@ -120,12 +122,38 @@ class StandbyMatcherTest {
     assertThat(standbys).extracting(UnlistedStandby::name).containsExactly("walreceiver@other");
   }
 
+  @Test
+  void recordsSenderWhoseStreamBeganElsewhereThanListedOne() {
+    receiverStartLsn = 1;
+
+    scanWithReceiver("cascaded", "unlisted");
+
+    assertThat(listSenderIds()).containsExactly(Set.of("unlisted"));
+  }
+
+  @Test
+  void recordsKnownSenderOnlyIfItIsAcknowledgedWithoutListedReceiver() {
+    scanWithReceiver("direct", "orphan");
+    scanWithReceiver("cascaded", "orphan", "unlisted");
+    walLsn++;
+    scanWithReceiver("cascaded", "orphan", "unlisted");
+    scanWithFailure(Failure.STOPPED, "unlisted");
+    assertThat(standbys).isEmpty();
+
+    walLsn++;
+    scanWithFailure(Failure.STOPPED, "unlisted");
+
+    assertThat(listSenderIds()).containsExactly(Set.of("unlisted"));
+  }
+
   private List<Set<String>> listSenderIds() {
     return standbys.stream().map(UnlistedStandby::senderIds).toList();
   }
 
   private void scanWithReceiver(String receiverId, String... senderIds) {
-    var replica = new ReplicationStatus(1, "", List.of(), new Receiver(receiverId, null, ""));
+    var replica =
+        new ReplicationStatus(
+            1, List.of(), "", List.of(), new Receiver(receiverId, null, "", receiverStartLsn, 0));
     applySnapshot(Map.of("primary-1", createPrimary(senderIds), "replica-1", replica), Map.of());
   }
 
@@ -145,6 +173,7 @@ class StandbyMatcherTest {
   private ReplicationStatus createPrimary(String... senderIds) {
     return new ReplicationStatus(
         1,
+        List.of(),
         "",
         Stream.of(senderIds)
             .map(
@@ -156,7 +185,8 @@ class StandbyMatcherTest {
                         "walreceiver",
                         "",
                         0,
-                        0))
+                        walLsn,
+                        id.equals("orphan") ? 0 : walLsn))
             .toList(),
         null);
   }
