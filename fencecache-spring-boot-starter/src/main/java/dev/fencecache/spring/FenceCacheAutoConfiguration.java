@@ -10,6 +10,7 @@ import dev.fencecache.client.micrometer.FenceCacheMetrics;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.boot.actuate.autoconfigure.health.ConditionalOnEnabledHealthIndicator;
 import org.springframework.boot.actuate.health.Health;
@@ -19,8 +20,12 @@ import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnWebApplication;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
+import org.springframework.boot.web.reactive.context.ReactiveWebApplicationContext;
+import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.core.task.TaskDecorator;
+import org.springframework.util.function.SingletonSupplier;
 import org.springframework.web.servlet.HandlerExceptionResolver;
 
 /** Creates the client, a {@link FenceCacheTemplate}, and the parts that follow each user. */
@@ -32,6 +37,20 @@ public final class FenceCacheAutoConfiguration {
   @Bean
   static CommitRecorder fenceCacheCommitRecorder(ObjectProvider<SessionLocator> sessions) {
     return new CommitRecorder(sessions);
+  }
+
+  /** The locator is resolved late, because the application's client can depend on a data source. */
+  @Bean
+  static JdbcWriteRecorder fenceCacheJdbcWriteRecorder(ObjectProvider<SessionLocator> sessions) {
+    return new JdbcWriteRecorder(
+        SingletonSupplier.of((Supplier<SessionLocator>) sessions::getObject));
+  }
+
+  /** Spring Boot's executors use a decorator only if there is exactly one. */
+  @Bean
+  @ConditionalOnMissingBean
+  TaskDecorator fenceCacheTaskDecorator(SessionLocator sessions) {
+    return sessions::bindTask;
   }
 
   @Bean
@@ -49,7 +68,13 @@ public final class FenceCacheAutoConfiguration {
   /** The application's own mapper describes its HTTP API, not its columns. */
   @Bean
   FenceCacheTemplate fenceCacheTemplate(
-      SessionLocator sessions, ObjectProvider<com.fasterxml.jackson.databind.Module> modules) {
+      SessionLocator sessions,
+      ObjectProvider<com.fasterxml.jackson.databind.Module> modules,
+      ApplicationContext context) {
+    if (context instanceof ReactiveWebApplicationContext) {
+      throw new IllegalStateException(
+          "the fencecache starter cannot show a WebFlux user their own edits; depend on fencecache-client instead, and pass session tokens");
+    }
     ObjectMapper mapper =
         JsonMapper.builder()
             .addModules(modules)

@@ -71,8 +71,9 @@ public final class FenceCacheTemplate {
   }
 
   /**
-   * Makes the current user's later reads reflect a write that has committed outside a Spring
-   * transaction, such as a statement in auto-commit mode. Does no I/O.
+   * Makes the current user's later reads reflect a committed write that the starter cannot detect,
+   * such as that of another service, or of a function in an auto-commit {@code SELECT}. Does no
+   * I/O.
    */
   public void recordDatabaseCommit() {
     sessions.getCurrentSession().recordCommit();

@@ -10,6 +10,7 @@ import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.springframework.boot.web.servlet.filter.OrderedFilter;
 import org.springframework.web.context.request.RequestContextHolder;
 import org.springframework.web.context.request.ServletRequestAttributes;
@@ -31,12 +32,12 @@ final class SessionCookieFilter extends OncePerRequestFilter implements OrderedF
   }
 
   /** Returns the session of the request that the calling thread serves, if any. */
-  static Optional<UserSession> findRequestSession() {
+  static Optional<Supplier<UserSession>> findRequestSession() {
     return RequestContextHolder.getRequestAttributes()
                 instanceof ServletRequestAttributes attributes
             && attributes.getRequest().getAttribute(ATTRIBUTE_NAME)
                 instanceof SessionCookies cookies
-        ? Optional.of(cookies.getSession())
+        ? Optional.of(cookies::getSession)
         : Optional.empty();
   }
 

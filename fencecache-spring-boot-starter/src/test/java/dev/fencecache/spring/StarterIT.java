@@ -10,27 +10,37 @@ import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.engine.ClientEngine;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.launcher.node.InProcessServer;
+import dev.fencecache.launcher.process.PortReservation;
+import dev.fencecache.postgres.local.LocalServer;
 import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.ds.PGSimpleDataSource;
 import org.springframework.boot.actuate.health.HealthIndicator;
 import org.springframework.boot.actuate.health.Status;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
 import org.springframework.boot.autoconfigure.http.HttpMessageConvertersAutoConfiguration;
+import org.springframework.boot.autoconfigure.task.TaskExecutionAutoConfiguration;
 import org.springframework.boot.autoconfigure.web.servlet.WebMvcAutoConfiguration;
 import org.springframework.boot.test.context.FilteredClassLoader;
 import org.springframework.boot.test.context.runner.ApplicationContextRunner;
+import org.springframework.boot.test.context.runner.ReactiveWebApplicationContextRunner;
 import org.springframework.boot.test.context.runner.WebApplicationContextRunner;
 import org.springframework.dao.TypeMismatchDataAccessException;
 import org.springframework.mock.web.MockHttpServletResponse;
@@ -70,6 +80,7 @@ class StarterIT {
               AutoConfigurations.of(
                   FenceCacheAutoConfiguration.class,
                   WebMvcAutoConfiguration.class,
+                  TaskExecutionAutoConfiguration.class,
                   HttpMessageConvertersAutoConfiguration.class))
           .withPropertyValues(seeds)
           .withBean(CountingTransactionManager.class, writer)
@@ -82,7 +93,14 @@ class StarterIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/edit", "/edit-and-redirect", "/edit-asynchronously"})
+  @ValueSource(
+      strings = {
+        "/edit",
+        "/edit-and-redirect",
+        "/edit-asynchronously",
+        "/edit-in-task",
+        "/edit-elsewhere"
+      })
   void showsEachEditToItsUser(String editPath) {
     webRunner.run(
         context -> {
@@ -226,6 +244,77 @@ class StarterIT {
             assertThat(context).getFailure().rootCause().hasMessageContaining("fencecache.seeds"));
   }
 
+  @Test
+  void refusesReactiveApplication() {
+    new ReactiveWebApplicationContextRunner()
+        .withConfiguration(AutoConfigurations.of(FenceCacheAutoConfiguration.class))
+        .withPropertyValues(seeds)
+        .run(
+            context ->
+                assertThat(context).getFailure().rootCause().hasMessageContaining("WebFlux"));
+  }
+
+  @Test
+  void recordsJdbcWritesOutsideSpringTransactions() throws IOException {
+    try (var ports = PortReservation.reserve(1);
+        var database =
+            LocalServer.createPrimary(ProcessBuilder::start, ports.getPorts().get(0), List.of())) {
+      database.start();
+      database.runSql("CREATE TABLE product (updated_at date)");
+      var dataSource = new PGSimpleDataSource();
+      dataSource.setUrl(database.getUrl());
+      webRunner
+          .withBean(PGSimpleDataSource.class, () -> dataSource)
+          .withBean(JdbcController.class)
+          .run(
+              context -> {
+                for (String path : List.of("/update", "/insert-returning", "/commit-batch")) {
+                  assertThat(new Browser(context).sendRequest(path).getCookie("fencecache_commit"))
+                      .as(path)
+                      .isNotNull();
+                }
+                assertThat(new Browser(context).sendRequest("/select").getCookies()).isEmpty();
+              });
+    }
+  }
+
+  @RestController
+  record JdbcController(PGSimpleDataSource dataSource) {
+    @GetMapping("/update")
+    int updateRows() throws SQLException {
+      try (Connection connection = dataSource.getConnection()) {
+        return connection.createStatement().executeUpdate("UPDATE product SET updated_at = now()");
+      }
+    }
+
+    @GetMapping("/insert-returning")
+    boolean insertRow() throws SQLException {
+      return runQuery("INSERT INTO product VALUES (now()) RETURNING *");
+    }
+
+    @GetMapping("/select")
+    boolean selectRows() throws SQLException {
+      return runQuery("SELECT updated_at FROM product");
+    }
+
+    @GetMapping("/commit-batch")
+    void commitBatch() throws SQLException {
+      try (Connection connection = dataSource.getConnection();
+          Statement statement = connection.createStatement()) {
+        connection.setAutoCommit(false);
+        statement.addBatch("DELETE FROM product");
+        statement.executeBatch();
+        statement.getConnection().commit();
+      }
+    }
+
+    private boolean runQuery(String sql) throws SQLException {
+      try (Connection connection = dataSource.getConnection()) {
+        return connection.prepareStatement(sql).executeQuery().next();
+      }
+    }
+  }
+
   /** Each writing transaction increments the row "count". */
   static final class CountingTransactionManager extends AbstractPlatformTransactionManager {
     private final FenceCacheClient writer;
@@ -246,8 +335,12 @@ class StarterIT {
     @Override
     protected void doCommit(DefaultTransactionStatus status) {
       if (!status.isReadOnly()) {
-        writer.commitValue("count", Integer.toString(count.incrementAndGet()), Codec.UTF_8);
+        incrementCount();
       }
+    }
+
+    void incrementCount() {
+      writer.commitValue("count", Integer.toString(count.incrementAndGet()), Codec.UTF_8);
     }
 
     @Override
@@ -255,7 +348,8 @@ class StarterIT {
   }
 
   @RestController
-  record CounterController(FenceCacheTemplate cache, PlatformTransactionManager manager) {
+  record CounterController(
+      FenceCacheTemplate cache, CountingTransactionManager manager, Executor executor) {
     @GetMapping("/count")
     int readCount() {
       return cache.get("count", Integer.class).orElse(0);
@@ -274,6 +368,17 @@ class StarterIT {
     @GetMapping("/edit-asynchronously")
     Callable<String> commitEditAsynchronously() {
       return this::commitEdit;
+    }
+
+    @GetMapping("/edit-in-task")
+    CompletableFuture<String> commitEditInTask() {
+      return CompletableFuture.supplyAsync(this::commitEdit, executor);
+    }
+
+    @GetMapping("/edit-elsewhere")
+    void commitEditOutsideTransaction() {
+      manager.incrementCount();
+      cache.recordDatabaseCommit();
     }
 
     @GetMapping("/no-edit")

@@ -1,0 +1,103 @@
+package dev.fencecache.spring;
+
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.springframework.aop.support.AopUtils;
+import org.springframework.util.ClassUtils;
+import org.springframework.util.ReflectionUtils;
+
+/**
+ * Reports each call of a connection or its statements that may have committed a write, even if it
+ * failed. Like a connection, it is used by one thread at a time.
+ */
+final class RecordingConnection implements InvocationHandler {
+  /** A query without these words can write only through a function. */
+  private static final Pattern WRITE_KEYWORD =
+      Pattern.compile(
+          "\\b(insert|update|delete|merge|truncate|call|do|commit)\\b", Pattern.CASE_INSENSITIVE);
+
+  private final Connection target;
+  private final Runnable commitListener;
+  private boolean hasUncommittedWrite;
+
+  private RecordingConnection(Connection target, Runnable commitListener) {
+    this.target = target;
+    this.commitListener = commitListener;
+  }
+
+  static Object wrapConnection(Connection target, Runnable commitListener) {
+    return createProxy(target, new RecordingConnection(target, commitListener));
+  }
+
+  @Override
+  public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments)
+      throws Throwable {
+    boolean mayCommit =
+        hasUncommittedWrite
+            && (method.getName().equals("commit") || method.getName().equals("setAutoCommit"));
+    if (method.getName().equals("commit")
+        || (method.getName().equals("rollback") && arguments == null)) {
+      hasUncommittedWrite = false;
+    }
+    Object result = invokeAndReport(target, method, arguments, mayCommit);
+    return result instanceof Statement statement
+        ? wrapStatement(proxy, statement, findSql(arguments, ""))
+        : result;
+  }
+
+  private Object wrapStatement(Object connectionProxy, Statement statement, String preparedSql) {
+    return createProxy(
+        statement,
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("getConnection")) {
+            return connectionProxy;
+          }
+          boolean mayWrite =
+              switch (method.getName()) {
+                case "execute", "executeQuery" ->
+                    WRITE_KEYWORD.matcher(findSql(arguments, preparedSql)).find();
+                default -> method.getName().startsWith("execute");
+              };
+          boolean mayCommit = mayWrite && target.getAutoCommit();
+          hasUncommittedWrite |= mayWrite && !mayCommit;
+          return invokeAndReport(statement, method, arguments, mayCommit);
+        });
+  }
+
+  private @Nullable Object invokeAndReport(
+      Object receiver, Method method, Object @Nullable [] arguments, boolean mayCommit)
+      throws Throwable {
+    try {
+      return AopUtils.invokeJoinpointUsingReflection(
+          receiver, method, arguments == null ? new Object[0] : arguments);
+    } finally {
+      if (mayCommit) {
+        commitListener.run();
+      }
+    }
+  }
+
+  private static String findSql(Object @Nullable [] arguments, String defaultSql) {
+    return arguments != null && arguments.length > 0 && arguments[0] instanceof String sql
+        ? sql
+        : defaultSql;
+  }
+
+  /** The proxy has the driver's interfaces too, and equals only itself. */
+  @SuppressWarnings("ReferenceEquality")
+  private static Object createProxy(Object target, InvocationHandler handler) {
+    ClassLoader loader = target.getClass().getClassLoader();
+    return Proxy.newProxyInstance(
+        loader,
+        ClassUtils.getAllInterfacesForClass(target.getClass(), loader),
+        (proxy, method, arguments) ->
+            ReflectionUtils.isEqualsMethod(method)
+                ? Boolean.valueOf(proxy == arguments[0])
+                : handler.invoke(proxy, method, arguments));
+  }
+}
