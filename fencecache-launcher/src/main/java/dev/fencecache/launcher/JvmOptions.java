@@ -5,7 +5,6 @@ import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.node.AotCache;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** The JVM options of each role. journal/jvm-options.md has the measurements behind them. */
 public final class JvmOptions {
@@ -24,13 +23,6 @@ public final class JvmOptions {
 
   /** The event loop count of a cache node, whose own JVM is told that it has one processor. */
   public static final String CACHE_THREADS_PROPERTY = "fencecache.cache.threads";
-
-  /** The start-up cache depends on the collector and the object layout, but not on the tuning. */
-  private static final List<String> TRAINING_OPTIONS =
-      Stream.concat(
-              COMMON.stream(),
-              Stream.of("-XX:+UseSerialGC", "-Xmx512m", "-XX:ActiveProcessorCount=1"))
-          .toList();
 
   /** Less inlining and loop optimization: half the compilation time, for nearly the same speed. */
   private static final List<String> FAST_COMPILATION_OPTIONS =
@@ -53,51 +45,39 @@ public final class JvmOptions {
 
   public static List<String> create(ClusterConfig config, Role role) {
     var options = new ArrayList<>(COMMON);
-    if (role == Role.PRIMARY_GROUP || role == Role.REPLICA) {
-      options.addAll(FAST_COMPILATION_OPTIONS);
-      options.addAll(STORE_OPTIMIZATION_OPTIONS);
+    if (role != Role.CACHE) {
+      options.addAll(List.of("-XX:+UseZGC", "-Xms128m", "-XX:CICompilerCount=2"));
     }
-
-    options.addAll(
-        switch (role) {
-          case PRIMARY_GROUP, REPLICA ->
-              List.of(
-                  "-XX:+UseZGC",
-                  "-Xms128m",
-                  "-Xmx" + config.storeHeap().byteCount(),
-                  // Returned memory would have to be faulted in again under load.
-                  "-XX:-ZUncommit",
-                  "-XX:CICompilerCount=2");
-          case GATEWAY ->
-              List.of(
-                  "-XX:+UseZGC",
-                  "-Xms128m",
-                  "-Xmx" + config.gateway().computeHeapBytes(),
-                  "-XX:CICompilerCount=2");
-          case RELAY -> List.of("-XX:+UseZGC", "-Xms128m", "-Xmx1g", "-XX:CICompilerCount=2");
-          case CACHE ->
-              List.of(
-                  "-XX:+UseSerialGC",
-                  "-Xms64m",
-                  // What survives one collection is long-lived; copying it again lengthens pauses.
-                  "-XX:MaxTenuringThreshold=1",
-                  "-Xmn16m",
-                  // A replayed profile keeps each method at the tier that it reached in training.
-                  "-XX:+UnlockDiagnosticVMOptions",
-                  "-XX:-AOTReplayTraining",
-                  // Lower thresholds would spend seconds on compiling start-up code.
-                  "-XX:CompileThresholdScaling=1",
-                  "-Xmx512m",
-                  "-XX:ActiveProcessorCount=1");
-        });
-    if (role == Role.CACHE) {
-      options.addAll(FAST_COMPILATION_OPTIONS);
-      options.addAll(AotCache.getOptions(TRAINING_OPTIONS, config.tls()));
-      options.add(
-          "-D"
-              + CACHE_THREADS_PROPERTY
-              + "="
-              + config.computeCacheThreads(Runtime.getRuntime().availableProcessors()));
+    switch (role) {
+      case PRIMARY_GROUP, REPLICA -> {
+        options.addAll(FAST_COMPILATION_OPTIONS);
+        options.addAll(STORE_OPTIMIZATION_OPTIONS);
+        options.add("-Xmx" + config.storeHeap().byteCount());
+        // Returned memory would have to be faulted in again under load.
+        options.add("-XX:-ZUncommit");
+      }
+      case GATEWAY -> options.add("-Xmx" + config.gateway().computeHeapBytes());
+      case RELAY -> options.add("-Xmx1g");
+      case CACHE -> {
+        options.addAll(
+            List.of(
+                "-XX:+UseSerialGC",
+                "-Xms64m",
+                // What survives one collection is long-lived; copying it again lengthens pauses.
+                "-XX:MaxTenuringThreshold=1",
+                "-Xmn16m",
+                // A replayed profile keeps each method at the tier that it reached in training.
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:-AOTReplayTraining",
+                // Lower thresholds would spend seconds on compiling start-up code.
+                "-XX:CompileThresholdScaling=1",
+                "-Xmx512m",
+                "-XX:ActiveProcessorCount=1"));
+        options.addAll(FAST_COMPILATION_OPTIONS);
+        options.addAll(AotCache.getOptions(config.tls()));
+        int threadCount = config.computeCacheThreads(Runtime.getRuntime().availableProcessors());
+        options.add("-D" + CACHE_THREADS_PROPERTY + "=" + threadCount);
+      }
     }
     options.addAll(config.jvmOptions().getOrDefault(role, List.of()));
     return options;

@@ -75,10 +75,9 @@ public final class LocalCluster implements AutoCloseable {
     }
     PortReservation ports = PortReservation.reserve(topology.countPorts());
     try {
-      ClusterConfig config =
-          settings.members(topology.createLoopbackMembers(ports.getPorts().iterator())).build();
-      return new LocalCluster(
-          directory, Deployment.save(directory.getConfigFile(), config), lifetime, ports);
+      var deployment =
+          Deployment.createLocal(directory.root(), topology, settings, ports.getPorts());
+      return new LocalCluster(directory, deployment, lifetime, ports);
     } catch (RuntimeException e) {
       ports.close();
       throw e;

@@ -151,12 +151,8 @@ final class NodeProcess {
         directory.getConfigFile(), nodeId, directory.getNodeDirectory(nodeId));
   }
 
-  private static Process startDetached(ProcessBuilder builder) {
+  private static Process startDetached(ProcessBuilder builder) throws IOException {
     builder.command().addAll(0, List.of("sh", "-c", DETACH_SCRIPT, "sh"));
-    try {
-      return builder.redirectInput(new File("/dev/null")).start();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return builder.redirectInput(new File("/dev/null")).start();
   }
 }

@@ -32,6 +32,13 @@ public record Deployment(Path configFile, ClusterConfig config, Secrets secrets)
     return deployment;
   }
 
+  /** Saves into {@code directory} a loopback cluster whose members {@code topology} determines. */
+  public static Deployment createLocal(
+      Path directory, Topology topology, ClusterConfig.Builder settings, List<Integer> ports) {
+    settings.members(topology.createLoopbackMembers(ports.iterator()));
+    return save(directory.resolve(ConfigFile.DEFAULT_NAME), settings.build());
+  }
+
   /** Generates missing credentials and certificates, and updates each host's bundle. */
   public void generateFiles() {
     secrets.generateMissing();

@@ -4,17 +4,17 @@ import static dev.fencecache.transport.PemReader.createInvalidFileError;
 import static dev.fencecache.transport.PemReader.readCertificates;
 import static dev.fencecache.transport.PemReader.readPrivateKey;
 
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.List;
-import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 
 /** Encodes PEM files, and creates TLS contexts from them for the JDK's HTTP server and client. */
 public final class PemFiles {
@@ -24,18 +24,8 @@ public final class PemFiles {
   public static SSLContext createServerContext(Path certificateFile, Path keyFile) {
     try {
       List<X509Certificate> chain = readCertificates(certificateFile);
-      KeyStore store = createKeyStore();
-      store.setKeyEntry(
-          "node",
-          readPrivateKey(keyFile, chain.getFirst()),
-          new char[0],
-          chain.toArray(X509Certificate[]::new));
-      KeyManagerFactory factory =
-          KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
-      factory.init(store, new char[0]);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(factory.getKeyManagers(), null, null);
-      return context;
+      return buildContext(
+          SslContextBuilder.forServer(readPrivateKey(keyFile, chain.getFirst()), chain));
     } catch (GeneralSecurityException e) {
       throw createInvalidFileError(keyFile, e);
     } catch (IOException e) {
@@ -45,22 +35,8 @@ public final class PemFiles {
 
   /** Returns a context that trusts only the authorities in the file. */
   public static SSLContext createClientContext(Path authorityFile) {
-    try {
-      KeyStore store = createKeyStore();
-      for (X509Certificate authority : readCertificates(authorityFile)) {
-        store.setCertificateEntry("authority-" + store.size(), authority);
-      }
-      TrustManagerFactory factory =
-          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      factory.init(store);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, factory.getTrustManagers(), null);
-      return context;
-    } catch (GeneralSecurityException e) {
-      throw createInvalidFileError(authorityFile, e);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return buildContext(
+        SslContextBuilder.forClient().trustManager(readCertificates(authorityFile)));
   }
 
   static String encode(String label, byte[] contents) {
@@ -69,10 +45,13 @@ public final class PemFiles {
             label, Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(contents), label);
   }
 
-  // The store stays in memory, and JKS avoids the slow key derivation of PKCS #12.
-  private static KeyStore createKeyStore() throws GeneralSecurityException, IOException {
-    KeyStore store = KeyStore.getInstance("JKS");
-    store.load(null, null);
-    return store;
+  private static SSLContext buildContext(SslContextBuilder builder) {
+    try {
+      // The key store stays in memory, and JKS avoids the slow key derivation of PKCS #12.
+      return ((JdkSslContext) builder.sslProvider(SslProvider.JDK).keyStoreType("JKS").build())
+          .context();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

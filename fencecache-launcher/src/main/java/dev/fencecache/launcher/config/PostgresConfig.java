@@ -37,18 +37,14 @@ public record PostgresConfig(List<String> unpromotableReplicas, Boolean writerEn
   /** Stores the URLs of the primary and then of the replicas, under their conventional ids. */
   public static void writeUrls(Secrets secrets, List<String> urls) {
     for (int index = 0; index < urls.size(); index++) {
-      writeUrl(secrets, formatNodeId(index), urls.get(index));
+      secrets.writeSecret(formatSecretName(formatNodeId(index)), urls.get(index));
     }
   }
 
   /** Stores the URL of a new replica. It must be reachable, since probes will depend on it. */
   public static void addStandby(Deployment deployment, String nodeId, String url) {
     DeploymentCheck.requireStandby(new JdbcUrl(url));
-    writeUrl(deployment.secrets(), nodeId, url);
-  }
-
-  private static void writeUrl(Secrets secrets, String nodeId, String url) {
-    secrets.writeSecret(formatSecretName(nodeId), url);
+    deployment.secrets().writeSecret(formatSecretName(nodeId), url);
   }
 
   public static String readUrl(Secrets secrets, String nodeId) {

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,38 +31,27 @@ public final class AotCache {
   private static final Logger LOGGER = LoggerFactory.getLogger(AotCache.class);
   private static final String DIRECTORY_PROPERTY = "fencecache.aot.directory";
   private static final Duration TRAINING_TIMEOUT = Duration.ofMinutes(3);
-
-  // Without machine code, the file stays valid on a machine with another processor.
-  private static final List<String> FORMAT_OPTIONS =
-      List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching");
-
-  private static final Map<List<String>, List<String>> OPTIONS_BY_TRAINING_ARGUMENTS =
-      new HashMap<>();
+  private static final Map<Boolean, List<String>> OPTIONS_BY_TLS = new HashMap<>();
 
   private AotCache() {}
 
-  /**
-   * Returns the options that add the cache to {@code jvmOptions}, or none if it cannot be created.
-   */
-  public static synchronized List<String> getOptions(List<String> jvmOptions, boolean tls) {
+  /** Returns the JVM options that use the cache, or none if it cannot be created. */
+  public static synchronized List<String> getOptions(boolean tls) {
     String directory = System.getProperty(DIRECTORY_PROPERTY);
     if (directory == null) {
       return List.of();
     }
-    List<String> trainingArguments =
-        Stream.concat(Stream.of(String.valueOf(tls)), jvmOptions.stream()).toList();
-    return OPTIONS_BY_TRAINING_ARGUMENTS.computeIfAbsent(
-        trainingArguments, arguments -> prepareFile(Path.of(directory), arguments));
+    return OPTIONS_BY_TLS.computeIfAbsent(tls, _ -> prepareFile(Path.of(directory), tls));
   }
 
-  private static List<String> prepareFile(Path directory, List<String> trainingArguments) {
-    Path file = directory.resolve(computeFingerprint(trainingArguments) + ".aot");
+  private static List<String> prepareFile(Path directory, boolean tls) {
+    Path file = directory.resolve(computeFingerprint(tls) + ".aot");
     try (FileChannel _ =
         FileOperations.lockFile(Files.createDirectories(directory).resolve(".lock"))) {
       if (!Files.exists(file)) {
-        createFile(file, trainingArguments);
+        createFile(file, tls);
       }
-      return appendFormatOptions(List.of("-XX:AOTCache=" + file));
+      return appendFormatOptions("-XX:AOTCache=" + file);
     } catch (IOException e) {
       LOGGER.warn(
           "Cache nodes start more slowly without the ahead-of-time cache: {}", e.toString());
@@ -72,22 +60,21 @@ public final class AotCache {
   }
 
   /** Returns a hash of everything whose change makes the JVM reject the file. */
-  private static UUID computeFingerprint(List<String> trainingArguments) {
+  private static UUID computeFingerprint(boolean tls) {
     String jars =
         Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator))
             .map(jar -> jar + "@" + new File(jar).lastModified())
             .collect(Collectors.joining());
     return UUID.nameUUIDFromBytes(
-        (System.getProperty("java.home") + Runtime.version() + trainingArguments + jars)
-            .getBytes(UTF_8));
+        (System.getProperty("java.home") + Runtime.version() + tls + jars).getBytes(UTF_8));
   }
 
-  private static void createFile(Path file, List<String> trainingArguments) throws IOException {
+  private static void createFile(Path file, boolean tls) throws IOException {
     System.err.println("Creating the start-up cache, once for this build");
     Path partialFile = Path.of(file + ".partial");
     Path logFile = file.resolveSibling("training.log");
-    var arguments = new ArrayList<>(appendFormatOptions(trainingArguments));
-    arguments.add("-XX:AOTCacheOutput=" + partialFile);
+    var arguments = new ArrayList<>(appendFormatOptions("-XX:AOTCacheOutput=" + partialFile));
+    arguments.addFirst(String.valueOf(tls));
     Process process =
         OwnedProcesses.start(
             JavaCommand.create(
@@ -105,7 +92,8 @@ public final class AotCache {
     FileOperations.moveDurably(partialFile, file);
   }
 
-  private static List<String> appendFormatOptions(List<String> options) {
-    return Stream.concat(options.stream(), FORMAT_OPTIONS.stream()).toList();
+  /** Without machine code, the file stays valid on a machine with another processor. */
+  private static List<String> appendFormatOptions(String option) {
+    return List.of(option, "-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching");
   }
 }

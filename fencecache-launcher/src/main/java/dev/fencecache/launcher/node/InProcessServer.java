@@ -1,15 +1,27 @@
 package dev.fencecache.launcher.node;
 
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.FileOperations;
+import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Topology;
+import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.launcher.process.PortReservation;
+import dev.fencecache.server.admin.NodeState;
+import dev.fencecache.store.StoreNode;
+import dev.fencecache.store.instance.StoreSettings;
+import dev.fencecache.transport.NettyRuntime;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
+import java.util.function.Predicate;
 
 /**
  * An empty cluster inside this JVM, for the tests of an application: an in-memory database, a relay
@@ -22,19 +34,28 @@ import java.util.List;
  * }</pre>
  */
 public final class InProcessServer implements AutoCloseable {
-  private static final Topology TOPOLOGY = new Topology(1, 0, 1, 1, 0);
+  static final Duration START_TIMEOUT = Duration.ofSeconds(60);
 
-  private final Path directory = FileOperations.createTemporaryDirectory();
-  private final PortReservation ports = PortReservation.reserve(TOPOLOGY.countPorts());
+  final Path directory = FileOperations.createTemporaryDirectory();
+  private final Deque<Node> nodes = new ArrayDeque<>();
+  private final PortReservation ports;
   private final Deployment deployment;
-  private final InProcessNodes nodes;
 
-  private InProcessServer(ClusterConfig.Builder settings) {
+  /** Starts the members that pass {@code filter}, and waits until they serve. */
+  InProcessServer(int cacheCount, ClusterConfig.Builder settings, Predicate<MemberConfig> filter) {
+    var topology = new Topology(1, 0, 1, cacheCount, 0);
+    ports = PortReservation.reserve(topology.countPorts());
     try {
-      deployment = InProcessNodes.createDeployment(directory, TOPOLOGY, settings, ports);
-      nodes = new InProcessNodes(deployment, _ -> true);
+      deployment = Deployment.createLocal(directory, topology, settings, ports.getPorts());
+      deployment.config().members().stream().filter(filter).forEach(this::startNode);
+      if (!Polling.waitUntil(
+          START_TIMEOUT,
+          () -> nodes.stream().allMatch(node -> node.getState() == NodeState.SERVING))) {
+        throw new IllegalStateException(
+            "the nodes are not serving after timeout=" + START_TIMEOUT.toSeconds() + " s");
+      }
     } catch (RuntimeException e) {
-      releaseResources();
+      close();
       throw e;
     }
   }
@@ -48,7 +69,7 @@ public final class InProcessServer implements AutoCloseable {
    * Starts a server with {@code settings}, such as uncached prefixes, and returns when it serves.
    */
   public static InProcessServer start(ClusterConfig.Builder settings) {
-    return new InProcessServer(settings);
+    return new InProcessServer(1, settings, _ -> true);
   }
 
   /** Returns the {@code host:port} addresses for {@link FenceCacheClient.Builder#seeds}. */
@@ -63,20 +84,38 @@ public final class InProcessServer implements AutoCloseable {
 
   /** Returns a new connected client, which the caller closes. */
   public FenceCacheClient createClient() {
-    return deployment
-        .createClientBuilder(Permission.COMMIT)
-        .connectTimeout(InProcessNodes.START_TIMEOUT)
-        .build();
+    return deployment.createClientBuilder(Permission.COMMIT).connectTimeout(START_TIMEOUT).build();
   }
 
   @Override
   public synchronized void close() {
-    nodes.close();
-    releaseResources();
-  }
-
-  private void releaseResources() {
+    while (!nodes.isEmpty()) {
+      nodes.removeLast().close();
+    }
     ports.close();
     FileOperations.deleteRecursively(directory);
+  }
+
+  private void startNode(MemberConfig member) {
+    nodes.add(
+        new Node(
+            deployment,
+            member.id(),
+            directory.resolve(member.id()),
+            InjectedFaults.NONE,
+            InProcessServer::startServer,
+            Node.createCodec()));
+  }
+
+  private static RoleServer startServer(NodeEnvironment environment) {
+    if (environment.member().role() != Role.PRIMARY_GROUP) {
+      return RoleFactory.startServer(environment);
+    }
+    NettyRuntime runtime = environment.runtime();
+    StoreSettings settings =
+        StoreSettings.withReadCapacity(environment.getConfig().primaryReadsPerS());
+    return new OriginServer(
+        environment,
+        RoleFactory.adaptStore(runtime.call(() -> StoreNode.startInMemory(runtime, settings))));
   }
 }

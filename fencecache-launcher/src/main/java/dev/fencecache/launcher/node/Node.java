@@ -49,15 +49,6 @@ final class Node implements AutoCloseable {
       String nodeId,
       Path dataDirectory,
       InjectedFaults faults,
-      Function<NodeEnvironment, RoleServer> serverFactory) {
-    this(deployment, nodeId, dataDirectory, faults, serverFactory, createCodec());
-  }
-
-  Node(
-      Deployment deployment,
-      String nodeId,
-      Path dataDirectory,
-      InjectedFaults faults,
       Function<NodeEnvironment, RoleServer> serverFactory,
       MessageCodec codec) {
     this.deployment = deployment;

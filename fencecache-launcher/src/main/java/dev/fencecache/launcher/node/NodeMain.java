@@ -49,7 +49,8 @@ public final class NodeMain {
               arguments[1],
               Path.of(arguments[2]),
               readInitialFaults(deployment.config()),
-              RoleFactory::startServer);
+              RoleFactory::startServer,
+              Node.createCodec());
       Runtime.getRuntime()
           .addShutdownHook(
               new Thread(
@@ -59,12 +60,9 @@ public final class NodeMain {
                   },
                   "shutdown"));
       node.startAdminServer();
-    } catch (IllegalArgumentException e) {
+    } catch (IllegalArgumentException | UncheckedIOException e) {
       getLogger().error("The node cannot start: {}", e.getMessage());
-      Runtime.getRuntime().halt(2);
-    } catch (UncheckedIOException e) {
-      getLogger().error("The node cannot start: {}", e.getMessage());
-      Runtime.getRuntime().halt(1);
+      Runtime.getRuntime().halt(e instanceof IllegalArgumentException ? 2 : 1);
     } catch (RuntimeException e) {
       haltProcess(e);
     }

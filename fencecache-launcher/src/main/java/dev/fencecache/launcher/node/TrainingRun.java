@@ -3,19 +3,16 @@ package dev.fencecache.launcher.node;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.runtime.Permission;
-import dev.fencecache.launcher.AdminClient;
+import dev.fencecache.launcher.Lifetime;
+import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
-import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.config.MemberConfig;
-import dev.fencecache.launcher.config.Topology;
-import dev.fencecache.launcher.process.OwnedProcesses;
-import dev.fencecache.launcher.process.Polling;
-import dev.fencecache.launcher.process.PortReservation;
-import dev.fencecache.server.admin.NodeState;
-import java.nio.file.Path;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -26,7 +23,7 @@ import java.util.stream.Stream;
  * node would load every recorded class at each start.
  */
 final class TrainingRun {
-  private static final Topology TOPOLOGY = new Topology(1, 0, 1, 2, 0);
+  private static final String NODE_ID = MemberConfig.formatId(Role.CACHE, 1);
   private static final int ROW_COUNT = 4000;
   private static final int MAX_READS_PER_ROUND = 24;
   private static final int MAX_VALUE_BYTES = 4096;
@@ -38,53 +35,24 @@ final class TrainingRun {
   private TrainingRun() {}
 
   /** The first argument says whether to use TLS, and the others are the node's JVM options. */
-  public static void main(String[] arguments) {
-    Path directory = FileOperations.createTemporaryDirectory();
-    try (var ports = PortReservation.reserve(TOPOLOGY.countPorts())) {
-      ClusterConfig.Builder settings =
-          ClusterConfig.builder().tls(Boolean.parseBoolean(arguments[0])).cacheMemory(CACHE_MEMORY);
-      trainNode(
-          InProcessNodes.createDeployment(directory, TOPOLOGY, settings, ports),
-          List.of(arguments).subList(1, arguments.length));
-    } finally {
-      FileOperations.deleteRecursively(directory);
-    }
-  }
-
-  private static void trainNode(Deployment deployment, List<String> jvmOptions) {
-    MemberConfig member = deployment.config().getMembers(Role.CACHE).getFirst();
-    try (var _ = new InProcessNodes(deployment, other -> !other.equals(member))) {
-      sendRequests(deployment, ROUND_COUNT / 10);
-      runNode(deployment, member, jvmOptions);
-    }
-  }
-
-  private static void runNode(Deployment deployment, MemberConfig member, List<String> jvmOptions) {
-    List<String> nodeArguments =
-        NodeMain.createArguments(
-            deployment.configFile(),
-            member.id(),
-            deployment.configFile().resolveSibling(member.id()));
-    Process process =
-        OwnedProcesses.start(
-            NodeMain.createCommand(jvmOptions, nodeArguments)
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.INHERIT));
-    try (var adminClient = new AdminClient(deployment)) {
-      if (!Polling.waitUntil(
-          InProcessNodes.START_TIMEOUT,
-          () ->
-              adminClient
-                  .fetchStatus(member)
-                  .join()
-                  .filter(status -> status.state() == NodeState.SERVING)
-                  .isPresent())) {
-        throw new IllegalStateException("node_id=" + member.id() + " is not serving");
-      }
-      sendRequests(deployment, ROUND_COUNT);
-    } finally {
+  public static void main(String[] arguments) throws IOException {
+    ClusterConfig.Builder settings =
+        ClusterConfig.builder()
+            .tls(Boolean.parseBoolean(arguments[0]))
+            .cacheMemory(CACHE_MEMORY)
+            .cacheThreads(1)
+            .jvmOptions(Map.of(Role.CACHE, List.of(arguments).subList(1, arguments.length)));
+    try (var others = new InProcessServer(2, settings, member -> !member.id().equals(NODE_ID));
+        var cluster = LocalCluster.open(others.directory, Lifetime.OWNED)) {
+      sendRequests(cluster.getDeployment(), ROUND_COUNT / 10);
+      cluster.startNode(NODE_ID);
+      cluster.waitUntilServing(List.of(NODE_ID), InProcessServer.START_TIMEOUT);
+      sendRequests(cluster.getDeployment(), ROUND_COUNT);
+      // The node writes the cache while it exits, which can exceed the timeout of stopNode.
+      ProcessHandle process = cluster.findProcess(NODE_ID).orElseThrow();
       process.destroy();
       process.onExit().join();
+      Files.copy(cluster.getDirectory().getLogFile(NODE_ID), System.out);
     }
   }
 
@@ -95,8 +63,8 @@ final class TrainingRun {
         deployment
             .createClientBuilder(Permission.COMMIT)
             .nearCacheBytes(0)
-            .timeout(InProcessNodes.START_TIMEOUT)
-            .connectTimeout(InProcessNodes.START_TIMEOUT)
+            .timeout(InProcessServer.START_TIMEOUT)
+            .connectTimeout(InProcessServer.START_TIMEOUT)
             .build()) {
       for (int round = 0; round < roundCount; round++) {
         client.commitValue(skewedKeys.get(), new byte[random.nextInt(MAX_VALUE_BYTES)]);

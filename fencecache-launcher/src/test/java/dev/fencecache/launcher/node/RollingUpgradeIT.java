@@ -92,11 +92,11 @@ class RollingUpgradeIT {
   void failsNoCallAndKeepsEveryPromise() throws Exception {
     try (var ports = PortReservation.reserve(TOPOLOGY.countPorts())) {
       Deployment deployment =
-          InProcessNodes.createDeployment(
+          Deployment.createLocal(
               directory,
               TOPOLOGY,
               ClusterConfig.builder().cacheMemory(ByteSize.ofMebibytes(16)),
-              ports);
+              ports.getPorts());
       try {
         deployment
             .config()
