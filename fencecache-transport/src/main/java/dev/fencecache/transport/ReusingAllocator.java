@@ -13,7 +13,10 @@ import java.util.List;
  */
 final class ReusingAllocator extends AbstractByteBufAllocator {
   private static final int BUFFER_COUNT = 4;
-  private static final int BUFFER_BYTES = 32 * 1024;
+  private static final int INITIAL_BYTES = 32 * 1024;
+
+  /** A busy connection's reads and chunks of frames grow a buffer to this size, once. */
+  private static final int MAX_BYTES = 128 * 1024;
 
   // A buffer is free when this list has its only reference.
   private final List<ByteBuf> buffers = new ArrayList<>();
@@ -39,16 +42,16 @@ final class ReusingAllocator extends AbstractByteBufAllocator {
 
   @Override
   protected ByteBuf newDirectBuffer(int capacity, int maxCapacity) {
-    if (capacity <= BUFFER_BYTES && maxCapacity == Integer.MAX_VALUE) {
+    if (capacity <= MAX_BYTES && maxCapacity == Integer.MAX_VALUE) {
       for (int index = 0; index < BUFFER_COUNT; index++) {
         if (index == buffers.size()) {
-          buffers.add(ByteBufAllocator.DEFAULT.directBuffer(BUFFER_BYTES));
+          buffers.add(ByteBufAllocator.DEFAULT.directBuffer(INITIAL_BYTES));
         }
         ByteBuf buffer = buffers.get(index);
-        if (buffer.refCnt() == 1 && buffer.capacity() == BUFFER_BYTES) {
-          return buffer.clear().retain();
-        } else if (buffer.capacity() != BUFFER_BYTES) {
+        if (buffer.capacity() > MAX_BYTES) {
           buffers.remove(index--).release();
+        } else if (buffer.refCnt() == 1) {
+          return buffer.clear().ensureWritable(capacity).retain();
         }
       }
     }

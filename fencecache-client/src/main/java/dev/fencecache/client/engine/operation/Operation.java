@@ -77,9 +77,9 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
   /** Passes {@code error} to the caller. */
   protected abstract void deliverFailure(FenceCacheException error);
 
-  final void start() {
+  final void start(long nowNanos) {
     scheduler.deadlines.schedule(this, getDeadlineNanos());
-    if (clock.readNanos() - getDeadlineNanos() < 0) {
+    if (nowNanos - getDeadlineNanos() < 0) {
       resume();
     } else {
       waitReason = "the client's event loop was blocked, or its process was paused";

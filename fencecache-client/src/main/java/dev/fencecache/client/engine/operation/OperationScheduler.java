@@ -118,9 +118,10 @@ public final class OperationScheduler {
     chunkScheduled = false;
     chunkReads =
         backlog.size() > 1 ? new HashMap<>(2 * Math.min(CHUNK_SIZE, backlog.size())) : null;
+    long startNanos = deadlines.clock.readNanos();
     try {
       for (int count = 0; count < CHUNK_SIZE && !backlog.isEmpty(); count++) {
-        backlog.remove().start();
+        backlog.remove().start(startNanos);
       }
     } finally {
       chunkReads = null;

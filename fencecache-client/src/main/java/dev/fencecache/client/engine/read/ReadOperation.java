@@ -119,8 +119,9 @@ final class ReadOperation extends RoutedOperation {
       return;
     }
     ReadPriority priority = sessionFloor > stalenessFloor ? ReadPriority.HIGH : ReadPriority.NORMAL;
-    long cacheWaitNanos = startedAtNanos + OVERLOADED_CACHE_WAIT_NANOS - clock.readNanos();
     cacheWaitLimited = priority == ReadPriority.NORMAL && reader.refusalRate.isRefusalLikely();
+    long cacheWaitNanos =
+        cacheWaitLimited ? startedAtNanos + OVERLOADED_CACHE_WAIT_NANOS - clock.readNanos() : 0;
     boolean cacheWaitEnded = cacheWaitLimited && pendingAttemptCount > 0 && cacheWaitNanos <= 0;
     if (cacheWaitEnded && pendingFillCount > 0) {
       return;
