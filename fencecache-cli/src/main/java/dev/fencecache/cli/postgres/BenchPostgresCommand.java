@@ -6,7 +6,6 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.workload.postgres.PostgresBenchmark;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -22,18 +21,13 @@ public final class BenchPostgresCommand implements Callable<Integer> {
   @Option(names = "--rows", paramLabel = "N", description = "The rows in each table.")
   private int rowCount = 1_000_000;
 
-  @Option(names = "--seconds", paramLabel = "N", description = "The duration of each run.")
-  private int runSeconds = 5;
-
-  @Option(names = "--runs", paramLabel = "N", description = "The runs of each case.")
-  private int runCount = 3;
+  @Mixin private final RepetitionOptions repetitions = new RepetitionOptions();
 
   @Override
   public Integer call() throws IOException, SQLException {
     Limits.checkRange("--rows", rowCount, 1, Integer.MAX_VALUE);
-    Limits.checkRange("--seconds", runSeconds, 1, 3600);
-    Limits.checkRange("--runs", runCount, 1, 100);
-    new PostgresBenchmark(rowCount, Duration.ofSeconds(runSeconds), runCount, console.getOut())
+    new PostgresBenchmark(
+            rowCount, repetitions.getRunDuration(), repetitions.getRunCount(), console.getOut())
         .runBenchmark();
     return FenceCacheCommand.EXIT_SUCCESS;
   }

@@ -6,7 +6,6 @@ import dev.fencecache.cli.FenceCacheCommand;
 import dev.fencecache.core.data.Limits;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -32,19 +31,17 @@ public final class BenchViewsCommand implements Callable<Integer> {
   @Option(names = "--products", paramLabel = "N", description = "The products in the catalog.")
   private int productCount = 500_000;
 
-  @Option(names = "--seconds", paramLabel = "N", description = "The duration of each run.")
-  private int runSeconds = 5;
-
-  @Option(names = "--runs", paramLabel = "N", description = "The runs of each case.")
-  private int runCount = 3;
+  @Mixin private final RepetitionOptions repetitions = new RepetitionOptions();
 
   @Override
   public Integer call() throws IOException, SQLException {
     Limits.checkRange("--products", productCount, 1, 1_000_000);
-    Limits.checkRange("--seconds", runSeconds, 1, 3600);
-    Limits.checkRange("--runs", runCount, 1, 100);
     ViewBenchmark.runBenchmark(
-        parts, productCount, Duration.ofSeconds(runSeconds), runCount, console.getOut());
+        parts,
+        productCount,
+        repetitions.getRunDuration(),
+        repetitions.getRunCount(),
+        console.getOut());
     return FenceCacheCommand.EXIT_SUCCESS;
   }
 }

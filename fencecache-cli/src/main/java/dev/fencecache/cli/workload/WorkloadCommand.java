@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -39,28 +40,29 @@ import picocli.CommandLine.Parameters;
 public final class WorkloadCommand {
   @Mixin private final Console console = new Console();
 
-  private static final String DATA_DIRECTORY_HELP =
-      "The directory with the cluster's configuration file and secrets.";
   private static final String START_TIME_HELP =
       "When the run starts, in Unix seconds; the same on every machine. Default: once every machine is ready.";
   private static final String SUMMARY_HELP =
       "The directory for this machine's " + MachineSummary.FILE_NAME + ".";
   private static final Pattern CLIENT_RANGE = Pattern.compile("(\\d{1,6})(?:-(\\d{1,6}))?");
 
+  static final class DataOption {
+    @Option(
+        names = "--data-dir",
+        paramLabel = "D",
+        required = true,
+        showDefaultValue = Help.Visibility.NEVER,
+        description = "The directory with the cluster's configuration file and secrets.")
+    Path directory = Path.of("");
+  }
+
   @Command(
       name = "plan",
       description =
           "Sizes a cluster's configuration for a workload, enables fault injection, and writes plan.json beside it.")
-  void writePlan(
-      @Mixin WorkloadOptions workload,
-      @Option(
-              names = "--data-dir",
-              paramLabel = "D",
-              required = true,
-              description = DATA_DIRECTORY_HELP)
-          Path dataDirectory) {
+  void writePlan(@Mixin WorkloadOptions workload, @Mixin DataOption data) {
     RunPlan plan = RunPlan.createPlan(workload.toRunOptions());
-    ClusterConfig config = plan.prepareDirectory(dataDirectory);
+    ClusterConfig config = plan.prepareDirectory(data.directory);
     console.printLine(
         "Planned: table %d MiB, cache_memory %d MiB per node, store_heap %s",
         plan.tableBytes() >> 20, config.cacheMemory().byteCount() >> 20, config.storeHeap());
@@ -71,12 +73,7 @@ public final class WorkloadCommand {
       description =
           "Runs this machine's servers through the whole run: starts them, loads the table, applies the faults and stops them.")
   void runServers(
-      @Option(
-              names = "--data-dir",
-              paramLabel = "D",
-              required = true,
-              description = DATA_DIRECTORY_HELP)
-          Path dataDirectory,
+      @Mixin DataOption data,
       @Option(names = "--output", paramLabel = "D", required = true, description = SUMMARY_HELP)
           Path outputDirectory,
       @Parameters(
@@ -85,21 +82,14 @@ public final class WorkloadCommand {
               description = "The nodes of this machine.")
           List<String> nodeIds)
       throws IOException {
-    ServerRun.runServers(dataDirectory, nodeIds, outputDirectory, console.getOut());
+    ServerRun.runServers(data.directory, nodeIds, outputDirectory, console.getOut());
   }
 
   @Command(
       name = "load",
       description = "Loads the table into the running cluster. Run it on one machine.")
-  void loadTable(
-      @Option(
-              names = "--data-dir",
-              paramLabel = "D",
-              required = true,
-              description = DATA_DIRECTORY_HELP)
-          Path dataDirectory)
-      throws IOException {
-    try (var machine = new MachineRun(dataDirectory, console.getOut())) {
+  void loadTable(@Mixin DataOption data) throws IOException {
+    try (var machine = new MachineRun(data.directory, console.getOut())) {
       machine.loadTable(TableLoader::loadTable);
     }
   }
@@ -114,23 +104,18 @@ public final class WorkloadCommand {
               description =
                   "Reports a node's unscheduled exit as a warning, for faults injected from outside.")
           boolean externalFaults,
-      @Option(
-              names = "--data-dir",
-              paramLabel = "D",
-              required = true,
-              description = DATA_DIRECTORY_HELP)
-          Path dataDirectory,
+      @Mixin DataOption data,
       @Option(names = "--start-time", paramLabel = "T", description = START_TIME_HELP)
           @Nullable Long startTime,
       @Option(names = "--output", paramLabel = "D", required = true, description = SUMMARY_HELP)
           Path outputDirectory)
       throws IOException {
-    try (var machine = new MachineRun(dataDirectory, console.getOut());
-        var cluster = LocalCluster.open(dataDirectory, Lifetime.DETACHED)) {
+    try (var machine = new MachineRun(data.directory, console.getOut());
+        var cluster = LocalCluster.open(data.directory, Lifetime.DETACHED)) {
       List<ManagedProcess> nodes = machine.listNodes(cluster);
       if (nodes.isEmpty()) {
         throw new IllegalArgumentException(
-            "no node of --data-dir=" + dataDirectory + " is running on this machine");
+            "no node of --data-dir=" + data.directory + " is running on this machine");
       }
       MachineSummary summary = machine.runServers(nodes, toInstant(startTime));
       (externalFaults ? summary.convertProblemsToWarnings() : summary).writeTo(outputDirectory);
@@ -142,12 +127,7 @@ public final class WorkloadCommand {
       description =
           "Runs some of the client processes with their faults, audits the outbox, and logs both under --data-dir.")
   void generateLoad(
-      @Option(
-              names = "--data-dir",
-              paramLabel = "D",
-              required = true,
-              description = DATA_DIRECTORY_HELP)
-          Path dataDirectory,
+      @Mixin DataOption data,
       @Option(
               names = "--clients",
               paramLabel = "FIRST[-LAST]",
@@ -160,7 +140,7 @@ public final class WorkloadCommand {
           Path outputDirectory)
       throws IOException {
     List<Integer> clientIndexes = parseClientIndexes(clients);
-    try (var machine = new MachineRun(dataDirectory, console.getOut())) {
+    try (var machine = new MachineRun(data.directory, console.getOut())) {
       machine.runClients(clientIndexes, toInstant(startTime)).writeTo(outputDirectory);
     }
   }
@@ -170,12 +150,7 @@ public final class WorkloadCommand {
       description =
           "Checks the logs that generate left on this machine, and adds the result to its summary.")
   int checkLogs(
-      @Option(
-              names = "--data-dir",
-              paramLabel = "D",
-              required = true,
-              description = DATA_DIRECTORY_HELP)
-          Path dataDirectory,
+      @Mixin DataOption data,
       @Option(
               names = "--clock-error-ms",
               paramLabel = "MS",
@@ -191,7 +166,7 @@ public final class WorkloadCommand {
     MachineSummary summary =
         MachineSummary.readFile(outputDirectory.resolve(MachineSummary.FILE_NAME))
             .checkLogs(
-                MachineRun.locateLogs(dataDirectory),
+                MachineRun.locateLogs(data.directory),
                 clockErrorMillis == null ? null : clockErrorMillis * 1000);
     summary.writeTo(outputDirectory);
     Verdict verdict = Objects.requireNonNull(summary.checkResult()).verdict();
