@@ -322,6 +322,12 @@ public final class FailoverProber implements ProbeSource {
         relayAnsweredPing = true;
         return;
       }
+      if (message instanceof ControlMessage.NodeStarted) {
+        if (!callers.isEmpty()) {
+          sendRequestIfIdle();
+        }
+        return;
+      }
       awaitingReply = false;
       if (message instanceof ControlMessage.ProbeReply reply) {
         refusalSuffix = "";

@@ -68,7 +68,8 @@ public sealed interface ControlMessage extends Message {
 
   /**
    * A hint that a cache node is running. A client that is not connected to it tries again at a
-   * random time within {@code spreadMillis}.
+   * random time within {@code spreadMillis}. An origin that has become the primary sends it about
+   * itself, on each connection on which it has refused a probe.
    */
   record NodeStarted(String nodeId, int spreadMillis) implements ControlMessage {
     public static final int MAX_SPREAD_MILLIS = 4000;

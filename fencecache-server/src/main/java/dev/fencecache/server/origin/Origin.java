@@ -9,6 +9,7 @@ import dev.fencecache.core.database.Database;
 import dev.fencecache.core.database.DatabaseState;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.core.link.ProbeBatcher;
+import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.message.StreamMessage;
@@ -19,6 +20,8 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.signing.Signer;
 import dev.fencecache.server.control.ControlService;
 import dev.fencecache.server.stream.SubscriptionTable;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -39,6 +42,10 @@ public final class Origin implements ConnectionHandler {
   private final SubscriptionTable subscriptions;
   private final OutboxFeed feed;
   private final HeartbeatSource heartbeats;
+  private final ControlMessage.NodeStarted promotionHint;
+
+  // These peers were refused a probe, and would find a new primary only at their next retry.
+  private final Set<Connection> refusedProbers = new LinkedHashSet<>();
   private volatile DatabaseState state =
       new DatabaseState(Mode.UNAVAILABLE, LogPosition.NO_HISTORY, 0, null);
 
@@ -73,6 +80,7 @@ public final class Origin implements ConnectionHandler {
             commits::hasPendingCommits,
             settings);
     this.heartbeats = new HeartbeatSource(context, database, gate, subscriptions);
+    this.promotionHint = new ControlMessage.NodeStarted(context.getNodeId(), /* spreadMillis= */ 1);
     Metrics metrics = context.getMetrics();
     metrics.registerGauge("applied_position", () -> (double) state.position());
     metrics.registerGauge("is_primary", () -> state.mode() == Mode.PRIMARY ? 1 : 0);
@@ -117,6 +125,7 @@ public final class Origin implements ConnectionHandler {
       case StreamMessage.HeartbeatRequest request -> heartbeats.addRequest(connection, request);
       case StreamMessage.Unsubscribe request ->
           subscriptions.removeSubscription(connection, request.callId());
+      case ControlMessage.ProbeRequest request -> serveProbe(connection, request);
       default -> control.handleMessage(connection, message);
     }
   }
@@ -125,6 +134,19 @@ public final class Origin implements ConnectionHandler {
   public void onClose(Connection connection) {
     subscriptions.removeConnection(connection);
     control.removeConnection(connection);
+    refusedProbers.remove(connection);
+  }
+
+  private void serveProbe(Connection connection, ControlMessage.ProbeRequest request) {
+    if (state.mode() != Mode.PRIMARY) {
+      refusedProbers.add(connection);
+    }
+    control.handleMessage(connection, request);
+  }
+
+  private void announcePromotion() {
+    refusedProbers.forEach(connection -> connection.send(promotionHint));
+    refusedProbers.clear();
   }
 
   private void probeDatabase(Callback<LogPosition> callback) {
@@ -153,6 +175,9 @@ public final class Origin implements ConnectionHandler {
     }
     if (current.primaryId() != null && !current.primaryId().equals(previous.primaryId())) {
       viewPublisher.updateWatchedMembers();
+    }
+    if (current.mode() == Mode.PRIMARY && previous.mode() != Mode.PRIMARY) {
+      announcePromotion();
     }
     floorWaiter.releaseWaiters();
   }

@@ -15,6 +15,7 @@ import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.data.SlotSet;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
+import dev.fencecache.core.link.PrimaryLocator;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
@@ -201,6 +202,22 @@ class OriginTest {
 
     assertThat(follower.getErrorCodes()).hasSize(3).containsOnly(ErrorCode.NOT_PRIMARY);
     assertThat(follower.getErrors()).extracting(RequestError::primaryId).containsOnly("primary-1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {310, 350, 390})
+  void searchingPeerFindsNewPrimaryBeforeItsNextRetry(int outageMillis) {
+    var primaryIds = new ArrayList<String>();
+    var locator =
+        new PrimaryLocator(cluster.client, cluster.view, member -> primaryIds.add(member.id()));
+    cluster.group.setPrimaryId(null);
+    locator.searchPrimary();
+    cluster.runMillis(outageMillis);
+
+    cluster.group.setPrimaryId("primary-2");
+    cluster.runMillis(8);
+
+    assertThat(primaryIds).containsExactly("primary-2");
   }
 
   @Test
