@@ -92,6 +92,11 @@ public final class StoreNode implements AutoCloseable {
     return database;
   }
 
+  /** Returns the approximate size of the rows and the outbox. */
+  public long getByteCount() {
+    return database.getByteCount();
+  }
+
   /** Returns a handler that serves the store's own messages and passes the rest to the origin. */
   public ConnectionHandler wrapHandler(ConnectionHandler origin) {
     return handlerWrapper.apply(origin);

@@ -69,14 +69,18 @@ final class RoleFactory {
     if (role == Role.REPLICA) {
       return StoreNode.startReplica(environment.runtime(), view, settings);
     }
-    return StoreNode.startGroupMember(
-        environment.runtime(),
-        view,
-        settings,
-        RaftSettings.inDirectory(
-            environment.dataDirectory(),
-            Duration.ofMillis(environment.getConfig().storeFailureTimeoutMs()),
-            minLog == null ? null : minLog.byteCount()),
-        NodeMain::haltProcess);
+    StoreNode member =
+        StoreNode.startGroupMember(
+            environment.runtime(),
+            view,
+            settings,
+            RaftSettings.inDirectory(
+                environment.dataDirectory(),
+                Duration.ofMillis(environment.getConfig().storeFailureTimeoutMs()),
+                minLog == null ? null : minLog.byteCount()),
+            NodeMain::haltProcess);
+    FailoverWarmUp.scheduleRun(
+        environment.runtime(), member, environment.dataDirectory().resolve("warm-up"));
+    return member;
   }
 }
