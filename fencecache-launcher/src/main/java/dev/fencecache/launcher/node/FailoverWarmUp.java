@@ -36,6 +36,9 @@ final class FailoverWarmUp implements ConnectionHandler {
   /** A smaller store, whose size includes its recent writes, has too little load to need it. */
   private static final long MIN_STORE_BYTES = 64L << 20;
 
+  /** The group needs about 100 MiB of heap and direct memory, which no budget counts. */
+  private static final long MIN_HEAP_BYTES = 1L << 30;
+
   /** Over twice the number of calls after which a store's JVM optimizes a method. */
   private static final int COMMIT_COUNT = 20_000;
 
@@ -59,6 +62,9 @@ final class FailoverWarmUp implements ConnectionHandler {
 
   /** Runs once, when {@code member} follows with enough data. Must be called on its event loop. */
   static void scheduleRun(NodeContext context, StoreNode member, Path directory) {
+    if (Runtime.getRuntime().maxMemory() < MIN_HEAP_BYTES) {
+      return;
+    }
     if (member.getDatabase().getState().mode() != DatabaseState.Mode.FOLLOWER
         || member.getByteCount() < MIN_STORE_BYTES) {
       context.schedule(CHECK_INTERVAL.toNanos(), () -> scheduleRun(context, member, directory));
