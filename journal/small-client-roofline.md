@@ -40,3 +40,9 @@ It wakes at most every 0.5 ms, which at 3,500 requests/s is 0.45 times per key, 
 A longer interval would save part of that, but would hand the client batches that no application sends, so it stays. Sending from the client's event loop would hide the hand-off that every application pays.
 
 The runner used to give its clients compiler flags, a short time slice and, on one machine, pinned CPUs. Users' clients have none of those, so they were removed. The last commit with them, and with the confinement of killed and restarted nodes, is 31cc311.
+
+## Is the Valkey peer well tuned?
+
+Its 10% of local keys and 3.4 packets per key looked like a misconfiguration. By calculation they follow from the sale. A client reads a popular key 4,000 times for every 12,500 edits of it, so a copy that each edit invalidates answers at most 24% of that key's reads, and about 15% of all reads with the same memory. Most remote reads then cost an invalidation and its ACK as well. So `valkey-lettuce`, without tracking, should be the stronger peer in `sale`; with the 3,000 edits a second of `steady`, tracking can reach 35%.
+
+Three settings were changed, none of them timed: fills use `SET NX`, so that concurrent fills invalidate a key once; tracking uses `NOLOOP`; and Netty's leak detector is off, as in our client. A local cache with a plain time to live would keep more keys than tracking, but its answers would be seconds old. It was not built.
