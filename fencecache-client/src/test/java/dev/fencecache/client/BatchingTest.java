@@ -19,14 +19,15 @@ class BatchingTest {
   private final FenceCacheClient client = cluster.startClient();
 
   @ParameterizedTest
-  @CsvSource({"0, 20", "1, 20", "2, 30", "40, 22"})
-  void delaysCommitOnlyWhileSeveralAreInProgress(int pendingCount, int expectedMillis) {
+  @CsvSource({"0, 20, 20", "1, 20, 20", "2, 20, 30", "40, 20, 22", "2, 80, 92"})
+  void delaysCommitOnlyWhileSeveralAreInProgress(
+      int pendingCount, int replyMillis, int expectedMillis) {
     cluster.getPrimary().replyDelay = Duration.ofSeconds(1);
     IntStream.range(0, pendingCount)
         .mapToObj(index -> client.commitDeleteAsync("b"))
         .forEach(future -> assertThat(future).isNotDone());
     cluster.advanceMillis(15);
-    cluster.getPrimary().replyDelay = Duration.ofMillis(20);
+    cluster.getPrimary().replyDelay = Duration.ofMillis(replyMillis);
     cluster.commitText(client, "a", "first");
 
     assertThat(cluster.measureLatency(client.commitDeleteAsync("a")).toMillis())

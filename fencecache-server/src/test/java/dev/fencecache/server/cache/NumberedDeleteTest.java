@@ -45,10 +45,13 @@ class NumberedDeleteTest {
     OutboxRecord laterWrite = upstream.commitWrite(OTHER_KEY, "x");
     node.sendDelete(laterWrite);
     node.sendDelete(laterWrite);
-    sendHeartbeats(2);
-    assertThat(node.sendGet(KEY, 1).getAnswer().validThrough()).isEqualTo(1);
 
-    sendHeartbeats(10);
+    for (int heartbeatCount = 1; heartbeatCount <= 12; heartbeatCount++) {
+      sendHeartbeats(1);
+      if (heartbeatCount <= 2 || upstream.gapReadCount == 0) {
+        assertThat(node.sendGet(KEY, 1).getAnswer().validThrough()).isEqualTo(1);
+      }
+    }
 
     assertThat(upstream.gapReadCount).isEqualTo(1);
     assertThat(readAtLatestPosition().getLease().leaseFloor()).isEqualTo(2);
