@@ -30,6 +30,8 @@ for 2 s, so it knows which commits PostgreSQL must keep and which it loses.
 | The store elected no leader for 5 s if its leader was killed just after the previous one resumed from a pause. | No commit for 6.35 s, seen once. The phase `kill_successor` then reproduced it with 7.16 s. | A deposed leader no longer blocks its own vote. The longest gap in that phase became 0.56 s. |
 | **P2 violated** if a standby was promoted and stopped between two checks. The review knew of this, and no phase covered it. | The new part `promotion`: 7,526 violations, up to 28.8 s stale | A refused connection is [no evidence](postgres-failover.md). |
 | **A replaced PostgreSQL primary acknowledged commits** for up to 1 s, and they were lost. | `promotion`: 535 violations, all from 8 commits | A commit needs [evidence gathered after it ran](postgres-failover.md#commits-after-a-promotion). The part now runs in CI. |
+| A gateway that had just begun to drain refused a new connection with an error. | One such reply in a rolling restart, which the recorder could not parse | It closes the connection (`GatewaySocketTest`). |
+| **Stale reads and lost commits** if a listed standby streamed from an unlisted one that was then promoted. Its receiver canceled the other's sender in the count, and a restarted origin even deleted the record. | Two of nine scripted variants of an unlisted standby's promotion, at `80f3e740` | `299029f1`. All nine then refused reads and commits. |
 
 ## Does the checker detect real defects?
 
@@ -56,7 +58,28 @@ Mutants from `mutants/mutants.toml` were compiled into a copy of the jars and ru
   check less strict, so it was withdrawn. The strict rule was right, and the product has been fixed.
 - It checked no condition once a table's versions had been raised, which every bulk write now does.
 - It aborted when `DB.TOKEN` was refused, which a gateway may do as for any read.
+- It could not read an HTTP body that ends with its connection.
+- The upgrade check did not require that a rolling upgrade fails no read, and left out PostgreSQL. Its first run there from `31cc311` reported 540
+  violations, because the schema upgrade raises every version. With that time recorded, the same record had none. Raised versions used to end the check of
+  repeated request ids; receipts are now compared with each other.
 - `./fencecache` rebuilds when a source file changes, so editing the checkout during a run breaks the run.
+
+## Second reading of loosened tests
+
+A model that had written none of these changes read each.
+
+| Change | Verdict |
+|---|---|
+| The actors no longer read one key twice in a batch. | Sound. Two reads of a view's key are two snapshots. `ReadTest` covers the repeated key. |
+| A batch that reports `HISTORYCHANGED` is exempt from `session_holds_near_change`. | Sound. The session has been told, and the batch's answers must still be committed and fresh. |
+| `NumberedDeleteTest` checked 2 heartbeats instead of 5. | Needed, since the gap is read sooner. It now checks every heartbeat until that read. |
+| `BatchingTest` allows a commit to wait 10 ms instead of 1 ms. | It follows the design, but had lost the upper bound. It now asserts the cap of 12 ms. |
+| `CongestionTest` slows a node by 5 ms instead of 0.8 ms. | It follows the design. The diversion and the return are asserted more strictly. |
+| `SlotAssignmentTest` lets slots move between existing nodes. | Balanced loads require it. It bounds the moves at 1.5 times the minimum, and no slot loses both copies. |
+| `BulkWriteIT` forces the limit on recorded rows. | Reaching it took 98 s. In that one run, 4,000,000 updates left 3,058,884 records, and the first and last rows were fresh. No test covers the trigger's own detection. |
+| `UpgradeIT` repeats no request id across the upgrade. | `scripts/check-upgrade` does: 26 in one run, each with its first receipt. |
+| `UnlistedStandbyIT` and `StandbyMatcherTest` no longer expect a reconnection to resume reads. | Stricter. The old expectation was the defect. |
+| `ReadTest` saturates a client that is 10 s old. | It follows the design, and a second test has the limit of a new client. |
 
 ## Last runs
 
