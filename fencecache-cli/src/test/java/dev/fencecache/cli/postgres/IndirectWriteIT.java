@@ -3,25 +3,16 @@ package dev.fencecache.cli.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.cli.CommandResult;
-import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
-import dev.fencecache.launcher.process.OwnedProcesses;
-import dev.fencecache.launcher.process.PortReservation;
-import dev.fencecache.postgres.local.LocalServer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import redis.clients.jedis.Jedis;
 
 /** A caller reads what its commit wrote to views, and through cascades to other rows. */
-class IndirectWriteIT {
+class IndirectWriteIT extends DatabaseFixture {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final int PRODUCT_COUNT = 12;
 
@@ -36,40 +27,13 @@ class IndirectWriteIT {
       """
           .formatted(PRODUCT_COUNT);
 
-  @TempDir Path directory;
-
   @Test
   void readsViewAndCascadeOfOwnCommitInJavaAndOnAnotherGateway() throws Exception {
-    try (var ports = PortReservation.reserve(1);
-        var server =
-            LocalServer.createPrimary(
-                OwnedProcesses::start, ports.getPorts().getFirst(), List.of())) {
-      server.start();
-      server.runSql(TABLES);
-      Path viewFile =
-          Files.writeString(
-              directory.resolve("views.json"), "{\"views\": {\"page\": {\"table\": \"product\"}}}");
-      CommandResult.runCommand(
-              "postgres",
-              "install",
-              "--url",
-              server.getUrl(),
-              "--views",
-              viewFile,
-              "--table=product",
-              "--table=variant")
-          .assertSuccess();
-      try (var cluster =
-          TestCluster.start(
-              directory.resolve("cluster"),
-              "--postgres-url",
-              server.getUrl(),
-              "--caches=1",
-              "--relays=1",
-              "--gateways=2")) {
-        assertReadsFollowCommits(cluster.loadDeployment());
-        assertReadsFollowCommitsThatChangeNothing(cluster.loadDeployment(), server);
-      }
+    server.runSql(TABLES);
+    installDefinitions("{\"views\": {\"page\": {\"table\": \"product\"}}}", "product", "variant");
+    try (var cluster = startCluster("--gateways=2")) {
+      assertReadsFollowCommits(cluster.loadDeployment());
+      assertReadsFollowCommitsThatChangeNothing(cluster.loadDeployment());
     }
   }
 
@@ -96,8 +60,7 @@ class IndirectWriteIT {
     }
   }
 
-  private static void assertReadsFollowCommitsThatChangeNothing(
-      Deployment deployment, LocalServer server) throws Exception {
+  private void assertReadsFollowCommitsThatChangeNothing(Deployment deployment) throws Exception {
     try (Jedis writer = connectToGateway(deployment, "gateway-1");
         Jedis reader = connectToGateway(deployment, "gateway-2")) {
       for (int id = 1; id <= PRODUCT_COUNT; id++) {

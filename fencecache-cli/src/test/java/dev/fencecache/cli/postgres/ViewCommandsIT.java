@@ -10,81 +10,62 @@ import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.ReadOptions;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.core.runtime.Permission;
-import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
-import dev.fencecache.launcher.process.PortReservation;
 import dev.fencecache.postgres.jdbc.Sql;
-import dev.fencecache.postgres.local.LocalServer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 /** The path from foreign keys to cached pages, and a migration of one table on the way. */
-class ViewCommandsIT {
-  @TempDir Path directory;
+class ViewCommandsIT extends DatabaseFixture {
 
   @Test
   void servesSuggestedViewsThroughMigrationOfOneTable() throws IOException, SQLException {
-    try (var ports = PortReservation.reserve(1);
-        var server =
-            LocalServer.createPrimary(
-                OwnedProcesses::start, ports.getPorts().getFirst(), List.of())) {
-      server.start();
-      server.runSql(
-          """
+    server.runSql(
+        """
           CREATE TABLE seller (id integer PRIMARY KEY, name text);
           CREATE TABLE product (id integer PRIMARY KEY, seller_id integer REFERENCES seller);
           INSERT INTO seller VALUES (1, 'Acme'); INSERT INTO product VALUES (42, 1)
           """);
-      String url = "--url=" + server.getUrl();
-      Path file = directory.resolve("views.json");
-      CommandResult.runCommand("postgres", "install", url, "--views", file)
-          .assertError(FenceCacheCommand.EXIT_USAGE, "views.json");
-      Files.writeString(
-          file,
-          CommandResult.runCommand("postgres", "suggest", url, "--table=product").assertSuccess());
-      CommandResult.runCommand("postgres", "install", url, "--views", file).assertSuccess();
+    String url = "--url=" + server.getUrl();
+    Path file = directory.resolve("views.json");
+    CommandResult.runCommand("postgres", "install", url, "--views", file)
+        .assertError(FenceCacheCommand.EXIT_USAGE, "views.json");
+    Files.writeString(
+        file,
+        CommandResult.runCommand("postgres", "suggest", url, "--table=product").assertSuccess());
+    CommandResult.runCommand("postgres", "install", url, "--views", file).assertSuccess();
 
-      try (var cluster =
-              TestCluster.start(
-                  directory.resolve("cluster"),
-                  "--postgres-url=" + server.getUrl(),
-                  "--caches=1",
-                  "--relays=1",
-                  "--gateways=0");
-          FenceCacheClient client =
-              cluster.loadDeployment().createClientBuilder(Permission.READ).build()) {
-        assertThat(cluster.runCommand("get", "product_page:42", "--json").assertSuccess())
-            .contains("Acme");
-        assertLockBlocksOnlyProducts(server, client);
+    try (var cluster = startCluster("--gateways=0");
+        FenceCacheClient client =
+            cluster.loadDeployment().createClientBuilder(Permission.READ).build()) {
+      assertThat(cluster.runCommand("get", "product_page:42", "--json").assertSuccess())
+          .contains("Acme");
+      assertLockBlocksOnlyProducts(client);
 
-        server.runSql(
-            "ALTER TABLE product DISABLE TRIGGER USER; ALTER TABLE product ENABLE TRIGGER USER");
-        assertThatThrownBy(
-                () -> client.get("product_page:42", ReadOptions.maxStaleness(Duration.ZERO)))
-            .isInstanceOf(FreshnessUnprovenException.class)
-            .hasMessageContaining("ENABLE ALWAYS");
-        waitForWarning(cluster, true);
-        CommandResult.runCommand("postgres", "install", url).assertSuccess();
-        waitForWarning(cluster, false);
-        assertThat(client.get("product_page:42").getValue()).asString().contains("Acme");
-      }
-      CommandResult.runCommand("postgres", "uninstall", url, "--views", file).assertSuccess();
-      assertThat(CommandResult.runCommand("postgres", "check", url).output())
-          .contains("no table is installed");
+      server.runSql(
+          "ALTER TABLE product DISABLE TRIGGER USER; ALTER TABLE product ENABLE TRIGGER USER");
+      assertThatThrownBy(
+              () -> client.get("product_page:42", ReadOptions.maxStaleness(Duration.ZERO)))
+          .isInstanceOf(FreshnessUnprovenException.class)
+          .hasMessageContaining("ENABLE ALWAYS");
+      waitForWarning(cluster, true);
+      CommandResult.runCommand("postgres", "install", url).assertSuccess();
+      waitForWarning(cluster, false);
+      assertThat(client.get("product_page:42").getValue()).asString().contains("Acme");
     }
+    CommandResult.runCommand("postgres", "uninstall", url, "--views", file).assertSuccess();
+    assertThat(CommandResult.runCommand("postgres", "check", url).output())
+        .contains("no table is installed");
   }
 
-  private static void assertLockBlocksOnlyProducts(LocalServer server, FenceCacheClient client)
-      throws SQLException {
+  private void assertLockBlocksOnlyProducts(FenceCacheClient client) throws SQLException {
     try (Connection migration = server.openConnection()) {
       Sql.runStatements(migration, "BEGIN; LOCK TABLE product");
       var blockedReads =

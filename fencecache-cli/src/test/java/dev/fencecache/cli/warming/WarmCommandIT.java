@@ -5,22 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fencecache.cli.CommandResult;
 import dev.fencecache.cli.FenceCacheCommand;
 import dev.fencecache.cli.TestCluster;
+import dev.fencecache.cli.postgres.DatabaseFixture;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.runtime.Permission;
-import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
-import dev.fencecache.launcher.process.PortReservation;
 import dev.fencecache.postgres.jdbc.Sql;
-import dev.fencecache.postgres.local.LocalServer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-class WarmCommandIT {
+class WarmCommandIT extends DatabaseFixture {
   private static final String TABLES =
       """
       CREATE TABLE product (id integer PRIMARY KEY, category text, is_active boolean);
@@ -39,64 +34,38 @@ class WarmCommandIT {
                     "where": {"is_active": true}, "reference": {"page": {"view": "page", "on": ["id"]}}}}}
       """;
 
-  @TempDir Path directory;
-
   @Test
   void cachesTablesAndViewsThatThenSurviveDatabaseCrash() throws Exception {
-    try (var ports = PortReservation.reserve(1);
-        var server =
-            LocalServer.createPrimary(
-                OwnedProcesses::start, ports.getPorts().getFirst(), List.of())) {
+    server.runSql(TABLES);
+    installDefinitions(VIEWS, "translation", "manual");
+    try (var cluster = startCluster("--postgres-writer-endpoint")) {
+      cluster
+          .runCommand("warm", "--view=pages")
+          .assertError(FenceCacheCommand.EXIT_USAGE, "view=pages is not installed");
+      CommandResult oversized = cluster.runCommand("warm", "--table=manual");
+      assertThat(oversized.exitCode()).isEqualTo(FenceCacheCommand.EXIT_FAILURE);
+      assertThat(oversized.toString())
+          .contains("key=manual:1", "Warmed 1 keys", "rejected_key_count=1");
+      server.runSql("DELETE FROM manual");
+
+      long startNanos = System.nanoTime();
+      CommandResult result = cluster.runCommand("warm", "--rate=1000");
+
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThan(Duration.ofSeconds(1));
+      assertThat(result.assertSuccess())
+          .contains("1,200 keys of table=")
+          .containsSubsequence("20 keys of view=page", "2 keys of view=listing");
+      assertThat(result.toString()).contains("keys/s");
+
+      server.crash();
       server.start();
-      server.runSql(TABLES);
-      Path viewFile = Files.writeString(directory.resolve("views.json"), VIEWS);
-      CommandResult.runCommand(
-              "postgres",
-              "install",
-              "--url",
-              server.getUrl(),
-              "--views",
-              viewFile,
-              "--table=translation",
-              "--table=manual")
-          .assertSuccess();
-      try (var cluster =
-          TestCluster.start(
-              directory.resolve("cluster"),
-              "--postgres-url",
-              server.getUrl(),
-              "--postgres-writer-endpoint",
-              "--caches=1",
-              "--relays=1")) {
-        cluster
-            .runCommand("warm", "--view=pages")
-            .assertError(FenceCacheCommand.EXIT_USAGE, "view=pages is not installed");
-        CommandResult oversized = cluster.runCommand("warm", "--table=manual");
-        assertThat(oversized.exitCode()).isEqualTo(FenceCacheCommand.EXIT_FAILURE);
-        assertThat(oversized.toString())
-            .contains("key=manual:1", "Warmed 1 keys", "rejected_key_count=1");
-        server.runSql("DELETE FROM manual");
-
-        long startNanos = System.nanoTime();
-        CommandResult result = cluster.runCommand("warm", "--rate=1000");
-
-        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-            .isGreaterThan(Duration.ofSeconds(1));
-        assertThat(result.assertSuccess())
-            .contains("1,200 keys of table=")
-            .containsSubsequence("20 keys of view=page", "2 keys of view=listing");
-        assertThat(result.toString()).contains("keys/s");
-
-        server.crash();
-        server.start();
-        assertKeysAreCached(server, cluster);
-      }
+      assertKeysAreCached(cluster);
     }
   }
 
   /** No miss can succeed while the tables are locked. */
-  private static void assertKeysAreCached(LocalServer server, TestCluster cluster)
-      throws Exception {
+  private void assertKeysAreCached(TestCluster cluster) throws Exception {
     try (Connection connection = server.openConnection();
         FenceCacheClient client =
             cluster
