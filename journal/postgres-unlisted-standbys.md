@@ -34,6 +34,18 @@ as disconnected. By reading, the listed one's restart had broken a pooled connec
 and the next scan deleted the record. A server that has just become unreachable now postpones the decision, and no record is
 reconnected while a listed server is unreachable. `StandbyMatcherTest` has that sequence.
 
+### A listed standby behind an unlisted one
+
+Its receiver canceled the unlisted one's sender in the count, so that standby was never recorded, or lost its record when the origin restarted.
+
+| A receiver counts | Verdict |
+|---|---|
+| If its `sender_host` is a listed address | Not built. Aliases, virtual addresses and replication networks would make most listed standbys look unlisted. |
+| **If a sender has its slot, name and start position, and without a slot, if its port is a listed one** | Chosen. Only a slotless standby behind a proxy on another port is recorded wrongly. |
+
+All four can coincide. So a sender is also recorded once more senders acknowledge new WAL than there are listed receivers. A sender that outlives its receiver
+acknowledges none. By reading, a promotion before that acknowledgement goes unnoticed unless the listed standby follows it to the new timeline.
+
 ## Reconnection
 
 | A new connection continues a record | Verdict |
