@@ -45,4 +45,4 @@ The runner used to give its clients compiler flags, a short time slice and, on o
 
 Its 10% of local keys and 3.4 packets per key looked like a misconfiguration. By calculation they follow from the sale. A client reads a popular key 4,000 times for every 12,500 edits of it, so a copy that each edit invalidates answers at most 24% of that key's reads, and about 15% of all reads with the same memory. Most remote reads then cost an invalidation and its ACK as well. So `valkey-lettuce`, without tracking, should be the stronger peer in `sale`; with the 3,000 edits a second of `steady`, tracking can reach 35%.
 
-Three settings were changed, none of them timed: fills use `SET NX`, so that concurrent fills invalidate a key once; tracking uses `NOLOOP`; and Netty's leak detector is off, as in our client. A local cache with a plain time to live would keep more keys than tracking, but its answers would be seconds old. It was not built.
+Two settings were changed, neither of them timed: fills use `SET NX`, so that concurrent fills invalidate a key once, and tracking uses `NOLOOP`. Wrong guess: that Lettuce paid for Netty's leak detector. The database driver in the same process had already turned it off. A local cache with a plain time to live would keep more keys than tracking, but its answers would be seconds old. It was not built.
