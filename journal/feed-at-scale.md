@@ -26,6 +26,18 @@ A stopped feed costs something when popular keys return. With 16 nodes and 10 cl
 
 Left as it is: a slow node's own slots are reported late until it lags by a second, because only then does the next rank take over.
 
+## Frames to several clients
+
+A node sent all of its clients' frames at the start of a tick. In the sale the busiest node sends 35 MB/s, so replies to reads waited behind over 10 ms of frames. Clients' frames now leave 3 ms apart, which adds 3 to 24 ms to the visibility of a write. Simulated `sale` with 80 nodes, 100 clients, 200,000 rows and one first-in-first-out queue for all that a process sends; one run of 3 s each:
+
+| Frames | Link | Late at 10 ms | Listings |
+|---|---|---|---|
+| Together | 120 MB/s | 0.455% | 5.7% |
+| 3 ms apart | 120 MB/s | 0.155% | 1.8% |
+| Together | Unlimited | 0.118% | 1.3% |
+
+Balancing the subscribers among the nodes would need their counts in the protocol, and was not built.
+
 ## Rolling restart
 
 Sixteen nodes restarted in turn, one every 2.5 s, in the flash sale at scale 0.04. No read failed, no slot's stream had a gap, and 78% of keys stayed local. Database reads rose gradually from 4.2 to 8.0 per 1,000 keys (5.2 to 7.3 at b4d96b8), probably because that memory holds just under two copies. With four real nodes on one machine, 99.996% of reads were on time with no error. Database reads rose from 4.3 to 9.9 per 1,000 keys without a burst; 31cc311 also had 9.9.

@@ -8,8 +8,9 @@ import dev.fencecache.core.message.FeedMessage.Scope;
 import dev.fencecache.core.message.FeedMessage.Segment;
 import dev.fencecache.core.message.FeedMessage.Subscribe;
 import dev.fencecache.core.metrics.Counter;
-import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.NodeContext;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -22,6 +23,11 @@ import java.util.Map;
 final class FeedSubscriptions {
 
   private static final int EXPIRY_TICK_COUNT = 200;
+
+  // A client's frame can occupy the link for over a millisecond, so replies to reads go in between.
+  private static final long CLIENT_FRAME_INTERVAL_NANOS = Duration.ofMillis(3).toNanos();
+  private static final int MAX_FRAME_INTERVAL_COUNT = 8;
+
   private static final List<Scope> SCOPES = List.of(Scope.values());
 
   /** The segments of one tick, by the smallest scope that includes them. */
@@ -53,12 +59,14 @@ final class FeedSubscriptions {
   private final Map<Connection, Subscriber> subscribers = new LinkedHashMap<>();
   // The ticks before the current one, oldest first, without entries.
   private final List<Tick> pastTicks = new ArrayList<>();
+  private final NodeContext context;
   private final Counter sentEntryCounter;
   private Tick currentTick = new Tick();
   private long tick;
 
-  FeedSubscriptions(Metrics metrics) {
-    sentEntryCounter = metrics.getCounter("feed_sent_entries_total");
+  FeedSubscriptions(NodeContext context) {
+    this.context = context;
+    sentEntryCounter = context.getMetrics().getCounter("feed_sent_entries_total");
   }
 
   void addSubscriber(Connection connection, Subscribe request) {
@@ -90,15 +98,24 @@ final class FeedSubscriptions {
 
   /** Sends the frames of the current tick, and starts the next. */
   void sendFrames() {
-    subscribers.forEach(
-        (connection, subscriber) -> {
-          if (tick - subscriber.renewedTick > EXPIRY_TICK_COUNT) {
-            connection.close();
-          } else if (connection.isWritable()) {
-            connection.send(createFrame(subscriber));
-            subscriber.nextTick = tick + 1;
-          }
-        });
+    int clientCount = 0;
+    for (Map.Entry<Connection, Subscriber> entry : subscribers.entrySet()) {
+      Connection connection = entry.getKey();
+      Subscriber subscriber = entry.getValue();
+      if (tick - subscriber.renewedTick > EXPIRY_TICK_COUNT) {
+        connection.close();
+      } else if (connection.isWritable()) {
+        Frame frame = createFrame(subscriber);
+        subscriber.nextTick = tick + 1;
+        if (subscriber.request.scope() == Scope.CLUSTER) {
+          int intervalCount = 1 + clientCount++ % MAX_FRAME_INTERVAL_COUNT;
+          context.schedule(
+              intervalCount * CLIENT_FRAME_INTERVAL_NANOS, () -> connection.send(frame));
+        } else {
+          connection.send(frame);
+        }
+      }
+    }
     for (Scope scope : SCOPES) {
       currentTick.getSegments(scope).replaceAll(segment -> segment.withEntries(List.of()));
     }

@@ -54,7 +54,7 @@ final class RunningFeed implements FeedExchange.Listener {
     this.readListener = readListener;
     reporter = new SlotReporter(source);
     hotSet = new HotSet(source);
-    subscriptions = new FeedSubscriptions(context.getMetrics());
+    subscriptions = new FeedSubscriptions(context);
     exchange = new FeedExchange(context, historyId, this);
     setLayout(layout);
   }

@@ -16,6 +16,7 @@ import dev.fencecache.core.message.FeedMessage.Subscribe;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.simulatedruntime.SimulatedNetwork;
 import dev.fencecache.simulatedruntime.SimulatedProcess;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -30,7 +31,7 @@ class FeedSubscriptionsTest {
 
   private final SimulatedNetwork network = new SimulatedNetwork(1);
   private final SimulatedProcess node = network.startProcess("cache-1");
-  private final FeedSubscriptions subscriptions = new FeedSubscriptions(node.getMetrics());
+  private final FeedSubscriptions subscriptions = new FeedSubscriptions(node);
   private final Subscriber slow = new Subscriber("slow");
   private final Subscriber healthy = new Subscriber("healthy");
   private long tickCount;
@@ -65,6 +66,20 @@ class FeedSubscriptionsTest {
     runTicks(5);
 
     assertThat(slow.segments).hasSize((int) bufferedCount);
+  }
+
+  @Test
+  void sendsTheFramesOfTwoClientsAtDifferentTimes() {
+    slow.process.resume();
+    runTicks(2);
+    subscriptions.addSegment(Scope.NODE, healthy.segments.getLast());
+
+    subscriptions.sendFrames();
+    network.runFor(Duration.ofMillis(4));
+
+    assertThat(slow.segments).hasSize(healthy.segments.size() + 1);
+    network.runFor(Duration.ofMillis(3));
+    assertThat(healthy.segments).hasSameSizeAs(slow.segments);
   }
 
   /** Asserts that the healthy subscriber gets each segment, with its value, within its tick. */
