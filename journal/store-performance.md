@@ -117,7 +117,7 @@ per-entry code of Ratis, queued ahead of the per-write code. Single runs, first 
 A follower never runs the leader's code, so a new leader drained the failover's backlog cold. Once its store holds 64 MiB, a member
 now commits 80,000 rows to a disposable store (`CommitWarmUp`). The slowest commit of a kill fell from 574 to 447 ms, in one pair
 with 200,000 rows. With 3 million rows it was 849 ms, as before, and 1.6 s once clients spread their waiting commits to protect reads.
-Detection alone takes 0.3 s. Since it gained nothing at full size, the warm-up was removed; 1614622 has it.
+Detection alone takes 0.3 s. Since it gained nothing at full size, the warm-up was removed; 1614622 has it. store-failover.md has its replacement.
 
 ## Cost per entry
 
