@@ -45,6 +45,8 @@ With the flash sale's memory, which holds just under two copies, `sale` went fro
 | `backlog_and_restart` | 146, 126 | 2.20, 1.41 | 26.1%, 51.5% | 1.20%, 1.48% |
 | `recovery` | 144, 125 | 1.90, 1.31 | 40.7%, 51.9% | 1.02%, 0.89% |
 
+`backlog_and_restart` was worse because replies waited behind [feed frames](feed-at-scale.md#frames-to-several-clients). With those sent apart (163aba7), 1.01% of its reads were late.
+
 The target of a third as many late reads is missed in this model, where a read is late because a miss takes two round trips. Real machines are also late from the cost of packets, which the model omits. The CPU time of a single miss was not reduced.
 
 The feed gains nothing while the hot set moves every 3 s, probably because its counts have a half-life of 36 s.
