@@ -10,7 +10,6 @@ import dev.fencecache.client.engine.routing.LargeValueLink;
 import dev.fencecache.client.engine.routing.Peer;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
-import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
@@ -42,9 +41,6 @@ final class ReadOperation extends RoutedOperation {
   /** How long the refusal of one attempt waits for another attempt to succeed. */
   private static final long REFUSAL_DELAY_NANOS = Duration.ofMillis(40).toNanos();
 
-  /** How long a read waits for cache nodes while it is likely to be refused anyway. */
-  private static final long OVERLOADED_CACHE_WAIT_NANOS = Duration.ofMillis(25).toNanos();
-
   /** A hedge doubles a large value's traffic, so a node that answers pings gets this long. */
   private static final long MAX_TRANSFER_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -66,7 +62,6 @@ final class ReadOperation extends RoutedOperation {
 
   private int rejectionCount;
   private boolean directReadPending;
-  private boolean cacheWaitLimited;
 
   // Requests to cache nodes, and fills of their leases, that can still produce an answer.
   private int pendingAttemptCount;
@@ -119,18 +114,8 @@ final class ReadOperation extends RoutedOperation {
       return;
     }
     ReadPriority priority = sessionFloor > stalenessFloor ? ReadPriority.HIGH : ReadPriority.NORMAL;
-    cacheWaitLimited = priority == ReadPriority.NORMAL && reader.refusalRate.isRefusalLikely();
-    long cacheWaitNanos =
-        cacheWaitLimited ? startedAtNanos + OVERLOADED_CACHE_WAIT_NANOS - clock.readNanos() : 0;
-    boolean cacheWaitEnded = cacheWaitLimited && pendingAttemptCount > 0 && cacheWaitNanos <= 0;
-    if (cacheWaitEnded && pendingFillCount > 0) {
-      return;
-    }
-    Peer cacheNode = cacheWaitEnded ? null : takeNextCacheNode();
+    Peer cacheNode = takeNextCacheNode();
     if (cacheNode != null) {
-      if (cacheWaitLimited) {
-        resumeAfter(Math.max(cacheWaitNanos, OVERLOADED_CACHE_WAIT_NANOS / 5), "no reply arrived");
-      }
       pendingAttemptCount++;
       sendGet(cacheNode, floor, priority);
     } else if (!directReadPending && !tryFallBackOnNearCache()) {
@@ -257,7 +242,6 @@ final class ReadOperation extends RoutedOperation {
    */
   private void offerAnswer(Answer answer, @Nullable Peer cacheNode) {
     takeFollowers().forEach(follower -> follower.offerAnswer(answer, cacheNode));
-    reader.refusalRate.recordRead(/* refused= */ false);
     if (isFinished()) {
       return;
     }
@@ -333,14 +317,10 @@ final class ReadOperation extends RoutedOperation {
   }
 
   private void handleRefusal(FenceCacheException error) {
-    // An attempt that outlives its read still counts, so giving up early does not raise the rate.
-    if (pendingAttemptCount == 0) {
-      reader.refusalRate.recordRead(error instanceof OverloadedException);
-    }
     if (tryFallBackOnNearCache()) {
       return;
     }
-    if ((cacheWaitLimited ? pendingFillCount : pendingAttemptCount) == 0 && !directReadPending) {
+    if (pendingAttemptCount == 0 && !directReadPending) {
       fail(error);
     } else {
       failAfter(REFUSAL_DELAY_NANOS, error);
