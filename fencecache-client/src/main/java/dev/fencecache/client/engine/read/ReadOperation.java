@@ -10,6 +10,7 @@ import dev.fencecache.client.engine.routing.LargeValueLink;
 import dev.fencecache.client.engine.routing.Peer;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
+import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
@@ -41,6 +42,9 @@ final class ReadOperation extends RoutedOperation {
   /** How long the refusal of one attempt waits for another attempt to succeed. */
   private static final long REFUSAL_DELAY_NANOS = Duration.ofMillis(40).toNanos();
 
+  /** How long a read waits for cache nodes while it is likely to be refused anyway. */
+  private static final long OVERLOADED_CACHE_WAIT_NANOS = Duration.ofMillis(25).toNanos();
+
   /** A hedge doubles a large value's traffic, so a node that answers pings gets this long. */
   private static final long MAX_TRANSFER_NANOS = Duration.ofMillis(500).toNanos();
 
@@ -62,6 +66,7 @@ final class ReadOperation extends RoutedOperation {
 
   private int rejectionCount;
   private boolean directReadPending;
+  private boolean cacheWaitLimited;
 
   // Requests to cache nodes, and fills of their leases, that can still produce an answer.
   private int pendingAttemptCount;
@@ -114,8 +119,18 @@ final class ReadOperation extends RoutedOperation {
       return;
     }
     ReadPriority priority = sessionFloor > stalenessFloor ? ReadPriority.HIGH : ReadPriority.NORMAL;
-    Peer cacheNode = takeNextCacheNode();
+    cacheWaitLimited = priority == ReadPriority.NORMAL && reader.refusalRate.isRefusalLikely();
+    long cacheWaitNanos =
+        cacheWaitLimited ? startedAtNanos + OVERLOADED_CACHE_WAIT_NANOS - clock.readNanos() : 0;
+    boolean cacheWaitEnded = cacheWaitLimited && pendingAttemptCount > 0 && cacheWaitNanos <= 0;
+    if (cacheWaitEnded && pendingFillCount > 0) {
+      return;
+    }
+    Peer cacheNode = cacheWaitEnded ? null : takeNextCacheNode();
     if (cacheNode != null) {
+      if (cacheWaitLimited) {
+        resumeAfter(Math.max(cacheWaitNanos, OVERLOADED_CACHE_WAIT_NANOS / 5), "no reply arrived");
+      }
       pendingAttemptCount++;
       sendGet(cacheNode, floor, priority);
     } else if (!directReadPending && !tryFallBackOnNearCache()) {
@@ -242,6 +257,7 @@ final class ReadOperation extends RoutedOperation {
    */
   private void offerAnswer(Answer answer, @Nullable Peer cacheNode) {
     takeFollowers().forEach(follower -> follower.offerAnswer(answer, cacheNode));
+    reader.refusalRate.recordRead(/* refused= */ false);
     if (isFinished()) {
       return;
     }
@@ -317,10 +333,14 @@ final class ReadOperation extends RoutedOperation {
   }
 
   private void handleRefusal(FenceCacheException error) {
+    // An attempt that outlives its read still counts, so giving up early does not raise the rate.
+    if (pendingAttemptCount == 0) {
+      reader.refusalRate.recordRead(error instanceof OverloadedException);
+    }
     if (tryFallBackOnNearCache()) {
       return;
     }
-    if (pendingAttemptCount == 0 && !directReadPending) {
+    if ((cacheWaitLimited ? pendingFillCount : pendingAttemptCount) == 0 && !directReadPending) {
       fail(error);
     } else {
       failAfter(REFUSAL_DELAY_NANOS, error);

@@ -38,6 +38,7 @@ public final class Reader {
   final LargeKeys largeKeys = new LargeKeys();
   // The read that is transferring each large value.
   final Map<Key, ReadOperation> leadingReads = new HashMap<>();
+  final RefusalRate refusalRate = new RefusalRate();
   final StreamDelay streamDelay = new StreamDelay();
   private final Clock clock;
 
