@@ -142,7 +142,7 @@ With one connection per node, a 100 B read took 984 µs at the median beside the
 
 ## What was removed
 
-For small clients on separate machines, a packet costs tens of microseconds, and the gains above of a few percent of 3 µs do not pay for their code. These went, and were not timed again; 31cc311 has them all: blocking reads sent from the caller's thread, `FailurePaths`, polling for commits, one clock reading per batch, the array of calls, the intrusive heap of deadlines, and sharing a request among reads of one key.
+For small clients on separate machines, a packet costs tens of microseconds, and the gains above of a few percent of 3 µs do not pay for their code. These went, and were not timed again; 31cc311 has them all: blocking reads sent from the caller's thread, `FailurePaths`, polling for commits, one clock reading per batch, the array of calls, the intrusive heap of deadlines, and sharing a request among reads of one key. The last returned in 1a7058e.
 
 ## A blocked event loop
 

@@ -45,9 +45,60 @@ One behavior is gone. A node that is slower than the others, but within twice th
 
 Two defects were found afterwards. `lost_deletes` restarts clients, and a new client took its first pings, timed by its own cold JVM, as the nodes' latencies. And a node that was still copying cost less than the running nodes that had taken over its slots.
 
-With both fixed (d5c6fe0), three alternating runs had medians of 99.992% in `rolling_restart` and 99.983% in `zone_restart` (31cc311: 99.993%). `lost_deletes` stayed at 99.55% to 99.63% with 0.04% errors, against 99.91% and none. In a smaller run those errors were all `OVERLOADED`, after about 190 ms. That suggests the restarted clients' cold event loops, which 31cc311 spared by preloading classes; it was not tested. Visibility p99 in `flapping_caches` rose from 142 to 179 ms.
+With both fixed (d5c6fe0), three alternating runs had medians of 99.992% in `rolling_restart` and 99.983% in `zone_restart` (31cc311: 99.993%). `lost_deletes` stayed at 99.55% to 99.63% with 0.04% errors, against 99.91% and none. In a smaller run those errors were all `OVERLOADED`, after about 190 ms. [The start of a client](client-start.md) has the cause. Visibility p99 in `flapping_caches` rose from 142 to 179 ms.
 
-In the first 15 s of `total_cold_start` at scale 0.1, 65a9523 had 74.8% to 75.6% on time against 75.1% to 76.6%, refused 18% of reads against 20%, and its refusals took 232 to 254 ms at p99 against 233 to 424. Its 80 unconfined JVMs saturated the machine, and made the generator up to 295 ms late. A read can wait for a new JVM's lease and only then be refused, so it now waits 25 ms for cache nodes while most reads are refused. That was tested in simulated time only.
+In the first 15 s of `total_cold_start` at scale 0.1, 65a9523 had 74.8% to 75.6% on time against 75.1% to 76.6%, refused 18% of reads against 20%, and its refusals took 232 to 254 ms at p99 against 233 to 424. Its 80 unconfined JVMs saturated the machine, and made the generator up to 295 ms late. A read can wait for a new JVM's lease and only then be refused, so it now waits 25 ms for cache nodes while most reads are refused.
+
+## The comparison at 68565a4
+
+31cc311 and 68565a4 alternately, three times each on 32 vCPUs, at `--scale 0.1`. `gray_failures.json`, with 8 clients, and `zone_failures.json` ran together with `--cache-count 16` on 16 vCPUs each. `overload.json` ran alone with its 80 nodes, cut to the preload, 15 s of warm-up, 15 s of `total_cold_start` and 18 s of `primary_group_down`. Its shares are therefore lower than those of the whole phases. No run had a violation or a lost write.
+
+| Phase | 31cc311, % on time: median (range) | 68565a4 |
+|---|---|---|
+| `paused_caches` | 99.977 (99.959-99.981) | 99.987 (99.981-99.999) |
+| `slow_caches` | 100 (99.999-100) | 100 (99.993-100) |
+| `caches_without_relays` | 100 | 100 |
+| `lost_deletes` | 99.903 (99.895-99.921) | 99.987 (99.978-99.998) |
+| `failover_in_backlog` | 99.986 (99.974-99.989) | 99.973 (99.933-99.986) |
+| `rolling_restart` | 99.996 (99.995-99.997) | **99.983** (99.977-99.989) |
+| `slow_replicas` | 99.995 (99.945-99.996) | 99.993 (99.986-99.994) |
+| `zone_frozen` | 99.991 (99.990-99.994) | 99.986 (99.986-99.992) |
+| `zone_slow` | 99.647 (99.638-99.647) | 99.698 (99.690-99.700) |
+| `lost_replies` | 99.991 (99.987-99.991) | 99.987 |
+| `flapping_caches` | 99.967 (99.964-99.970) | **99.948** (99.944-99.951) |
+| `zone_restart` | 99.992 (99.980-99.994) | **99.922** (99.911-99.941) |
+| `total_cold_start` | 75.7 (75.5-76.0) | **67.0** (66.8-68.3) |
+| `primary_group_down` | 32.2 (30.4-33.2) | 32.9 (29.6-34.8) |
+
+Bold figures are worse than every run of 31cc311. No gray or zone phase had a failed read. `lost_deletes` excluded 63,000 requests instead of 39,000, because of the clients' warm-up.
+
+| | 31cc311 | 68565a4 |
+|---|---|---|
+| `total_cold_start`: refused | 20.2% (19.8-20.4) | **22.6%** (22.4-22.7) |
+| Its refusal p99, ms | 303 (283-326) | 185 (155-251) |
+| Its writes within 100 ms | 99.97% | **81.4%** (78.8-82.1) |
+| `primary_group_down`: refusal p99, ms | 52 | 54 (45-132) |
+| `flapping_caches`: visibility p99, ms | 141 (140-142) | **154** (150-202) |
+
+Only the old runner confines starting JVMs, which is the likely cause of the late writes and of part of the restart phases' loss. That was not isolated.
+
+`primary_group_down` measures the store's start: reads fail until a leader serves (store-group-restart.md).
+
+In `flapping_caches`, the stalest answer was 257 to 586 ms old in the seconds with a pause, and 122 to 202 ms in the others. The feed passes through the paused nodes. Another node reports a silent one's slots after 200 ms, a subscriber leaves a silent source within 400 ms, and near entries are served meanwhile. At 31cc311 they followed the relays. A shorter limit on that silence would send near hits to the remaining nodes at every pause, and was not tried.
+
+## Refusals in a total cold start
+
+**Wrong guess:** more database reads per key. On 96 machines the primary served 30,084 reads against 29,773, while 103,064 keys were refused against 81,245, most of the difference between the fourth and tenth second. The feed ends with the last cache node, so near entries expire after 4.5 s, and their readers then reach cold, empty nodes. A calculation of hit ratios gave the same difference. Fences from the relays during such a gap would remove it, and were not built.
+
+The first 12 s of the phase with 16 nodes and 8 clients on 16 vCPUs, three runs each:
+
+| Variant | Refused requests, thousands | Useful database capacity | Refusal p99, ms |
+|---|---|---|---|
+| 2c716c6 | 93.2 (89.5-95.3) | 88% | 346 (220-362) |
+| Without precedence for fills of keys with a near entry | 94.4 (94.0-98.9) | 92% | 261 (178-268) |
+| Without the 25 ms limit on the wait for cache nodes | 85.9 (84.1-87.1) | 95% | 569 (358-594) |
+
+The precedence gains less than the calculated 10,000: its total is within the noise, and its tenth second had 7,072 refusals against 7,564. The 25 ms limit trades answers for earlier refusals, and neither variant meets the target of 50 ms. The limit stays; b5b50db has its removal.
 
 ## Traffic that grew with clients times nodes
 
