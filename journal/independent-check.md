@@ -97,6 +97,22 @@ A model that had written none of these changes read each.
 | `50046b2` | Built-in store | All | 221,960 | 13,691 | 4.07 s | 0 |
 | `50046b2` | PostgreSQL | All | 208,410 | 15,855 | 4.36 s | 0 |
 | `50046b2` | PostgreSQL | `promotion` | 7,887 | 586 | 0.15 s | 0 |
+| `8ff31210` | Built-in store | All | 371,950 | 23,737 | 2.57 s | 0 |
+| `8ff31210` | PostgreSQL | All | 466,116 | 25,424 | 4.40 s | 0 |
+| `8ff31210` | PostgreSQL | `promotion` | 19,167 | 949 | 0.16 s | 0 |
+| `8ff31210` | PostgreSQL | `restores` | 110,321 | 6,237 | 2.45 s | 0 |
+| `8ff31210` | Both | The same four, with TLS | 979,070 | 57,249 | 4.37 s | 0 |
 
 At `50046b2` all 27 checks of single requests passed, and in Chromium none of 72 attempts from three page origins read
 or changed a row.
+
+At `8ff31210` all 29 checks of single requests and the 72 browser attempts passed, as did the 24 scenarios of `scripts/check-limits`.
+Ten power cuts during 65,635 acknowledged writes lost none. `scripts/check-upgrade` gave:
+
+| From | Answers on the store | On PostgreSQL | Violations |
+|---|---|---|---|
+| `31cc311 --all-at-once` | 71,887 | 76,191 | 0 |
+| `b4d96b85` | 129,809 | 168,044 | 1 failed read on the store: the old build's gateway refused a connection as it began to drain |
+| `e08cf3c1`, which has that fix | 126,773 | 149,322 | 0 |
+
+Two runs of the part `store` cannot share a machine. Both move a member to `127.0.0.2:7400`, and one aborted when the other took that port.
