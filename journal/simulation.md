@@ -42,3 +42,31 @@ Lowering the client's thresholds for the simulator would have been cheaper, but 
 Batches and feed segments are now checked on the links too (`RANGE_IS_COMPLETE`). Four new mutants that drop a fence or overstate a range fail that check within 4 seeds, and `peer_fence_floor_ignored` now needs 79 instead of 1,898. Four mutants of the forwarder's call ids need 55 to 261.
 
 JaCoCo over 300 seeds showed that one branch of the feed that matters for safety is still unreached: a report with too many fences. `SlotReporterTest` covers it. The mutant `near_segment_of_other_history` survived five minutes of seeds, so it has a unit test too.
+
+## The final build
+
+At 8ff31210, on a shared 32-vCPU machine:
+
+```sh
+for index in {0..9}; do
+  ./fencecache simulate --first-seed $((20100001 + index * 10000)) --seed-count 10000 --threads 20 --counts
+done
+scripts/check-mutants
+scripts/check-model
+```
+
+None of the 100,000 seeds failed. They took 25 minutes and checked 331,986,445 reads. All 78 code mutants were caught, 59 of them by seeds up to 168 and the others by tests. So were all 127 model mutants. The 24 searches found no violation.
+
+| Branch | Count |
+|---|---|
+| Forwarded reads: hits, failures | 8,396,565 and 1,557,171 |
+| Batch requests | 4,508,641 |
+| Replies that announce a large value | 645,392 |
+| Feed values: pushed, in snapshots | 17,967,944 and 12,608,771 |
+| Subscription requests between groups of the tree | 2,455,112 |
+| One slot's ranges: after a gap, replayed, overlapping | 2,426,614, 238,403 and 163,244 |
+| That slot's changes of reporter | 699,850 |
+
+The last two rows compare each range that is sent to a client with the previous one, so two concurrent reporters count too.
+
+Seeds 20,000,001 to 20,100,000 had passed at d86e2504, which lacks only the spacing of feed frames.
