@@ -5,8 +5,6 @@ import dev.fencecache.client.engine.freshness.ProbeWindow;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.engine.operation.Errors;
-import dev.fencecache.client.engine.routing.Call;
-import dev.fencecache.client.engine.routing.LargeValueLink;
 import dev.fencecache.client.engine.routing.Peer;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
@@ -14,18 +12,15 @@ import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
-import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.message.CacheMessage;
-import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage.ReadPriority;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,9 +39,6 @@ final class ReadOperation extends RoutedOperation {
 
   /** How long a read waits for cache nodes while it is likely to be refused anyway. */
   private static final long OVERLOADED_CACHE_WAIT_NANOS = Duration.ofMillis(25).toNanos();
-
-  /** A hedge doubles a large value's traffic, so a node that answers pings gets this long. */
-  private static final long MAX_TRANSFER_NANOS = Duration.ofMillis(500).toNanos();
 
   private static final RequestError UNUSED_LEASE_ERROR =
       RequestError.of(ErrorCode.UNAVAILABLE, "the read no longer needs the lease");
@@ -145,9 +137,11 @@ final class ReadOperation extends RoutedOperation {
       router
           .getBatcher()
           .sendRead(
-              new GetCall(router.selectFirstHop(key, target), target, floor, priority), target);
+              new GetCall(
+                  reader, this, router.selectFirstHop(key, target), target, floor, priority),
+              target);
     } else {
-      target.sendCall(new GetCall(target, target, floor, priority));
+      target.sendCall(new GetCall(reader, this, target, target, floor, priority));
     }
   }
 
@@ -155,7 +149,7 @@ final class ReadOperation extends RoutedOperation {
     if (reader.leadingReads.putIfAbsent(key, this) == null) {
       leading = true;
     }
-    target.sendLargeCall(new GetCall(target, target, floor, priority));
+    target.sendLargeCall(new GetCall(reader, this, target, target, floor, priority));
   }
 
   /** A read that has rejected an answer must send its own floor. */
@@ -255,7 +249,7 @@ final class ReadOperation extends RoutedOperation {
    *
    * @param cacheNode the node that had the answer, or null if it came from an origin
    */
-  private void offerAnswer(Answer answer, @Nullable Peer cacheNode) {
+  void offerAnswer(Answer answer, @Nullable Peer cacheNode) {
     takeFollowers().forEach(follower -> follower.offerAnswer(answer, cacheNode));
     reader.refusalRate.recordRead(/* refused= */ false);
     if (isFinished()) {
@@ -347,169 +341,77 @@ final class ReadOperation extends RoutedOperation {
     }
   }
 
-  private final class GetCall extends Call implements Callback<Answer> {
-    private final Peer target;
-    private final LogPosition floor;
-    private final ReadPriority priority;
-    private final boolean sentByLeader = leading;
-    private boolean hedgeRefused;
-    private boolean heldForStream;
+  boolean isLeading() {
+    return leading;
+  }
 
-    GetCall(Peer firstHop, Peer target, LogPosition floor, ReadPriority priority) {
-      super(firstHop);
-      this.target = target;
-      this.floor = floor;
-      this.priority = priority;
-    }
+  /** Returns the part of this read's floor that applies to every key. */
+  long estimateBaseFloor() {
+    LogPosition minimum = requirement.minimum();
+    return Math.max(session.estimateBaseFloor(), minimum == null ? 0 : minimum.position());
+  }
 
-    @Override
-    protected Message createRequest() {
-      int maxValueBytes = large ? Limits.MAX_VALUE_BYTES : LargeValueLink.MAX_SMALL_VALUE_BYTES;
-      boolean hitOnly = isWarmUpRead(target);
-      long position = hitOnly ? Math.max(floor.position(), findWarmUpFloor()) : floor.position();
-      if (!peer.equals(target)) {
-        var get =
-            new CacheMessage.Get(
-                callId, key, floor.historyId(), position, maxValueBytes, /* hitOnly= */ true);
-        return new CacheMessage.ForwardedGet(
-            target.member.id(), router.getBatcher().getForwardingDelayNanos(), get);
-      }
-      return new CacheMessage.Get(
-          callId, key, floor.historyId(), position, maxValueBytes, hitOnly, isAwaitingStream());
-    }
+  void handleHit(Answer answer, Peer cacheNode) {
+    pendingAttemptCount--;
+    offerAnswer(answer, cacheNode);
+  }
 
-    /**
-     * Returns whether the floor applies to every key, so that the key has probably not been
-     * written. A healthy stream is about to prove that for a recent floor. An older one waits for a
-     * gap repair only if the database is likely to refuse the read.
-     */
-    private boolean isAwaitingStream() {
-      LogPosition minimum = requirement.minimum();
-      return priority == ReadPriority.HIGH
-          && floor.position()
-              == Math.max(session.estimateBaseFloor(), minimum == null ? 0 : minimum.position())
-          && (prober.getWindow().estimateLagNanos(floor.position() - 1, sentAtNanos)
-                  < CacheMessage.StreamWait.MAX_NANOS
-              || (router.isPrimaryOverloaded(sentAtNanos)
-                  && !router.isReplicaLikelyToMeet(floor.position(), sentAtNanos)));
-    }
-
-    /** In a backlog, a replica with spare capacity answers sooner. The wait goes on in any case. */
-    @Override
-    protected void onStreamWait() {
-      heldForStream = true;
-      if (!isFinished()
-          && reader.streamDelay.isBacklogLikely()
-          && router.isReplicaLikelyToMeet(floor.position(), clock.readNanos())) {
-        Callback<OriginRead.Result> receiver =
-            Callback.of(result -> offerAnswer(result.signed().answer(), null), error -> {});
-        reader.origins.createRead(key, floor, ReadPriority.BACKGROUND, receiver).start();
-      }
-    }
-
-    @Override
-    protected void onReply(Message reply) {
-      if (heldForStream) {
-        reader.streamDelay.recordWait(clock.readNanos() - sentAtNanos);
-      }
-      if (reply instanceof CacheMessage.Hit hit) {
-        pendingAttemptCount--;
-        offerAnswer(hit.answer(), target);
-        // A near entry's next transfer can wait, so it starts with a request for its delay.
-        if (large
-            && (!LargeValueLink.isLarge(hit.answer())
-                || reader.nearCache.findAnswer(key) != null)) {
-          reader.largeKeys.removeKey(key);
-        }
-        scheduler.refillPipeline(peer);
-      } else if (reply instanceof CacheMessage.LargeValue redirection && !large) {
-        handleLargeValue(TimeUnit.MILLISECONDS.toNanos(redirection.delayMillis()));
-      } else if (reply instanceof CacheMessage.LeaseGrant grant) {
-        handleLeaseGrant(grant);
-      } else {
-        rejectReply(reply);
-      }
-    }
-
-    private void handleLeaseGrant(CacheMessage.LeaseGrant grant) {
-      // Full nodes keep no second copy, so every hedge would otherwise cost a database read.
-      if (grant.deferrable() && (isFinished() || pendingFillCount > 0)) {
-        pendingAttemptCount--;
-        peer.deferMessage(new CacheMessage.ReleaseLease(key, grant.leaseId(), UNUSED_LEASE_ERROR));
-        return;
-      }
-      if (isBypass(grant)) {
-        reader.counters.bypassReads.increment();
-      }
-      pendingFillCount++;
-      reader.origins.fillLease(peer, key, floor.historyId(), grant, priority, this);
-    }
-
-    private void handleLargeValue(long delayNanos) {
-      reader.largeKeys.addKey(key);
-      boolean transferStarted = leading && !sentByLeader;
-      if (isFinished()
-          || transferStarted
-          || (reader.nearCache.tryExtendReuse(key, delayNanos) && tryFallBackOnNearCache())
-          || tryFollowLeader()) {
-        pendingAttemptCount--;
-      } else {
-        sendLargeGet(peer, floor, priority);
-      }
-    }
-
-    /** Returns whether the node's stream had not passed the staleness floor. */
-    private boolean isBypass(CacheMessage.LeaseGrant grant) {
-      return priority == ReadPriority.NORMAL
-          && grant.leaseFloor() == floor.position()
-          && grant.promisedThrough() == floor.position()
-          && floor.position() < prober.getWindow().getNewestPosition();
-    }
-
-    @Override
-    protected void onError(RequestError error) {
+  void handleLargeValue(GetCall call, long delayNanos) {
+    reader.largeKeys.addKey(key);
+    boolean transferStarted = leading && !call.sentByLeader;
+    if (isFinished()
+        || transferStarted
+        || (reader.nearCache.tryExtendReuse(key, delayNanos) && tryFallBackOnNearCache())
+        || tryFollowLeader()) {
       pendingAttemptCount--;
-      if (!peer.equals(target) && pendingAttemptCount == 0) {
-        // Only a direct request can obtain a lease or a large value.
-        forgetTriedNodes();
-      }
-      if (error.code() == ErrorCode.HISTORY_MISMATCH) {
-        prober.reportHistoryMismatch();
-      }
-      FenceCacheException exception = Errors.toFinalException(error);
-      if (exception != null) {
-        handleRefusal(exception);
-      } else {
-        resume();
-      }
+    } else {
+      sendLargeGet(call.peer, call.floor, call.priority);
     }
+  }
 
-    @Override
-    protected boolean onSlow() {
-      if (large && peer.isAvailable() && clock.readNanos() - sentAtNanos < MAX_TRANSFER_NANOS) {
-        peer.checkHealth();
-        return isFinished();
-      }
-      if (!isFinished() && !tryAcquireHedge(peer, sentAtNanos, hedgeRefused)) {
-        hedgeRefused = true;
-        return false;
-      }
+  void handleGetFailure(RequestError error, boolean forwarded) {
+    pendingAttemptCount--;
+    if (forwarded && pendingAttemptCount == 0) {
+      // Only a direct request can obtain a lease or a large value.
+      forgetTriedNodes();
+    }
+    if (error.code() == ErrorCode.HISTORY_MISMATCH) {
+      prober.reportHistoryMismatch();
+    }
+    FenceCacheException exception = Errors.toFinalException(error);
+    if (exception != null) {
+      handleRefusal(exception);
+    } else {
       resume();
-      return true;
     }
+  }
 
-    @Override
-    public void onSuccess(Answer filledAnswer) {
-      pendingFillCount--;
+  void handleLeaseGrant(GetCall call, CacheMessage.LeaseGrant grant) {
+    // Full nodes keep no second copy, so every hedge would otherwise cost a database read.
+    if (grant.deferrable() && (isFinished() || pendingFillCount > 0)) {
       pendingAttemptCount--;
-      offerAnswer(filledAnswer, null);
+      call.peer.deferMessage(
+          new CacheMessage.ReleaseLease(key, grant.leaseId(), UNUSED_LEASE_ERROR));
+      return;
     }
+    if (call.isBypass(grant)) {
+      reader.counters.bypassReads.increment();
+    }
+    pendingFillCount++;
+    Callback<Answer> receiver = Callback.of(this::handleFill, this::handleFillFailure);
+    reader.origins.fillLease(
+        call.peer, key, call.floor.historyId(), grant, call.priority, receiver);
+  }
 
-    @Override
-    public void onFailure(RequestError fillError) {
-      pendingFillCount--;
-      pendingAttemptCount--;
-      handleOriginFailure(fillError);
-    }
+  private void handleFill(Answer answer) {
+    pendingFillCount--;
+    pendingAttemptCount--;
+    offerAnswer(answer, null);
+  }
+
+  private void handleFillFailure(RequestError error) {
+    pendingFillCount--;
+    pendingAttemptCount--;
+    handleOriginFailure(error);
   }
 }

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * each other key. Its methods are thread-safe.
  */
 public final class Reader {
+  final Prober prober;
   final OperationScheduler scheduler;
   final FreshnessRule rule;
   final Router router;
@@ -40,7 +41,7 @@ public final class Reader {
   final Map<Key, ReadOperation> leadingReads = new HashMap<>();
   final RefusalRate refusalRate = new RefusalRate();
   final StreamDelay streamDelay = new StreamDelay();
-  private final Clock clock;
+  final Clock clock;
 
   public Reader(
       NodeContext context,
@@ -51,6 +52,7 @@ public final class Reader {
       NearCache nearCache,
       OriginReader origins,
       ClientCounters counters) {
+    this.prober = prober;
     this.scheduler = scheduler;
     this.rule = rule;
     this.router = router;
