@@ -30,7 +30,7 @@ A throwaway driver started four JVMs on four vCPUs of an AMD EPYC VM, with TLS t
 | + 3 s, the default | 3.9 | 552 (270-895) | 0 | 0 | 141 |
 | + 6 s | 6.8 | 279 (21-444) | 0 | 0 | 171 |
 
-The warm-up itself made about 35 database reads per client, and stops at 100. Every row has the longer queue of a new client, half of the timeout instead of 250 ms, whose own gain was not measured.
+The warm-up itself made about 35 database reads per client, and stops at 100. Every row has the longer queue of a new client, half of the timeout instead of 250 ms, whose own gain was not measured. It came from the wrong guess above, and `ReadTest`'s saturation case had to skip a client's first 10 s to pass with it. It was therefore removed; 8ff3121 has it. These runs were not repeated without it.
 
 The runner now gives a restarted client the default warm-up, and so excludes it for up to 3 s more. Without that, `lost_deletes` had 99.18% to 99.47% on time and 46 to 123 errors in three runs at `--scale 0.1 --cache-count 16 --client-count 8`. routing.md has the figures with it.
 

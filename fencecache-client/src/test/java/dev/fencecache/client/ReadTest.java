@@ -215,18 +215,9 @@ class ReadTest {
 
   @Test
   void refusesNewReadsWhileEventLoopIsSaturatedAndFinishesAcceptedOnes() {
-    cluster.advanceMillis(10_000);
-
     assertThat(cluster.awaitFailure(readBehindBacklog(300)))
         .isInstanceOf(OverloadedException.class);
     assertThat(cluster.readText(client, "a")).isEqualTo("old");
-  }
-
-  @Test
-  void queuesReadsOfNewClientForHalfOfTheTimeout() {
-    assertThat(cluster.awaitResult(readBehindBacklog(1400)).decode(Codec.UTF_8)).isEqualTo("old");
-    assertThat(cluster.awaitFailure(readBehindBacklog(1600)))
-        .isInstanceOf(OverloadedException.class);
   }
 
   @Test

@@ -23,19 +23,12 @@ public final class OperationScheduler {
   private static final int REPLIES_PER_QUEUE_CHECK = 8;
   private static final long MAX_BACKLOG_NANOS = Duration.ofMillis(250).toNanos();
 
-  /**
-   * For this long after its start, a client tolerates a backlog of half the timeout. A new JVM
-   * becomes several times faster as it compiles, and so catches up without refusals.
-   */
-  private static final long START_UP_NANOS = Duration.ofSeconds(10).toNanos();
-
   public final SubmissionQueue queue;
   final NodeContext context;
   final DeadlineQueue deadlines;
   final Prober prober;
   final long timeoutNanos;
   private final ArrayDeque<Operation> backlog = new ArrayDeque<>();
-  private final long createdAtNanos;
   // The first read of each key. Null unless a chunk of several operations is being started.
   private @Nullable Map<Key, Operation> chunkReads;
   private int unfinishedCount;
@@ -53,7 +46,6 @@ public final class OperationScheduler {
     this.deadlines = deadlines;
     this.prober = prober;
     this.timeoutNanos = timeout.toNanos();
-    this.createdAtNanos = deadlines.clock.readNanos();
     Runnable takeTask = this::takeOperations;
     this.queue = new SubmissionQueue(limitName, maxWeight, () -> context.execute(takeTask));
   }
@@ -130,11 +122,9 @@ public final class OperationScheduler {
         context.schedule(0, this::startChunk);
         chunkScheduled = true;
       }
-      long nowNanos = deadlines.clock.readNanos();
-      long maxBacklogNanos =
-          Math.max(
-              MAX_BACKLOG_NANOS, nowNanos - createdAtNanos < START_UP_NANOS ? timeoutNanos / 2 : 0);
-      queue.setSaturated(oldest != null && nowNanos - oldest.startedAtNanos > maxBacklogNanos);
+      queue.setSaturated(
+          oldest != null
+              && deadlines.clock.readNanos() - oldest.startedAtNanos > MAX_BACKLOG_NANOS);
     }
   }
 }
