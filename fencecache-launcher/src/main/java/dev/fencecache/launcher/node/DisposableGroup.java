@@ -60,16 +60,13 @@ final class DisposableGroup implements AutoCloseable {
   }
 
   Optional<Member> findLeader() {
-    return servers.stream().filter(MemberServer::isLeader).findFirst().map(server -> server.member);
+    return findLeaderServer().map(server -> server.member);
   }
 
   /** Drops what the leader sends to the other members, which then replace it. */
   void isolateLeader() {
     var faults = new InjectedFaults(Set.copyOf(MEMBER_IDS), 0, 0, 0, InjectedFaults.UNTHROTTLED);
-    servers.stream()
-        .filter(MemberServer::isLeader)
-        .findFirst()
-        .ifPresent(server -> server.runtime.setFaults(faults));
+    findLeaderServer().ifPresent(server -> server.runtime.setFaults(faults));
   }
 
   void healNetwork() {
@@ -87,6 +84,10 @@ final class DisposableGroup implements AutoCloseable {
         server.logFailure(e);
       }
     }
+  }
+
+  private Optional<MemberServer> findLeaderServer() {
+    return servers.stream().filter(MemberServer::isLeader).findFirst();
   }
 
   private static TransportSettings createTransportSettings() {

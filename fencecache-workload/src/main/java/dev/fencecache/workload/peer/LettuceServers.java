@@ -26,7 +26,6 @@ import io.lettuce.core.resource.ClientResources;
 import io.lettuce.core.resource.DefaultEventLoopGroupProvider;
 import io.lettuce.core.resource.Delay;
 import io.netty.resolver.DefaultAddressResolverGroup;
-import io.netty.util.ResourceLeakDetector;
 import java.net.SocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,8 +38,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Valkey through asynchronous Lettuce, tuned for a small process: one I/O thread, one connection
- * per server, consolidated flushes, and no latency metrics or leak detection. With a memory budget,
- * it keeps entries in a Caffeine cache that server-side tracking invalidates. Thread-safe.
+ * per server, consolidated flushes and no latency metrics. With a memory budget, it keeps entries
+ * in a Caffeine cache that server-side tracking invalidates. Thread-safe.
  */
 final class LettuceServers implements CacheServers {
   private static final Duration COMMAND_TIMEOUT = Duration.ofMillis(250);
@@ -165,7 +164,6 @@ final class LettuceServers implements CacheServers {
   }
 
   private static RedisClient createClient(Deployment deployment) {
-    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     RedisClient client =
         RedisClient.create(
             ClientResources.builder()

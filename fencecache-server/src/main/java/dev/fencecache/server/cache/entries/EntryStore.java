@@ -137,13 +137,8 @@ public final class EntryStore {
     }
   }
 
-  /** Replaces the entry for {@code key}. Returns false, leaving none, if it does not fit. */
-  public boolean putEntry(Key key, Answer answer) {
-    return putEntry(key, answer, /* requested= */ true);
-  }
-
   /**
-   * Like {@link #putEntry(Key, Answer)}.
+   * Replaces the entry for {@code key}. Returns false, leaving none, if it does not fit.
    *
    * @param requested whether a reader missed the key on this node. If not, the entry is a spare
    *     one, unless the key was read here before

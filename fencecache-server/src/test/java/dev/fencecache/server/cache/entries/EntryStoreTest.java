@@ -75,9 +75,14 @@ class EntryStoreTest {
   void evictsNothingUnderOverwritesWhileLiveDataFits(int overwrittenKeyCount) {
     EntryStore store = createStore(40 << 20);
     IntStream.range(0, 24_000)
-        .forEach(index -> store.putEntry(createKey(index), createMixedSizeAnswer()));
+        .forEach(
+            index ->
+                store.putEntry(createKey(index), createMixedSizeAnswer(), /* requested= */ true));
     for (int step = 0; step < 200_000; step++) {
-      store.putEntry(createKey(random.nextInt(overwrittenKeyCount)), createMixedSizeAnswer());
+      store.putEntry(
+          createKey(random.nextInt(overwrittenKeyCount)),
+          createMixedSizeAnswer(),
+          /* requested= */ true);
     }
 
     assertThat(store.getUsedBytes()).isGreaterThan(28 << 20);
@@ -90,7 +95,7 @@ class EntryStoreTest {
     EntryStore store = createStore(4 << 20);
     scanKeys(store, 100_000, 110_000);
     for (int index = 0; index < 2000; index++) {
-      store.putEntry(createKey(index), createAnswer(1000));
+      store.putEntry(createKey(index), createAnswer(1000), /* requested= */ true);
       store.recordAccess(store.findEntry(createKey(index)));
     }
 
@@ -130,7 +135,7 @@ class EntryStoreTest {
       if (containsKey(store, key)) {
         store.recordAccess(store.findEntry(key));
       } else {
-        store.putEntry(key, createMixedSizeAnswer());
+        store.putEntry(key, createMixedSizeAnswer(), /* requested= */ true);
       }
     }
 
@@ -151,7 +156,7 @@ class EntryStoreTest {
     for (int step = 0; step < 100; step++) {
       Key key = createKey(step % 5);
       Answer answer = createAnswer(Limits.MAX_VALUE_BYTES);
-      store.putEntry(key, answer);
+      store.putEntry(key, answer, /* requested= */ true);
       assertEntryEquals(store, store.findEntry(key), answer);
     }
 
@@ -180,7 +185,8 @@ class EntryStoreTest {
 
   private void scanKeys(EntryStore store, int firstIndex, int endIndex) {
     IntStream.range(firstIndex, endIndex)
-        .forEach(index -> store.putEntry(createKey(index), createAnswer(1000)));
+        .forEach(
+            index -> store.putEntry(createKey(index), createAnswer(1000), /* requested= */ true));
   }
 
   private static boolean containsKey(EntryStore store, Key key) {
