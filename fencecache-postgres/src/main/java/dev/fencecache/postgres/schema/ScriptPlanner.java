@@ -27,7 +27,8 @@ final class ScriptPlanner {
       List.of(
           List.of("tables.sql"),
           List.of("format-2.sql"),
-          List.of("format-3.sql", "format-3-commits.sql"));
+          List.of("format-3.sql", "format-3-commits.sql"),
+          List.of("format-4.sql"));
 
   /** The functions of the current format. An upgrade drops all older ones. */
   private static final List<String> FUNCTION_FILES =

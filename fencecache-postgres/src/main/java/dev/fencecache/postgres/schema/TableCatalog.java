@@ -22,7 +22,7 @@ public record TableCatalog(long formatVersion, String definitionId, List<Definit
   /** The catalog of a database in which nothing is installed. */
   public static final TableCatalog EMPTY = new TableCatalog(0, "", List.of());
 
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
 
   /** The table and the primary key that a key names. */
   public record RowAddress(CachedTable table, String primaryKey) {}
