@@ -114,6 +114,8 @@ final class PeerRefill {
       }
     }
     queue.addAll(otherCopies);
+    queue.removeIf(copy -> !newTrackedSlots.contains(copy.slot));
+    pendingSlots.and(BitSet.valueOf(newTrackedSlots.toBitmap()));
     starting = starting && !isFinished();
     trackedSlots = newTrackedSlots;
     storedSlots = newStoredSlots;
@@ -208,7 +210,8 @@ final class PeerRefill {
 
     private void handleReply(Member source, Message reply, long sentAtNanos) {
       answeringSources.add(source);
-      int cursor = importReply(reply);
+      // Nothing would advance or drop the stream of a slot that is no longer tracked.
+      int cursor = trackedSlots.contains(slot) ? importReply(reply) : -1;
       lastReplyNanos = context.getClock().readNanos();
       context.schedule(
           Math.min(MAX_PAUSE_NANOS, lastReplyNanos - sentAtNanos),

@@ -102,8 +102,10 @@ final class StreamFollower implements StreamListener {
         state.dropSlot(slot);
       }
     }
-    // A subscription for other slots replays recent records for the new ones; the rest skip them.
-    long after = newSlots.equals(slotSet) ? streamPosition : StreamSubscriber.NO_POSITION;
+    if (!newSlots.equals(slotSet)) {
+      // A subscription for other slots replays recent records for the new ones; the rest skip them.
+      streamPosition = StreamSubscriber.NO_POSITION;
+    }
     slotSet = newSlots;
     slots = newSlots.toArray();
     close();
@@ -111,7 +113,7 @@ final class StreamFollower implements StreamListener {
         new StreamSubscriber(
             context,
             view.getMembers(Role.RELAY),
-            new LogPosition(state.getHistoryId(), after),
+            new LogPosition(state.getHistoryId(), streamPosition),
             newSlots,
             this);
   }
@@ -178,6 +180,8 @@ final class StreamFollower implements StreamListener {
     applyRecords(batch, batch.records().size());
     long completeThrough = batch.completeThrough();
     for (int slot : slots) {
+      // The batch proves nothing about writes at or before its start.
+      state.ensureStreamReaches(slot, batch.after());
       state.advanceStream(slot, completeThrough);
     }
     for (OutboxRecord record : batch.records()) {

@@ -153,6 +153,18 @@ class PeerRefillTest {
     assertThat(node.sendGet(KEY, 1).getLease().leaseFloor()).isEqualTo(1);
   }
 
+  @Test
+  void stopsCopyingSlotsThatItNoLongerTracks() {
+    CacheFixture.Node node = startNodeWhilePeerIsPaused();
+    upstream.sendView(CacheFixture.createView(1, 1));
+    fixture.advanceMillis(10);
+
+    peer.process.resume();
+    fixture.advanceMillis(5000);
+
+    assertThat(node.getCount("fills_total", "outcome", "stored")).isZero();
+  }
+
   private static SlotSet findServedSlots(CacheFixture.Node node) {
     return node.sendMessage(new ControlMessage.Ping(1))
         .getReply(ControlMessage.CacheStatus.class)

@@ -1,5 +1,6 @@
 package dev.fencecache.server.cache;
 
+import static dev.fencecache.server.cache.CacheFixture.KEY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.Key;
@@ -23,13 +24,7 @@ class StreamFollowerTest {
           MemoryAllocator.HEAP.allocateMemory(1 << 20),
           4096,
           process.getMetrics());
-  private final StreamFollower follower =
-      new StreamFollower(
-          process,
-          state,
-          new HeartbeatTracker(process, state, new GapRepairer(process, state, fixture.view)),
-          () -> {},
-          _ -> {});
+  private final StreamFollower follower = createFollower();
 
   @BeforeEach
   void startStream() {
@@ -59,6 +54,47 @@ class StreamFollowerTest {
     assertThat(state.getAppliedPosition(SLOT)).isEqualTo(1001);
     assertThat(LongStream.rangeClosed(1, 1001))
         .allMatch(position -> state.getFence(createKey(position)) == position);
+  }
+
+  @Test
+  void doesNotExtendEntryOverGapBetweenItsSlotAndBatch() {
+    fixture.upstream.commitWrite(KEY, "v1");
+    state.fillEntry(KEY, fixture.upstream.readRow(KEY, 1), true);
+
+    follower.onBatch(createBatch(2, 3));
+
+    assertThat(state.readEntry(KEY, 2)).isNull();
+    assertThat(state.getAppliedPosition(KEY.getSlot())).isEqualTo(3);
+  }
+
+  @Test
+  void replaysNewSlotsIfHistoryChangesBeforeTheirFirstBatch() {
+    follower.trackSlots(fixture.view, SlotSet.of(SLOT));
+    fixture.upstream.commitWrite(KEY, "v1");
+    fixture.upstream.commitWrite(KEY, "v2");
+    fixture.deliverStream();
+    follower.trackSlots(fixture.view, SlotSet.ALL);
+    // The slot is copied from a peer that is at position 1.
+    state.ensureStreamReaches(KEY.getSlot(), 1);
+    state.fillEntry(KEY, fixture.upstream.readRow(KEY, 1), true);
+
+    follower.close();
+    StreamFollower successor = createFollower();
+    successor.resumeStream(follower, 2);
+    successor.trackSlots(fixture.view, SlotSet.ALL);
+    fixture.deliverStream();
+
+    assertThat(state.readEntry(KEY, 0)).isNull();
+    assertThat(state.getAppliedPosition(KEY.getSlot())).isEqualTo(2);
+  }
+
+  private StreamFollower createFollower() {
+    return new StreamFollower(
+        process,
+        state,
+        new HeartbeatTracker(process, state, new GapRepairer(process, state, fixture.view)),
+        () -> {},
+        _ -> {});
   }
 
   private OutboxBatch createBatch(long after, long completeThrough) {
