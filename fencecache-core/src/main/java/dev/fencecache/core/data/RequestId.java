@@ -1,7 +1,17 @@
 package dev.fencecache.core.data;
 
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
+import java.util.regex.Pattern;
+
 /** Identifies a transaction across retries, so that it commits at most once. */
 public record RequestId(long high, long low) {
+  /** The result of {@link #getGeneratedSecond} for an id that has no time. */
+  public static final long NO_TIME = -1;
+
+  private static final Pattern UUID_SYNTAX =
+      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
   /** Precedes the time in {@code low}. Its first bits are those of no standard UUID variant. */
   private static final int TIME_MARKER = 0xFCCAC4;
 
@@ -14,14 +24,34 @@ public record RequestId(long high, long low) {
         randomLong, (prefix << Integer.SIZE) | Integer.toUnsignedLong((int) (wallMillis / 1000)));
   }
 
+  public static RequestId fromUuid(UUID uuid) {
+    return new RequestId(uuid.getMostSignificantBits(), uuid.getLeastSignificantBits());
+  }
+
+  /** Takes the text of a UUID as it is, since errors name ids by one, and hashes any other key. */
+  public static RequestId fromIdempotencyKey(byte[] key) {
+    var text = new String(key, StandardCharsets.ISO_8859_1);
+    return fromUuid(
+        UUID_SYNTAX.matcher(text).matches() ? UUID.fromString(text) : UUID.nameUUIDFromBytes(key));
+  }
+
+  public UUID toUuid() {
+    return new UUID(high, low);
+  }
+
+  /** Returns the epoch second of {@link #createTimestamped}, or {@link #NO_TIME}. */
+  public long getGeneratedSecond() {
+    return low >>> (Integer.SIZE + Byte.SIZE) == TIME_MARKER
+        ? Integer.toUnsignedLong((int) low)
+        : NO_TIME;
+  }
+
   /**
    * Returns whether the id has a time in the week before {@code wallMillis}. That limit keeps an
    * application's random bits from passing for a time.
    */
   public boolean wasGeneratedBefore(long wallMillis) {
     int ageSeconds = (int) (wallMillis / 1000) - (int) low;
-    return low >>> (Integer.SIZE + Byte.SIZE) == TIME_MARKER
-        && ageSeconds >= 0
-        && ageSeconds <= MAX_AGE_SECONDS;
+    return getGeneratedSecond() != NO_TIME && ageSeconds >= 0 && ageSeconds <= MAX_AGE_SECONDS;
   }
 }

@@ -2,6 +2,7 @@ package dev.fencecache.core.data;
 
 import java.util.HashSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes that commit atomically. Each key occurs at most once.
@@ -9,8 +10,13 @@ import java.util.List;
  * @param callerChosenId whether the application supplied {@code requestId}. The database then keeps
  *     it for {@link Limits#CHOSEN_REQUEST_ID_RETENTION}. The flag has no part in matching a
  *     repeated id
+ * @param attempt set by the client for each attempt; null if the sender supplied none
  */
-public record Transaction(RequestId requestId, List<Write> writes, boolean callerChosenId) {
+public record Transaction(
+    RequestId requestId,
+    List<Write> writes,
+    boolean callerChosenId,
+    @Nullable CommitAttempt attempt) {
   public Transaction {
     writes = List.copyOf(writes);
     Limits.checkRange("transaction_row_count", writes.size(), 1, Limits.MAX_TRANSACTION_ROW_COUNT);
@@ -28,8 +34,16 @@ public record Transaction(RequestId requestId, List<Write> writes, boolean calle
     }
   }
 
+  public Transaction(RequestId requestId, List<Write> writes, boolean callerChosenId) {
+    this(requestId, writes, callerChosenId, null);
+  }
+
   /** Creates a transaction with a generated request id. */
   public Transaction(RequestId requestId, List<Write> writes) {
     this(requestId, writes, /* callerChosenId= */ false);
+  }
+
+  public Transaction withAttempt(CommitAttempt newAttempt) {
+    return new Transaction(requestId, writes, callerChosenId, newAttempt);
   }
 }

@@ -42,11 +42,17 @@ public interface Database {
   /**
    * Commits rows, versions and outbox records in one durable transaction.
    *
-   * <p>A repeated request id yields the first receipt if the writes are identical, and {@link
-   * ErrorCode#INVALID_REQUEST} otherwise. The comparison must be collision resistant, because the
-   * origin signs the request's keys and values on the strength of the receipt.
+   * <p>A repeated request id yields the first receipt or conflict if the writes are identical, and
+   * {@link ErrorCode#INVALID_REQUEST} otherwise. The comparison must be collision resistant,
+   * because the origin signs the request's keys and values on the strength of the receipt. An
+   * unknown id is subject to the {@link dev.fencecache.core.data.CommitRefusals}.
    */
   void commit(Transaction transaction, Callback<Receipt> callback);
+
+  /** Returns whether this and every later primary enforces an attempt's {@code predecessorId}. */
+  default boolean canOrderCommits() {
+    return false;
+  }
 
   /**
    * Yields a position at or after that of every write committed before the call. Linearizable: a
