@@ -26,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads values with their versions and the last batch, in one snapshot per table or view. A failure
  * that concerns one of them is a result of its keys. Thread-safe.
+ *
+ * <p>PostgreSQL fixes a statement's partitions and enum constants before it takes the snapshot, and
+ * no lock keeps them current. Each statement therefore names the one fingerprint under which it
+ * yields rows, so that it is parsed and planned after that fingerprint was stored.
  */
 final class RowQuery {
   /** What one snapshot shows for a key. */
@@ -51,6 +55,8 @@ final class RowQuery {
   record Refused(@Nullable Definition definition, ErrorCode code, String detail)
       implements Result {}
 
+  private record ReadStatement(String fingerprintId, String sql) {}
+
   private static final String ROW_WRITES =
       """
       SELECT write_number, 0 AS write_count, false AS is_collectable,
@@ -72,18 +78,24 @@ final class RowQuery {
   private static final String KEEP_SQL =
       Sql.wrapInTransaction(
           "SELECT fencecache.keep_view_versions(?)", "lock_timeout=1s", "synchronous_commit=off");
-  private static final String PROBLEM_QUERY =
+  private static final String FINGERPRINT_QUERY =
       Sql.wrapInTransaction(
           """
-          SELECT fencecache.find_problem(fencecache.list_facts(?)) AS problem
-            FROM fencecache.installation WHERE definition_id = ?::uuid
+          SELECT fencecache.find_problem(fencecache.list_facts(key_prefix)) AS problem,
+                 fingerprint_id::text,
+                 EXISTS (SELECT FROM unnest(fingerprint) fact
+                          WHERE starts_with(fact, 'the type of ')) AS has_user_type
+            FROM fencecache.installation, fencecache.cached_table
+           WHERE key_prefix = ? AND definition_id = ?::uuid
           """,
           "lock_timeout=1s");
+
+  private static final int MAX_RETRY_COUNT = 2;
 
   private final CatalogCache catalogCache;
   private final Duration lockTimeout;
   private final Duration statementTimeout;
-  private final Map<Definition, String> queries = new ConcurrentHashMap<>();
+  private final Map<Definition, ReadStatement> statements = new ConcurrentHashMap<>();
 
   RowQuery(CatalogCache catalogCache, Duration lockTimeout, Duration statementTimeout) {
     this.catalogCache = catalogCache;
@@ -128,36 +140,73 @@ final class RowQuery {
       Definition definition,
       Collection<@Nullable String> primaryKeys)
       throws SQLException {
-    SQLException failure = null;
-    try {
+    ReadStatement statement = statements.get(definition);
+    for (int retryCount = 0; ; retryCount++) {
+      SQLException failure = null;
+      try {
+        List<Result> results =
+            statement == null
+                ? List.of()
+                : runStatement(connection, statement, catalog, definition, primaryKeys);
+        if (!results.isEmpty()) {
+          return results;
+        }
+      } catch (SQLException e) {
+        // Data exceptions, undefined objects, missing privileges, size limits and the two timeouts.
+        if (!Sql.hasState(e, "22", "3F", "42", "54", "55P03", "57014")) {
+          throw e;
+        }
+        Sql.runStatements(connection, "ROLLBACK");
+        if (Sql.hasState(e, "55", "57")) {
+          String detail = definition.describeName() + ": " + Sql.describeFailure(e);
+          return Collections.nCopies(primaryKeys.size(), new Blocked(definition, detail));
+        }
+        failure = e;
+      }
       List<Row> rows =
           Sql.queryRows(
-              connection,
-              queries.computeIfAbsent(definition, this::createQuery),
-              definition.keyPrefix(),
-              catalog.definitionId(),
-              primaryKeys.toArray(new String[0]));
-      if (!rows.isEmpty()) {
-        boolean isTemplate =
-            definition instanceof CachedView view && !view.listAllReferences().isEmpty();
-        keepReturnedKeys(connection, rows);
-        var results = new Result[rows.size()];
-        rows.forEach(
-            row ->
-                results[(int) row.getLong("index") - 1] =
-                    decodeResult(definition, isTemplate, row));
-        return List.of(results);
+              connection, FINGERPRINT_QUERY, definition.keyPrefix(), catalog.definitionId());
+      if (rows.isEmpty()) {
+        return Collections.nCopies(primaryKeys.size(), new Untracked(definition));
       }
-    } catch (SQLException e) {
-      // Data exceptions, undefined objects, missing privileges, size limits and the two timeouts.
-      if (!Sql.hasState(e, "22", "3F", "42", "54", "55P03", "57014")) {
-        throw e;
+      Row fingerprint = rows.getFirst();
+      if (retryCount == MAX_RETRY_COUNT
+          || (statement != null
+              && statement.fingerprintId.equals(fingerprint.getString("fingerprint_id")))) {
+        return Collections.nCopies(
+            primaryKeys.size(), explainFailure(definition, fingerprint, failure));
       }
-      Sql.runStatements(connection, "ROLLBACK");
-      failure = e;
+      statement = createStatement(definition, fingerprint);
+      statements.put(definition, statement);
     }
-    return Collections.nCopies(
-        primaryKeys.size(), explainFailure(connection, catalog, definition, failure));
+  }
+
+  /** Returns no result unless the statement's fingerprint describes the catalog. */
+  private static List<Result> runStatement(
+      Connection connection,
+      ReadStatement statement,
+      TableCatalog catalog,
+      Definition definition,
+      Collection<@Nullable String> primaryKeys)
+      throws SQLException {
+    List<List<Row>> resultSets =
+        Sql.runStatements(
+            connection,
+            statement.sql,
+            definition.keyPrefix(),
+            catalog.definitionId(),
+            primaryKeys.toArray(new String[0]));
+    if (resultSets.stream().anyMatch(List::isEmpty)) {
+      return List.of();
+    }
+    List<Row> rows = resultSets.get(1);
+    boolean isTemplate =
+        definition instanceof CachedView view && !view.listAllReferences().isEmpty();
+    keepReturnedKeys(connection, rows);
+    var results = new Result[rows.size()];
+    rows.forEach(
+        row -> results[(int) row.getLong("index") - 1] = decodeResult(definition, isTemplate, row));
+    return List.of(results);
   }
 
   private static void keepReturnedKeys(Connection connection, List<Row> rows) throws SQLException {
@@ -177,19 +226,9 @@ final class RowQuery {
   }
 
   private static Result explainFailure(
-      Connection connection,
-      TableCatalog catalog,
-      Definition definition,
-      @Nullable SQLException failure)
-      throws SQLException {
-    if (failure != null && Sql.hasState(failure, "55", "57")) {
-      return new Blocked(
-          definition, definition.describeName() + ": " + Sql.describeFailure(failure));
-    }
-    List<Row> rows =
-        Sql.queryRows(connection, PROBLEM_QUERY, definition.keyPrefix(), catalog.definitionId());
-    String problem = rows.isEmpty() ? null : rows.getFirst().findString("problem");
-    if (problem == null && failure != null && !rows.isEmpty()) {
+      Definition definition, Row fingerprint, @Nullable SQLException failure) {
+    String problem = fingerprint.findString("problem");
+    if (problem == null && failure != null) {
       problem = Sql.describeFailure(failure);
     }
     return problem == null
@@ -238,16 +277,27 @@ final class RowQuery {
         : new Sequenced(answer);
   }
 
-  private String createQuery(Definition definition) {
+  /** Values are printed with the current labels and field names, not with the snapshot's. */
+  private static String createTypeCheck(Definition definition, String fingerprintId) {
+    return """
+      ; SELECT true FROM fencecache.cached_table
+         WHERE key_prefix = %s AND fingerprint_id = '%s' AND fingerprint = fencecache.list_facts(key_prefix)
+      """
+        .formatted(Sql.quoteLiteral(definition.keyPrefix()), fingerprintId);
+  }
+
+  private ReadStatement createStatement(Definition definition, Row fingerprint) {
+    String fingerprintId = fingerprint.getString("fingerprint_id");
     // This must be a top-level statement: its snapshot is then taken after its locks, and so after
     // a table rewrite that it waited for. A snapshot from before the rewrite sees an empty table.
-    return Sql.wrapInTransaction(
-        """
+    String sql =
+        Sql.wrapInTransaction(
+            """
       WITH head AS MATERIALIZED (
         SELECT b.history_id, b.position, b.snapshot, t.key_prefix, t AS cached
           FROM (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) b,
                fencecache.cached_table t
-         WHERE t.key_prefix = ? AND fencecache.is_tracked(t)
+         WHERE t.key_prefix = ? AND t.fingerprint_id = '%s' AND fencecache.is_tracked(t)
            AND (SELECT definition_id FROM fencecache.installation) = ?::uuid)
       SELECT w.index, head.history_id, head.position, v.write_number,
              CASE WHEN v.is_unsequenced THEN head.key_prefix || w.primary_key END AS unsequenced_key,
@@ -257,18 +307,24 @@ final class RowQuery {
              substr(%s, 1, %d) AS value
         FROM head CROSS JOIN unnest(?::text[]) WITH ORDINALITY w (primary_key, index)
         LEFT JOIN LATERAL (%s) v ON true
+      %s
       """
-            .formatted(
-                definition.createValueExpression(),
-                Limits.MAX_VALUE_BYTES + 1,
-                definition instanceof CachedView ? VIEW_WRITES : ROW_WRITES),
-        "lock_timeout=" + lockTimeout.toMillis(),
-        "statement_timeout=" + statementTimeout.toMillis(),
-        "search_path=pg_catalog",
-        // Every instance must print a version of a row as the same bytes.
-        "TimeZone=UTC",
-        "IntervalStyle=iso_8601",
-        "bytea_output=hex",
-        "extra_float_digits=1");
+                .formatted(
+                    fingerprintId,
+                    definition.createValueExpression(),
+                    Limits.MAX_VALUE_BYTES + 1,
+                    definition instanceof CachedView ? VIEW_WRITES : ROW_WRITES,
+                    fingerprint.isTrue("has_user_type")
+                        ? createTypeCheck(definition, fingerprintId)
+                        : ""),
+            "lock_timeout=" + lockTimeout.toMillis(),
+            "statement_timeout=" + statementTimeout.toMillis(),
+            "search_path=pg_catalog",
+            // Every instance must print a version of a row as the same bytes.
+            "TimeZone=UTC",
+            "IntervalStyle=iso_8601",
+            "bytea_output=hex",
+            "extra_float_digits=1");
+    return new ReadStatement(fingerprintId, sql);
   }
 }

@@ -13,13 +13,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A schema that an earlier release installed. */
 class UpgradeIT extends PostgresFixture {
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void upgradesUsedSchemaInPlace(int formatVersion) throws IOException, SQLException {
     installOldFormat(formatVersion);
     runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
@@ -50,7 +51,9 @@ class UpgradeIT extends PostgresFixture {
     assertThat(version).isGreaterThanOrEqualTo(oldVersion);
     runSql("INSERT INTO product VALUES (3)");
     origin.commit(TestOrigin.createWrite("product:1", "{\"price\": 12}", version));
-    assertThat(origin.listInvalidations(upgraded)).containsExactly("product:3", "product:1");
+    assertThat(origin.listInvalidations(upgraded))
+        .filteredOn(key -> !key.startsWith("price:"))
+        .containsExactly("product:3", "product:1");
     assertThat(origin.read("product:1").version()).isGreaterThan(version);
   }
 
@@ -89,15 +92,59 @@ class UpgradeIT extends PostgresFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void uninstallsOldFormat(int formatVersion) throws IOException, SQLException {
     installOldFormat(formatVersion);
     var installer = new Installer(connection);
 
-    installer.runScript(installer.planUninstall(List.of("product")));
+    installer.runScript(
+        installer.planUninstall(
+            List.of("product"), formatVersion == 3 ? List.of("price") : List.of()));
 
     assertThat(describeDeployment()).contains("no table is installed");
     assertThat(queryLong(connection, "SELECT sum(price) FROM product")).isEqualTo(30);
+  }
+
+  @Test
+  void upgradesViewVersionsAndForkedHistory() throws IOException, SQLException {
+    installOldFormat(3);
+    String round = "SELECT fencecache.append_batch('primary-1', 0, 0)";
+    String update = "UPDATE product SET price = price + 1 WHERE id = 1";
+    String cleanup =
+        """
+        UPDATE fencecache.history SET checkpoint_position = (SELECT max(position) FROM fencecache.batch);
+        SELECT fencecache.truncate_log(100)
+        """;
+    for (String statement :
+        List.of(
+            round,
+            update,
+            "DELETE FROM fencecache.crash_marker",
+            round,
+            update,
+            round,
+            cleanup,
+            update)) {
+      runSql(statement);
+    }
+    long oldVersion =
+        queryLong(
+            connection,
+            """
+            SELECT fencecache.compute_version(t, o.write_number) + v.write_count + 1
+              FROM fencecache.cached_table t, fencecache.view_version v JOIN fencecache.outbox o USING (key)
+             WHERE key = 'price:1' AND key_prefix = 'price:' AND fork_numbers <> '{}'
+            """);
+
+    installTables();
+
+    TestOrigin origin = startPrimaryOrigin();
+    assertThat(origin.readText("price:1")).isEqualTo("{\"price\":13}");
+    assertThat(origin.read("price:1").version()).isGreaterThanOrEqualTo(oldVersion);
+    LogPosition upgraded = origin.probe();
+    runSql(update);
+    assertThat(origin.listInvalidations(upgraded))
+        .containsExactlyInAnyOrder("product:1", "price:1");
   }
 
   private void installOldFormat(int formatVersion) throws IOException, SQLException {

@@ -31,7 +31,9 @@ public record CachedTable(
   @Override
   public List<Source> listSources() {
     boolean allColumns = columnNames.isEmpty();
-    return List.of(new Source(table, key, allColumns ? key.names() : columnNames, allColumns));
+    return List.of(
+        new Source(
+            table, key, allColumns ? key.names() : columnNames, allColumns, List.of(), List.of()));
   }
 
   @Override

@@ -85,6 +85,14 @@ public record CachedView(
     selection.filters().stream().map(Filter::column).forEach(columnNames::add);
     selection.sortKeys().stream().map(SortKey::column).forEach(columnNames::add);
     references.forEach(reference -> columnNames.addAll(reference.key.names()));
-    return new Source(table, key, List.copyOf(columnNames), selection.columnNames() == null);
+    return new Source(
+        table,
+        key,
+        List.copyOf(columnNames),
+        selection.columnNames() == null,
+        references.stream().map(Reference::key).toList(),
+        Stream.concat(
+                references.stream().map(Reference::name), embeds.stream().map(CachedView::name))
+            .toList());
   }
 }

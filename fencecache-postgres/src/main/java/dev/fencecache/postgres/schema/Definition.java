@@ -25,8 +25,16 @@ public sealed interface Definition permits CachedTable, CachedView {
    * @param key the columns that tell to which key a row belongs
    * @param columnNames every column that the definition names
    * @param allColumns whether values also hold all others, including those added later
+   * @param referenceKeys the columns from which each reference takes its key
+   * @param fieldNames the references and embeds that are in one object with the columns
    */
-  record Source(TableName table, KeyColumns key, List<String> columnNames, boolean allColumns) {}
+  record Source(
+      TableName table,
+      KeyColumns key,
+      List<String> columnNames,
+      boolean allColumns,
+      List<KeyColumns> referenceKeys,
+      List<String> fieldNames) {}
 
   static Definition parseJson(String json) {
     try {

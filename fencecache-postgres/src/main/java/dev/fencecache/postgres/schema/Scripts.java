@@ -6,6 +6,7 @@ import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Definition.Source;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Generates the statements of the installer's scripts. */
 final class Scripts {
@@ -107,7 +108,7 @@ final class Scripts {
                 .formatted(
                     prefix,
                     quoteTable(definition.table()),
-                    quoteKey(key),
+                    quoteKeys(List.of(key)),
                     tableOptions,
                     quoteLiteral(key.createValueList()),
                     quoteLiteral(key.createKeyExpression("", "t.")),
@@ -116,15 +117,19 @@ final class Scripts {
     for (int index = 0; index < sources.size(); index++) {
       Source source = sources.get(index);
       script.append(
-          "INSERT INTO fencecache.source_table VALUES (%s, %d, %s, '%s', %s, %s, %s);\n"
+          "INSERT INTO fencecache.source_table VALUES (%s, %d, %s, '%s', %s, %s, %s, DEFAULT, %s::text[], %s);\n"
               .formatted(
                   prefix,
                   index,
                   quoteTable(source.table()),
                   source.table().toTriggerFunction(),
-                  quoteKey(source.key()),
+                  quoteKeys(
+                      Stream.concat(Stream.of(source.key()), source.referenceKeys().stream())
+                          .toList()),
                   quoteArray(source.columnNames()),
-                  source.allColumns()));
+                  source.allColumns(),
+                  quoteArray(source.fieldNames()),
+                  definition instanceof CachedTable));
     }
     return script.toString();
   }
@@ -161,10 +166,11 @@ final class Scripts {
     return quoteLiteral(table.schema()) + ", " + quoteLiteral(table.name());
   }
 
-  private static String quoteKey(KeyColumns key) {
-    return quoteArray(key.names())
+  private static String quoteKeys(List<KeyColumns> keys) {
+    return quoteArray(keys.stream().flatMap(key -> key.names().stream()).toList())
         + ", "
-        + quoteArray(key.types().stream().map(KeyType::getSqlName).toList());
+        + quoteArray(
+            keys.stream().flatMap(key -> key.types().stream()).map(KeyType::getSqlName).toList());
   }
 
   private static String quoteBody(String body) {

@@ -1,7 +1,8 @@
 -- A fingerprint lists the catalog's facts through which values can change without firing a trigger.
 -- A fact is 'SUBJECT#STATE', or '!PROBLEM' if it means that changes can go unnoticed.
 
--- Returns the facts on which the text of a type's values depends.
+-- Returns the facts on which the text of a type's values depends. A change to a type locks no
+-- table, so it can be made and undone during one read; xmin shows that.
 CREATE OR REPLACE FUNCTION fencecache.describe_type(type_id oid, subject text) RETURNS text[]
 LANGUAGE plpgsql STABLE AS $$
 DECLARE
@@ -18,11 +19,13 @@ BEGIN
           UNION ALL SELECT rngtypid FROM pg_range WHERE rngmultitypid = t.oid) part (id)
        WHERE part.id <> 0)
     SELECT fact FROM used JOIN pg_type t ON t.oid = used.id, LATERAL (
-      SELECT format('enum label %L of %s#%s', enumlabel, subject, oid)
+      SELECT format('the type of %s#%s', subject, t.oid) WHERE t.oid >= first_user_oid
+      UNION ALL
+      SELECT format('enum label %L of %s#%s:%s', enumlabel, subject, oid, xmin)
         FROM pg_enum WHERE enumtypid = t.oid
       UNION ALL
-      SELECT format('field %I of %s#%s:%s:%s', attname, subject, t.oid, attnum, atttypid)
-        FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0 AND NOT attisdropped
+      SELECT format('field %I of %s#%s:%s:%s', attname, subject, t.oid, attnum, xmin)
+        FROM pg_attribute WHERE attrelid = t.typrelid AND attnum > 0
       UNION ALL
       SELECT 'lc_monetary#' || current_setting('lc_monetary') WHERE t.oid = 'money'::regtype
       UNION ALL
@@ -49,6 +52,7 @@ DECLARE
   table_ids oid[];
   facts text[] := '{}';
   missing_columns name[] := source.column_names;
+  key_numbers int2[] := '{}';
   item record;
 BEGIN
   FOR item IN
@@ -76,12 +80,18 @@ BEGIN
       facts := facts || fencecache.describe_type(
         item.atttypid, format('column=%I of %s', item.attname, subject));
     END IF;
+    IF source.has_all_columns AND item.attname = ANY (source.field_names) THEN
+      facts := facts || format('!column=%I of %s has the name of a reference or embed', item.attname, subject);
+    END IF;
     IF item.attgenerated = 'v' THEN
       facts := facts || (
         SELECT CASE WHEN item.attname = ANY (source.column_names)
                     THEN format('!column=%I of %s is virtual', item.attname, subject)
                     ELSE format('column=%I of %s#%s', item.attname, subject, oid) END
           FROM pg_attrdef WHERE adrelid = item.attrelid AND adnum = item.attnum);
+    END IF;
+    IF item.key_type IS NOT NULL THEN
+      key_numbers := key_numbers || item.attnum;
     END IF;
     IF item.key_type <> (CASE WHEN item.atttypid = ANY ('{int2,int4,int8}'::regtype[]) THEN 'bigint'
                               WHEN item.atttypid = 'varchar'::regtype THEN 'text'
@@ -96,6 +106,11 @@ BEGIN
   END LOOP;
   IF missing_columns <> '{}' THEN
     RETURN ARRAY[format('!%s or its column=%I does not exist', subject, missing_columns[1])];
+  END IF;
+  IF source.needs_unique_key AND NOT EXISTS (
+    SELECT FROM pg_index WHERE indrelid = table_ids[1] AND indisunique AND indimmediate AND indisvalid
+       AND indpred IS NULL AND (indkey::int2[])[:indnkeyatts - 1] <@ key_numbers) THEN
+    facts := facts || format('!%s has no unique index on key_columns=%s', subject, source.key_columns);
   END IF;
 
   -- One iteration per level of partitioning.
@@ -173,6 +188,22 @@ LANGUAGE sql AS $$
                          ELSE fact !~ '^(enum label|the catalog row) ' END) changed (fact)))
 $$;
 
+-- A commit becomes visible before it invalidates the plans and catalog caches of other sessions, and
+-- releases its locks afterwards. In between, those locks belong to the local transaction number 0.
+CREATE OR REPLACE FUNCTION fencecache.await_catalog_invalidations() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  FOR attempt IN 1 .. 1000 LOOP
+    IF NOT EXISTS (SELECT FROM pg_locks
+                    WHERE virtualtransaction LIKE '%/0' AND pid IS NOT NULL
+                      AND locktype IN ('relation', 'object')
+                      AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')) THEN
+      RETURN;
+    END IF;
+    PERFORM pg_sleep(0.001);
+  END LOOP;
+  RAISE lock_not_available USING MESSAGE = 'a migration has not finished its commit within timeout=1s';
+END $$;
+
 -- Stores the new fingerprints, and raises the versions of the key prefixes whose values may have
 -- changed without outbox rows. The caller holds the log's lock, and takes its snapshot afterwards.
 CREATE OR REPLACE FUNCTION fencecache.record_changes() RETURNS TABLE (prefix text, cause text)
@@ -192,14 +223,17 @@ BEGIN
     SELECT fingerprint, fencecache.list_facts(prefix), EXISTS (TABLE deleted)
       INTO old_facts, new_facts, has_renumbered_write
       FROM fencecache.cached_table WHERE key_prefix = prefix;
-    cause := CASE WHEN NOT FOUND THEN 'uninstall'
-                  WHEN old_facts <> new_facts
-                    THEN fencecache.describe_change(old_facts, new_facts, has_renumbered_write) END;
+    cause := CASE WHEN NOT FOUND THEN 'uninstall' END;
+    IF old_facts <> new_facts THEN
+      cause := fencecache.describe_change(old_facts, new_facts, has_renumbered_write);
+      -- A statement that is planned for the new fingerprint_id must not see an older catalog.
+      PERFORM fencecache.await_catalog_invalidations();
+    END IF;
     DELETE FROM fencecache.bulk_write WHERE key_prefix = prefix;
     cause := coalesce(cause, CASE WHEN FOUND THEN 'a transaction whose rows were not all recorded' END);
     -- Nothing has been served since an earlier problem was recorded.
     IF cause IS NULL OR fencecache.find_problem(old_facts) || fencecache.find_problem(new_facts) <> '' THEN
-      UPDATE fencecache.cached_table SET fingerprint = new_facts
+      UPDATE fencecache.cached_table SET fingerprint = new_facts, fingerprint_id = DEFAULT
        WHERE key_prefix = prefix AND fingerprint <> new_facts;
       CONTINUE;
     END IF;
@@ -207,7 +241,8 @@ BEGIN
     PERFORM pg_advisory_xact_lock('fencecache.cached_table'::regclass::integer, 0);
     -- The new offset puts every version of the prefix above every earlier one.
     UPDATE fencecache.cached_table t
-       SET fingerprint = new_facts, sweep_after_key = '', fork_numbers = '{}', fork_offsets = '{}',
+       SET fingerprint = new_facts, fingerprint_id = DEFAULT,
+           sweep_after_key = '', fork_numbers = '{}', fork_offsets = '{}',
            version_offset = fencecache.compute_version(t, nextval('fencecache.write_number'))
      WHERE key_prefix = prefix;
     RETURN NEXT;
