@@ -1,5 +1,6 @@
 package dev.fencecache.client;
 
+import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.transport.NettyRuntime;
 import java.time.Duration;
@@ -16,8 +17,10 @@ final class EventLoopGuard {
   // Null in simulated time.
   private @Nullable CallWatchdog watchdog;
   private final long defaultTimeoutNanos;
+  final Clock clock;
 
   EventLoopGuard(NodeContext context, Duration defaultTimeout) {
+    clock = context.getClock();
     defaultTimeoutNanos = defaultTimeout.toNanos();
     if (context instanceof NettyRuntime runtime) {
       Thread thread = runtime.call(Thread::currentThread);
@@ -37,13 +40,16 @@ final class EventLoopGuard {
   <T> ClientFuture<T> enforceTimeout(
       ClientFuture<T> future, long timeoutNanos, @Nullable UUID requestId) {
     if (watchdog != null && !future.isDone()) {
-      var entry =
-          new CallWatchdog.Entry(
-              future, timeoutNanos == 0 ? defaultTimeoutNanos : timeoutNanos, requestId);
+      var entry = new CallWatchdog.Entry(future, resolveTimeoutNanos(timeoutNanos), requestId);
       future.watchdogEntry = entry;
       watchdog.addEntry(entry);
     }
     return future;
+  }
+
+  /** Returns {@code timeoutNanos}, or the client's timeout if it is 0. */
+  long resolveTimeoutNanos(long timeoutNanos) {
+    return timeoutNanos == 0 ? defaultTimeoutNanos : timeoutNanos;
   }
 
   void checkBlockingAllowed() {

@@ -10,11 +10,13 @@ import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads and commits with read-your-writes and monotonic reads: once a call has returned a version
@@ -34,6 +36,7 @@ public sealed class Session permits FenceCacheClient {
   final EventLoopGuard guard;
   private final SessionState state;
   private final SessionReader reader;
+  volatile @Nullable CallerContext callerContext;
 
   Session(ClientEngine engine, EventLoopGuard guard, SessionState state) {
     this.engine = engine;
@@ -198,13 +201,25 @@ public sealed class Session permits FenceCacheClient {
    * next reads of every thread that uses that session.
    */
   public void observeDatabaseCommits() {
-    guard.checkBlockingAllowed();
-    startObservation().await();
+    observeDatabaseCommits(ReadOptions.defaults());
   }
 
-  /** The asynchronous form of {@link #observeDatabaseCommits}. */
+  /**
+   * Like {@link #observeDatabaseCommits()}, within the timeout of {@code options}. Returns {@code
+   * options} with the rest of that timeout, for a read with the same deadline.
+   */
+  public ReadOptions observeDatabaseCommits(ReadOptions options) {
+    guard.checkBlockingAllowed();
+    long timeoutNanos = guard.resolveTimeoutNanos(options.requirement.timeoutNanos());
+    long deadlineNanos = guard.clock.readNanos() + timeoutNanos;
+    startObservation(timeoutNanos).await();
+    return options.withTimeout(
+        Duration.ofNanos(Math.max(1, deadlineNanos - guard.clock.readNanos())));
+  }
+
+  /** The asynchronous form of {@link #observeDatabaseCommits()}. */
   public CompletableFuture<Void> observeDatabaseCommitsAsync() {
-    return startObservation().thenAccept(position -> {});
+    return startObservation(/* timeoutNanos= */ 0).thenAccept(position -> {});
   }
 
   /**
@@ -216,15 +231,24 @@ public sealed class Session permits FenceCacheClient {
     return engine.exportToken(state);
   }
 
+  private ReadRequirement selectRequirement(ReadOptions options) {
+    ReadRequirement requirement = options.requirement;
+    CallerContext caller = callerContext;
+    return caller != null && caller.hasRecentCommit()
+        ? new ReadRequirement(0, requirement.primaryOnly(), requirement.timeoutNanos(), null)
+        : requirement;
+  }
+
   private ReadResult awaitRead(Key key, ReadOptions options) {
     guard.checkBlockingAllowed();
     return startRead(key, options).await();
   }
 
   private ClientFuture<ReadResult> startRead(Key key, ReadOptions options) {
-    var future = new ReadFuture(key, options.requirement);
-    engine.read(state, key, options.requirement, future);
-    return guard.enforceTimeout(future, options.requirement.timeoutNanos(), null);
+    ReadRequirement requirement = selectRequirement(options);
+    var future = new ReadFuture(key, requirement);
+    engine.read(state, key, requirement, future);
+    return guard.enforceTimeout(future, requirement.timeoutNanos(), null);
   }
 
   private <K> ClientFuture<List<KeyResult>> startReadAll(
@@ -234,21 +258,26 @@ public sealed class Session permits FenceCacheClient {
       convertedKeys.add(keyConverter.apply(key));
     }
     var future = new ClientFuture<List<KeyResult>>(guard);
+    ReadRequirement requirement = selectRequirement(options);
     engine.readAll(
         state,
         convertedKeys,
-        options.requirement,
-        outcomes -> reader.completeBatch(convertedKeys, options.requirement, outcomes, future));
-    return guard.enforceTimeout(future, options.requirement.timeoutNanos(), null);
+        requirement,
+        outcomes -> reader.completeBatch(convertedKeys, requirement, outcomes, future));
+    return guard.enforceTimeout(future, requirement.timeoutNanos(), null);
   }
 
-  private ClientFuture<LogPosition> startObservation() {
+  private ClientFuture<LogPosition> startObservation(long timeoutNanos) {
     var future = new ResultFuture<LogPosition, LogPosition>(guard, Function.identity());
-    engine.observeCommits(state, future);
-    return guard.enforceTimeout(future, 0, null);
+    engine.observeCommits(state, timeoutNanos, future);
+    return guard.enforceTimeout(future, timeoutNanos, null);
   }
 
   private ClientFuture<CommitResult> startCommit(Transaction transaction) {
+    CallerContext caller = callerContext;
+    if (caller != null) {
+      caller.recordCommitStart();
+    }
     var future = new ResultFuture<Receipt, CommitResult>(guard, CommitResult::new);
     engine.commit(state, transaction.registerCall(future), future);
     return guard.enforceTimeout(future, 0, transaction.getRequestId());

@@ -1,9 +1,10 @@
 package dev.fencecache.spring;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.core.Ordered;
+import org.springframework.core.PriorityOrdered;
 import org.springframework.transaction.TransactionExecution;
 import org.springframework.transaction.TransactionExecutionListener;
 import org.springframework.transaction.support.AbstractPlatformTransactionManager;
@@ -11,17 +12,23 @@ import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 
 /** Records each writing transaction of every transaction manager in the current user's session. */
-final class CommitRecorder implements BeanPostProcessor {
-  private final ObjectProvider<SessionLocator> sessions;
+final class CommitRecorder implements BeanPostProcessor, PriorityOrdered {
+  private final Supplier<SessionLocator> sessions;
 
-  CommitRecorder(ObjectProvider<SessionLocator> sessions) {
+  CommitRecorder(Supplier<SessionLocator> sessions) {
     this.sessions = sessions;
+  }
+
+  /** Precedes the post-processors whose own dependencies can include a transaction manager. */
+  @Override
+  public int getOrder() {
+    return LOWEST_PRECEDENCE;
   }
 
   @Override
   public Object postProcessBeforeInitialization(Object bean, String beanName) {
     if (bean instanceof AbstractPlatformTransactionManager manager) {
-      manager.addListener(new CommitListener(sessions.getObject()));
+      manager.addListener(new CommitListener(sessions.get()));
     }
     return bean;
   }

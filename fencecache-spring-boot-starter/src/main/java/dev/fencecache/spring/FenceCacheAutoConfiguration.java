@@ -1,6 +1,7 @@
 package dev.fencecache.spring;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
@@ -12,6 +13,8 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.config.BeanDefinition;
+import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.actuate.autoconfigure.health.ConditionalOnEnabledHealthIndicator;
 import org.springframework.boot.actuate.health.Health;
 import org.springframework.boot.actuate.health.HealthIndicator;
@@ -24,6 +27,7 @@ import org.springframework.boot.web.reactive.context.ReactiveWebApplicationConte
 import org.springframework.context.ApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.context.annotation.Role;
 import org.springframework.core.task.TaskDecorator;
 import org.springframework.util.function.SingletonSupplier;
 import org.springframework.web.servlet.HandlerExceptionResolver;
@@ -36,13 +40,17 @@ public final class FenceCacheAutoConfiguration {
 
   @Bean
   static CommitRecorder fenceCacheCommitRecorder(ObjectProvider<SessionLocator> sessions) {
-    return new CommitRecorder(sessions);
+    return new CommitRecorder(sessions::getObject);
   }
 
-  /** The locator is resolved late, because the application's client can depend on a data source. */
   @Bean
   static JdbcWriteRecorder fenceCacheJdbcWriteRecorder(ObjectProvider<SessionLocator> sessions) {
-    return new JdbcWriteRecorder(
+    return new JdbcWriteRecorder(sessions::getObject);
+  }
+
+  @Bean
+  static AsyncSessionBinder fenceCacheAsyncSessionBinder(ObjectProvider<SessionLocator> sessions) {
+    return new AsyncSessionBinder(
         SingletonSupplier.of((Supplier<SessionLocator>) sessions::getObject));
   }
 
@@ -59,10 +67,25 @@ public final class FenceCacheAutoConfiguration {
     return properties.createClientBuilder().build();
   }
 
+  /** The client is resolved late, because the application's client can depend on a data source. */
   @Bean
   @ConditionalOnMissingBean
-  SessionLocator fenceCacheSessionLocator(FenceCacheClient client) {
-    return new SessionLocator(client, Optional::empty);
+  @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
+  static SessionLocator fenceCacheSessionLocator(ObjectProvider<FenceCacheClient> client) {
+    return new SessionLocator(client::getObject, Optional::empty);
+  }
+
+  @Bean
+  static BeanPostProcessor fenceCacheCallerContextSetter(ObjectProvider<SessionLocator> sessions) {
+    return new BeanPostProcessor() {
+      @Override
+      public Object postProcessAfterInitialization(Object bean, String beanName) {
+        if (bean instanceof FenceCacheClient client) {
+          client.setCallerContext(sessions.getObject());
+        }
+        return bean;
+      }
+    };
   }
 
   /** The application's own mapper describes its HTTP API, not its columns. */
@@ -77,8 +100,10 @@ public final class FenceCacheAutoConfiguration {
     }
     ObjectMapper mapper =
         JsonMapper.builder()
-            .addModules(modules)
+            // The last registration wins, also for a bean of a discovered module's class.
+            .disable(MapperFeature.IGNORE_DUPLICATE_MODULE_REGISTRATIONS)
             .findAndAddModules()
+            .addModules(modules.orderedStream().toList())
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .disable(
                 DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
@@ -100,8 +125,9 @@ public final class FenceCacheAutoConfiguration {
     }
 
     @Bean
-    SessionLocator fenceCacheRequestSessionLocator(FenceCacheClient client) {
-      return new SessionLocator(client, SessionCookieFilter::findRequestSession);
+    @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
+    static SessionLocator fenceCacheRequestSessionLocator(ObjectProvider<FenceCacheClient> client) {
+      return new SessionLocator(client::getObject, SessionCookieFilter::findRequestSession);
     }
   }
 

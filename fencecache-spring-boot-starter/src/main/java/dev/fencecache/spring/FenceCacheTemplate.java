@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.springframework.dao.TypeMismatchDataAccessException;
 
@@ -41,24 +42,27 @@ public final class FenceCacheTemplate {
 
   /** Reads one row or view, as {@code options} require. */
   public <T> Optional<T> get(String key, Class<T> type, ReadOptions options) {
-    return decodeValue(
-        key, runRead(session -> session.get(key, options)), mapper.constructType(type));
+    return decodeValue(key, readRow(key, options), mapper.constructType(type));
   }
 
   /** Reads a list view. */
   public <T> List<T> getList(String key, Class<T> elementType) {
     JavaType type = mapper.getTypeFactory().constructCollectionType(List.class, elementType);
-    return this.<List<T>>decodeValue(key, runRead(session -> session.get(key)), type)
+    return this.<List<T>>decodeValue(key, readRow(key, ReadOptions.defaults()), type)
         .orElse(List.of());
   }
 
   /** Reads up to 1,000 keys, and returns those that exist, in order. Fails if any key fails. */
   public <T> Map<String, T> getAll(Collection<String> keys, Class<T> type) {
+    List<String> keyList = List.copyOf(keys);
     Iterator<ReadResult> results =
-        runRead(session -> session.getAll(keys).stream().map(KeyResult::getResult).toList())
+        runRead(
+                ReadOptions.defaults(),
+                (session, remaining) ->
+                    session.getAll(keyList, remaining).stream().map(KeyResult::getResult).toList())
             .iterator();
     var values = new LinkedHashMap<String, T>();
-    for (String key : keys) {
+    for (String key : keyList) {
       this.<T>decodeValue(key, results.next(), mapper.constructType(type))
           .ifPresent(value -> values.put(key, value));
     }
@@ -67,24 +71,30 @@ public final class FenceCacheTemplate {
 
   /** Calls {@code action} with the current user's session, for the rest of the client's API. */
   public <T> T execute(Function<Session, T> action) {
-    return sessions.getCurrentSession().execute(action);
+    return sessions
+        .getCurrentSession()
+        .execute(ReadOptions.defaults(), (session, remaining) -> action.apply(session));
   }
 
   /**
    * Makes the current user's later reads reflect a committed write that the starter cannot detect,
-   * such as that of another service, or of a function in an auto-commit {@code SELECT}. Does no
-   * I/O.
+   * such as that of another service during a GET request. Does no I/O.
    */
   public void recordDatabaseCommit() {
     sessions.getCurrentSession().recordCommit();
   }
 
-  private <T> T runRead(Function<Session, T> read) {
+  private ReadResult readRow(String key, ReadOptions options) {
+    return runRead(options, (session, remaining) -> session.get(key, remaining));
+  }
+
+  private <T> T runRead(ReadOptions options, BiFunction<Session, ReadOptions, T> read) {
+    UserSession session = sessions.getCurrentSession();
     try {
-      return execute(read);
+      return session.execute(options, read);
     } catch (InvalidTokenException e) {
       // The failure has replaced the session.
-      return execute(read);
+      return session.execute(options, read);
     }
   }
 

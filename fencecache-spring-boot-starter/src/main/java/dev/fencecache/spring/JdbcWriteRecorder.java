@@ -6,19 +6,36 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
+import org.springframework.aop.RawTargetAccess;
 import org.springframework.aop.framework.ProxyFactory;
+import org.springframework.aop.support.DelegatingIntroductionInterceptor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.core.InfrastructureProxy;
+import org.springframework.core.PriorityOrdered;
+import org.springframework.transaction.support.TransactionSynchronizationUtils;
 import org.springframework.util.ClassUtils;
 
 /**
  * Makes every {@link DataSource} record its writes outside Spring transactions, such as in
  * auto-commit mode.
  */
-final class JdbcWriteRecorder implements BeanPostProcessor {
+final class JdbcWriteRecorder implements BeanPostProcessor, PriorityOrdered {
   private final Supplier<SessionLocator> sessions;
+
+  /** Without {@link RawTargetAccess}, a proxy would return itself in place of its target. */
+  public interface DataSourceProxy extends InfrastructureProxy, RawTargetAccess {
+    @Override
+    Object getWrappedObject();
+  }
 
   JdbcWriteRecorder(Supplier<SessionLocator> sessions) {
     this.sessions = sessions;
+  }
+
+  /** Precedes the post-processors whose own dependencies can include a data source. */
+  @Override
+  public int getOrder() {
+    return LOWEST_PRECEDENCE;
   }
 
   @Override
@@ -26,16 +43,21 @@ final class JdbcWriteRecorder implements BeanPostProcessor {
     if (!(bean instanceof DataSource)) {
       return bean;
     }
+    SessionLocator locator = sessions.get();
     MethodInterceptor interceptor =
         invocation -> {
           Object result = invocation.proceed();
           return result instanceof Connection connection
               ? RecordingConnection.wrapConnection(
-                  connection, () -> sessions.get().getCurrentSession().recordCommit())
+                  connection, () -> locator.getCurrentSession().recordCommit())
               : result;
         };
     var factory = new ProxyFactory(bean);
     factory.addAdvice(interceptor);
+    // Spring binds a transaction to its data source's identity, which all proxies must share.
+    Object transactionKey = TransactionSynchronizationUtils.unwrapResourceIfNecessary(bean);
+    DataSourceProxy identity = () -> transactionKey;
+    factory.addAdvice(new DelegatingIntroductionInterceptor(identity));
     // A subclass can still be injected as the pool's own type.
     factory.setProxyTargetClass(canOverrideMethods(ClassUtils.getUserClass(bean)));
     return factory.getProxy();

@@ -4,7 +4,10 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.springframework.aop.support.AopUtils;
@@ -21,9 +24,20 @@ final class RecordingConnection implements InvocationHandler {
       Pattern.compile(
           "\\b(insert|update|delete|merge|truncate|call|do|commit)\\b", Pattern.CASE_INSENSITIVE);
 
+  /** A name before a parenthesis, except for keywords and common functions that do not write. */
+  private static final Pattern FUNCTION_CALL =
+      Pattern.compile(
+          "\\b(?!(select|distinct|from|join|lateral|on|using|where|and|or|not|in|any|all|exists"
+              + "|values|as|by|having|over|filter|union|when|then|else|cast|coalesce|count|sum|avg"
+              + "|min|max|lower|upper|now)\\b)\\w++\"?\\s*+\\(",
+          Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CHARACTER_CLASS);
+
   private final Connection target;
   private final Runnable commitListener;
   private boolean hasUncommittedWrite;
+
+  // Whether the application has an object that writes without this proxy, as for COPY.
+  private boolean hasUnwrappedWriter;
 
   private RecordingConnection(Connection target, Runnable commitListener) {
     this.target = target;
@@ -37,17 +51,22 @@ final class RecordingConnection implements InvocationHandler {
   @Override
   public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments)
       throws Throwable {
+    hasUnwrappedWriter |= isDriverAccess(method);
     boolean mayCommit =
-        hasUncommittedWrite
-            && (method.getName().equals("commit") || method.getName().equals("setAutoCommit"));
+        hasUnwrappedWriter
+            || (hasUncommittedWrite
+                && (method.getName().equals("commit") || method.getName().equals("setAutoCommit")));
     if (method.getName().equals("commit")
         || (method.getName().equals("rollback") && arguments == null)) {
       hasUncommittedWrite = false;
     }
     Object result = invokeAndReport(target, method, arguments, mayCommit);
-    return result instanceof Statement statement
-        ? wrapStatement(proxy, statement, findSql(arguments, ""))
-        : result;
+    if (result instanceof Statement statement) {
+      hasUnwrappedWriter |=
+          arguments != null && Arrays.asList(arguments).contains(ResultSet.CONCUR_UPDATABLE);
+      return wrapStatement(proxy, statement, findSql(arguments, ""));
+    }
+    return result;
   }
 
   private Object wrapStatement(Object connectionProxy, Statement statement, String preparedSql) {
@@ -57,16 +76,26 @@ final class RecordingConnection implements InvocationHandler {
           if (method.getName().equals("getConnection")) {
             return connectionProxy;
           }
+          hasUnwrappedWriter |= isDriverAccess(method);
           boolean mayWrite =
               switch (method.getName()) {
-                case "execute", "executeQuery" ->
-                    WRITE_KEYWORD.matcher(findSql(arguments, preparedSql)).find();
+                case "execute", "executeQuery" -> canWrite(findSql(arguments, preparedSql));
                 default -> method.getName().startsWith("execute");
               };
           boolean mayCommit = mayWrite && target.getAutoCommit();
           hasUncommittedWrite |= mayWrite && !mayCommit;
           return invokeAndReport(statement, method, arguments, mayCommit);
         });
+  }
+
+  private boolean canWrite(String sql) throws SQLException {
+    return WRITE_KEYWORD.matcher(sql).find()
+        || (FUNCTION_CALL.matcher(sql).find() && (target.getAutoCommit() || !target.isReadOnly()));
+  }
+
+  private static boolean isDriverAccess(Method method) {
+    return method.getName().equals("unwrap")
+        || !method.getDeclaringClass().getPackageName().startsWith("java.");
   }
 
   private @Nullable Object invokeAndReport(

@@ -1,16 +1,16 @@
 package dev.fencecache.spring;
 
 import dev.fencecache.client.FenceCacheClient;
+import jakarta.servlet.AsyncContext;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
-import jakarta.servlet.ServletOutputStream;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
-import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.util.Optional;
-import java.util.function.Supplier;
 import org.springframework.boot.web.servlet.filter.OrderedFilter;
 import org.springframework.web.context.request.RequestContextHolder;
 import org.springframework.web.context.request.ServletRequestAttributes;
@@ -32,13 +32,18 @@ final class SessionCookieFilter extends OncePerRequestFilter implements OrderedF
   }
 
   /** Returns the session of the request that the calling thread serves, if any. */
-  static Optional<Supplier<UserSession>> findRequestSession() {
-    return RequestContextHolder.getRequestAttributes()
-                instanceof ServletRequestAttributes attributes
-            && attributes.getRequest().getAttribute(ATTRIBUTE_NAME)
-                instanceof SessionCookies cookies
-        ? Optional.of(cookies::getSession)
-        : Optional.empty();
+  static Optional<UserSession> findRequestSession() {
+    try {
+      return RequestContextHolder.getRequestAttributes()
+                  instanceof ServletRequestAttributes attributes
+              && attributes.getRequest().getAttribute(ATTRIBUTE_NAME)
+                  instanceof SessionCookies cookies
+          ? Optional.of(cookies.getSession())
+          : Optional.empty();
+    } catch (RuntimeException e) {
+      // A task can outlive its request. The container decides what a recycled request throws.
+      return Optional.empty();
+    }
   }
 
   @Override
@@ -52,6 +57,11 @@ final class SessionCookieFilter extends OncePerRequestFilter implements OrderedF
   }
 
   @Override
+  protected boolean shouldNotFilterErrorDispatch() {
+    return false;
+  }
+
+  @Override
   protected void doFilterInternal(
       HttpServletRequest request, HttpServletResponse response, FilterChain chain)
       throws ServletException, IOException {
@@ -60,59 +70,38 @@ final class SessionCookieFilter extends OncePerRequestFilter implements OrderedF
             ? existing
             : new SessionCookies(client, properties, request);
     request.setAttribute(ATTRIBUTE_NAME, cookies);
+    Runnable cookieWriter = () -> cookies.writeCookies(response);
+    cookieWriter.run();
     try {
       chain.doFilter(
-          request, new CookieWritingResponse(response, () -> cookies.writeCookies(response)));
+          new CookieWritingRequest(request, cookieWriter),
+          new CookieWritingResponse(response, cookieWriter));
     } finally {
       if (!request.isAsyncStarted()) {
-        cookies.writeCookies(response);
+        cookieWriter.run();
       }
     }
   }
 
-  /** Runs {@code cookieWriter} before each call after which the headers may be sent. */
-  private static final class CookieWritingResponse extends HttpServletResponseWrapper {
+  /** The context that {@code startAsync()} returns has the container's own response. */
+  private static final class CookieWritingRequest extends HttpServletRequestWrapper {
     private final Runnable cookieWriter;
 
-    CookieWritingResponse(HttpServletResponse response, Runnable cookieWriter) {
-      super(response);
+    CookieWritingRequest(HttpServletRequest request, Runnable cookieWriter) {
+      super(request);
       this.cookieWriter = cookieWriter;
     }
 
     @Override
-    public ServletOutputStream getOutputStream() throws IOException {
+    public AsyncContext startAsync() {
       cookieWriter.run();
-      return super.getOutputStream();
+      return super.startAsync();
     }
 
     @Override
-    public PrintWriter getWriter() throws IOException {
+    public AsyncContext startAsync(ServletRequest request, ServletResponse response) {
       cookieWriter.run();
-      return super.getWriter();
-    }
-
-    @Override
-    public void flushBuffer() throws IOException {
-      cookieWriter.run();
-      super.flushBuffer();
-    }
-
-    @Override
-    public void sendRedirect(String location) throws IOException {
-      cookieWriter.run();
-      super.sendRedirect(location);
-    }
-
-    @Override
-    public void sendError(int statusCode) throws IOException {
-      cookieWriter.run();
-      super.sendError(statusCode);
-    }
-
-    @Override
-    public void sendError(int statusCode, String message) throws IOException {
-      cookieWriter.run();
-      super.sendError(statusCode, message);
+      return super.startAsync(request, response);
     }
   }
 }

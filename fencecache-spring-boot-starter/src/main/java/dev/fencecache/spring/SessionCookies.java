@@ -4,89 +4,168 @@ import dev.fencecache.client.FenceCacheClient;
 import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.http.HttpHeaders;
 import org.springframework.http.ResponseCookie;
-import org.springframework.web.util.WebUtils;
+import org.springframework.http.ResponseCookie.ResponseCookieBuilder;
+import org.springframework.util.DigestUtils;
 
 /**
- * Carries a {@link UserSession} through one request, in two cookies.
+ * Carries a {@link UserSession} through one request.
  *
  * <pre>
- * PREFIX_commit   a random id, replaced by each request that commits
+ * PREFIX_commit   a random id, replaced by each writing request
+ * PREFIX_writing  present for a short time after each writing request, which may still be running
  * PREFIX_session  ID.TOKEN, where TOKEN has observed the commits behind that ID
+ * PREFIX_HASH     a marker: the hash of a recent token that no later one is known to cover
  * </pre>
  *
- * <p>With one cookie, a slow response could replace the token of an edit with an older one. Here it
- * only makes the two ids differ, and the next read then observes the commits again. Thread-safe.
+ * <p>A slow response can replace a token with an older one. The two ids then differ, or the lost
+ * token's marker remains, and the next read observes all commits. Thread-safe.
  */
 final class SessionCookies {
   private static final String NO_OBSERVED_ID = "none";
   private static final Pattern VALUE_SYNTAX = Pattern.compile("[\\w.-]{1,1024}");
+  private static final int MARKER_LENGTH = 12;
+  private static final Pattern MARKER_SYNTAX = Pattern.compile("[0-9a-f]{" + MARKER_LENGTH + "}");
+  private static final Set<String> SAFE_METHODS = Set.of("GET", "HEAD", "OPTIONS", "TRACE");
+  private static final Duration WRITING_MAX_AGE = Duration.ofSeconds(30);
 
-  private final FenceCacheClient client;
-  private final FenceCacheProperties.Cookie properties;
+  // Bounds the size of the response's headers. The other markers expire.
+  private static final int MAX_DELETED_MARKER_COUNT = 8;
+
+  private final String namePrefix;
+  private final @Nullable String domain;
   private final boolean secure;
   private final String commitId;
-  private String sessionValue;
-  private @Nullable UserSession session;
-  private boolean commitIdReplaced;
+  private final List<String> sessionValues;
+  private final List<String> markers;
+  private final boolean hasLostToken;
+  private final UserSession session;
+  private List<String> commitHeaders = List.of();
+  private List<String> sessionHeaders = List.of();
+  private String encodedSessionValue = "";
+  private List<String> writtenHeaders = List.of();
 
   SessionCookies(
       FenceCacheClient client, FenceCacheProperties.Cookie properties, HttpServletRequest request) {
-    this.client = client;
-    this.properties = properties;
-    this.secure = request.isSecure();
-    this.commitId = readCookie(request, properties.prefix() + "_commit");
-    this.sessionValue = readCookie(request, properties.prefix() + "_session");
+    namePrefix = properties.prefix() + "_";
+    domain = properties.domain();
+    secure = request.isSecure();
+    List<Cookie> cookies =
+        Stream.ofNullable(request.getCookies())
+            .flatMap(Stream::of)
+            .filter(cookie -> cookie.getName().startsWith(namePrefix))
+            .filter(cookie -> VALUE_SYNTAX.matcher(cookie.getValue()).matches())
+            .toList();
+    // After a change of domain, a name has one value per scope, in an order that proves nothing.
+    commitId = String.join("-", findValues(cookies, "commit"));
+    sessionValues = findValues(cookies, "session");
+    String sessionValue = sessionValues.size() == 1 ? sessionValues.get(0) : "";
+    int separatorIndex = sessionValue.lastIndexOf('.');
+    String observedId = sessionValue.substring(0, Math.max(0, separatorIndex));
+    String token = sessionValue.substring(separatorIndex + 1);
+    markers =
+        cookies.stream()
+            .map(cookie -> cookie.getName().substring(namePrefix.length()))
+            .filter(MARKER_SYNTAX.asMatchPredicate())
+            .toList();
+    hasLostToken =
+        sessionValues.size() > 1
+            || markers.stream().anyMatch(marker -> !marker.equals(computeMarker(token)));
+    session = new UserSession(() -> client, token, hasLostToken || !observedId.equals(commitId));
+    if (!SAFE_METHODS.contains(request.getMethod())) {
+      session.markWriting();
+    } else if (!findValues(cookies, "writing").isEmpty()) {
+      session.observeBeforeEachCall();
+    }
   }
 
-  synchronized UserSession getSession() {
-    if (session == null) {
-      int separatorIndex = sessionValue.lastIndexOf('.');
-      String observedId = sessionValue.substring(0, Math.max(0, separatorIndex));
-      session =
-          new UserSession(
-              client, sessionValue.substring(separatorIndex + 1), !observedId.equals(commitId));
-    }
+  UserSession getSession() {
     return session;
   }
 
-  /** Sets the cookies that have changed since the request, or since the previous call. */
+  /** Sets the cookies that have changed since the request, in place of those of an earlier call. */
   synchronized void writeCookies(HttpServletResponse response) {
-    if (session == null || response.isCommitted()) {
+    if (response.isCommitted()) {
       return;
     }
-    if (session.hasRecordedCommits() && !commitIdReplaced) {
-      commitIdReplaced = true;
-      writeCookie(response, "_commit", UUID.randomUUID().toString());
+    if (session.hasRecordedCommits() && commitHeaders.isEmpty()) {
+      commitHeaders =
+          formatHeaders(
+              List.of(
+                  createCookie("commit", UUID.randomUUID().toString()),
+                  createCookie("writing", "1").maxAge(WRITING_MAX_AGE)));
     }
-    String observedId = session.hasObservedEarlierCommits() ? commitId : NO_OBSERVED_ID;
-    String value = observedId + "." + session.exportToken();
-    if (!value.equals(sessionValue)) {
-      sessionValue = value;
-      writeCookie(response, "_session", sessionValue);
+    if (session.isUsed()) {
+      updateSessionHeaders();
+    }
+    List<String> ownHeaders =
+        Stream.concat(commitHeaders.stream(), sessionHeaders.stream()).toList();
+    // The application can have removed them, with reset() or setHeader().
+    var headers = new ArrayList<>(response.getHeaders(HttpHeaders.SET_COOKIE));
+    if (!headers.containsAll(ownHeaders)) {
+      headers.removeAll(writtenHeaders);
+      headers.addAll(ownHeaders);
+      writtenHeaders = ownHeaders;
+      response.setHeader(HttpHeaders.SET_COOKIE, headers.remove(0));
+      headers.forEach(header -> response.addHeader(HttpHeaders.SET_COOKIE, header));
     }
   }
 
-  private static String readCookie(HttpServletRequest request, String name) {
-    Cookie cookie = WebUtils.getCookie(request, name);
-    return cookie != null && VALUE_SYNTAX.matcher(cookie.getValue()).matches()
-        ? cookie.getValue()
-        : "";
+  private void updateSessionHeaders() {
+    // Read before the token, which must cover the observation.
+    boolean hasObserved = session.hasObservedEarlierCommits();
+    String token = session.exportToken();
+    String value = (hasObserved ? commitId : NO_OBSERVED_ID) + "." + token;
+    if (value.equals(encodedSessionValue) || (!hasLostToken && sessionValues.contains(value))) {
+      return;
+    }
+    encodedSessionValue = value;
+    String newMarker = computeMarker(token);
+    var cookies = new ArrayList<ResponseCookieBuilder>();
+    if (domain != null && sessionValues.size() > 1) {
+      cookies.add(createCookie("session", "").domain(null).maxAge(0));
+    }
+    cookies.add(createCookie("session", value));
+    cookies.add(createCookie(newMarker, "1").maxAge(UserSession.RECENT_COMMIT_AGE));
+    markers.stream()
+        .filter(marker -> hasObserved && !marker.equals(newMarker))
+        .limit(MAX_DELETED_MARKER_COUNT)
+        .forEach(marker -> cookies.add(createCookie(marker, "").maxAge(0)));
+    sessionHeaders = formatHeaders(cookies);
   }
 
-  private void writeCookie(HttpServletResponse response, String suffix, String value) {
-    ResponseCookie cookie =
-        ResponseCookie.from(properties.prefix() + suffix, value)
-            .domain(properties.domain())
-            .path("/")
-            .httpOnly(true)
-            .secure(secure)
-            .sameSite("Lax")
-            .build();
-    response.addHeader(HttpHeaders.SET_COOKIE, cookie.toString());
+  private static String computeMarker(String token) {
+    return DigestUtils.md5DigestAsHex(token.getBytes(StandardCharsets.UTF_8))
+        .substring(0, MARKER_LENGTH);
+  }
+
+  private List<String> findValues(List<Cookie> cookies, String nameSuffix) {
+    return cookies.stream()
+        .filter(cookie -> cookie.getName().equals(namePrefix + nameSuffix))
+        .map(Cookie::getValue)
+        .toList();
+  }
+
+  private ResponseCookieBuilder createCookie(String nameSuffix, String value) {
+    return ResponseCookie.from(namePrefix + nameSuffix, value)
+        .domain(domain)
+        .path("/")
+        .httpOnly(true)
+        .secure(secure)
+        .sameSite("Lax");
+  }
+
+  private static List<String> formatHeaders(List<ResponseCookieBuilder> cookies) {
+    return cookies.stream().map(cookie -> cookie.build().toString()).toList();
   }
 }

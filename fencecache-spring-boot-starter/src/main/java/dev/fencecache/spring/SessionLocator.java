@@ -1,5 +1,6 @@
 package dev.fencecache.spring;
 
+import dev.fencecache.client.CallerContext;
 import dev.fencecache.client.FenceCacheClient;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -9,41 +10,56 @@ import org.jspecify.annotations.Nullable;
  * Finds the session of the calling thread. A web request shares its session with the tasks that it
  * submits, and all other threads share one.
  */
-final class SessionLocator {
-  /** Suppliers spare a request that never uses the cache its session and its cookie. */
-  private static final ThreadLocal<@Nullable Supplier<UserSession>> TASK_SESSION =
-      new ThreadLocal<>();
+final class SessionLocator implements CallerContext {
+  private static final ThreadLocal<@Nullable UserSession> TASK_SESSION = new ThreadLocal<>();
 
   private final UserSession sharedSession;
-  private final Supplier<Optional<Supplier<UserSession>>> requestSession;
+  private final Supplier<Optional<UserSession>> requestSession;
+
+  /** Restores the thread's previous session. */
+  interface Binding extends AutoCloseable {
+    @Override
+    void close();
+  }
 
   SessionLocator(
-      FenceCacheClient client, Supplier<Optional<Supplier<UserSession>>> requestSession) {
+      Supplier<FenceCacheClient> client, Supplier<Optional<UserSession>> requestSession) {
     this.sharedSession = new UserSession(client, null, false);
     this.requestSession = requestSession;
   }
 
   UserSession getCurrentSession() {
-    return findUserSession().map(Supplier::get).orElse(sharedSession);
+    return findUserSession().orElse(sharedSession);
+  }
+
+  @Override
+  public boolean hasRecentCommit() {
+    return getCurrentSession().hasRecentCommit();
+  }
+
+  @Override
+  public void recordCommitStart() {
+    findUserSession().ifPresent(UserSession::markWriting);
   }
 
   /** Returns {@code task} bound to the session of the calling thread. */
+  @SuppressWarnings("try")
   Runnable bindTask(Runnable task) {
-    Supplier<UserSession> session = findUserSession().orElse(null);
-    return session == null
-        ? task
-        : () -> {
-          Supplier<UserSession> previous = TASK_SESSION.get();
-          TASK_SESSION.set(session);
-          try {
-            task.run();
-          } finally {
-            TASK_SESSION.set(previous);
-          }
-        };
+    UserSession session = findUserSession().orElse(null);
+    return () -> {
+      try (Binding binding = bindSession(session)) {
+        task.run();
+      }
+    };
   }
 
-  private Optional<Supplier<UserSession>> findUserSession() {
+  static Binding bindSession(@Nullable UserSession session) {
+    UserSession previous = TASK_SESSION.get();
+    TASK_SESSION.set(session);
+    return () -> TASK_SESSION.set(previous);
+  }
+
+  Optional<UserSession> findUserSession() {
     return Optional.ofNullable(TASK_SESSION.get()).or(requestSession);
   }
 }

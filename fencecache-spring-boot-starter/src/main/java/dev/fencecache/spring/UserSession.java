@@ -1,50 +1,73 @@
 package dev.fencecache.spring;
 
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.ReadOptions;
 import dev.fencecache.client.Session;
 import dev.fencecache.client.exception.InvalidTokenException;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One user's {@link Session}, and the user's SQL commits that it has yet to observe.
  *
- * <p>It observes them before its next call and not as they commit. A transaction therefore never
- * waits for the cache, and cannot appear to fail because of it. Thread-safe.
+ * <p>It observes them before its next call and not as they commit, and needs the client only then.
+ * A transaction therefore never waits for the cache, and cannot appear to fail because of it.
+ * Thread-safe.
  */
 final class UserSession {
-  private final FenceCacheClient client;
+  /** After this time, the staleness bound alone makes every read reflect a commit. */
+  static final Duration RECENT_COMMIT_AGE = Duration.ofSeconds(6);
+
+  private final Supplier<FenceCacheClient> client;
+  private final @Nullable String token;
   private final AtomicLong commitCount = new AtomicLong();
 
   // Invariant: the session reflects the first observedCount commits. With -1, not even the commits
   // that preceded this object.
   private final AtomicLong observedCount = new AtomicLong();
 
-  private volatile Session session;
+  private volatile long lastCommitNanos;
+  private volatile boolean observesBeforeEachCall;
+  private volatile @Nullable Session session;
 
   /**
    * Resumes a session without I/O.
    *
    * @param hasUnobservedCommits whether the user has commits that {@code token} may not cover
    */
-  UserSession(FenceCacheClient client, @Nullable String token, boolean hasUnobservedCommits) {
+  UserSession(
+      Supplier<FenceCacheClient> client, @Nullable String token, boolean hasUnobservedCommits) {
     this.client = client;
-    try {
-      session = client.resumeSession(token);
-      observedCount.set(hasUnobservedCommits ? -1 : 0);
-    } catch (InvalidTokenException e) {
-      session = client.openSession();
-      observedCount.set(-1);
-    }
+    this.token = token;
+    observedCount.set(hasUnobservedCommits ? -1 : 0);
   }
 
   void recordCommit() {
+    lastCommitNanos = System.nanoTime();
     commitCount.incrementAndGet();
+  }
+
+  /** Assumes that this request can commit at any time, without a call of {@link #recordCommit}. */
+  void markWriting() {
+    observeBeforeEachCall();
+    recordCommit();
+  }
+
+  void observeBeforeEachCall() {
+    observesBeforeEachCall = true;
   }
 
   boolean hasRecordedCommits() {
     return commitCount.get() > 0;
+  }
+
+  boolean hasRecentCommit() {
+    return observesBeforeEachCall
+        || (hasRecordedCommits()
+            && System.nanoTime() - lastCommitNanos < RECENT_COMMIT_AGE.toNanos());
   }
 
   /** Returns whether later tokens cover the commits that preceded this object. */
@@ -52,24 +75,52 @@ final class UserSession {
     return observedCount.get() >= 0;
   }
 
-  String exportToken() {
-    return session.exportToken();
+  /** Returns whether {@link #execute} has been called. */
+  boolean isUsed() {
+    return session != null;
   }
 
-  /** Calls {@code action} with a session that reflects every recorded commit. */
-  <T> T execute(Function<Session, T> action) {
-    Session current = session;
+  String exportToken() {
+    return getSession().exportToken();
+  }
+
+  /**
+   * Calls {@code action} with a session that reflects every recorded commit, and with {@code
+   * options} less the time that this took.
+   */
+  <T> T execute(ReadOptions options, BiFunction<Session, ReadOptions, T> action) {
+    Session current = getSession();
     try {
       long requiredCount = commitCount.get();
-      if (observedCount.get() < requiredCount) {
-        current.observeDatabaseCommits();
+      ReadOptions remaining = options;
+      if (observesBeforeEachCall || observedCount.get() < requiredCount) {
+        remaining = current.observeDatabaseCommits(options);
         recordObservation(current, requiredCount);
       }
-      return action.apply(current);
+      return action.apply(current, remaining);
     } catch (InvalidTokenException e) {
       replaceSession(current);
       throw e;
     }
+  }
+
+  private Session getSession() {
+    Session current = session;
+    return current == null ? resumeSession(client.get()) : current;
+  }
+
+  private synchronized Session resumeSession(FenceCacheClient owner) {
+    Session current = session;
+    if (current == null) {
+      try {
+        current = owner.resumeSession(token);
+      } catch (InvalidTokenException e) {
+        observedCount.set(-1);
+        current = owner.openSession();
+      }
+      session = current;
+    }
+    return current;
   }
 
   private synchronized void recordObservation(Session observer, long count) {
@@ -82,7 +133,7 @@ final class UserSession {
   private synchronized void replaceSession(Session failed) {
     if (failed.equals(session)) {
       observedCount.set(-1);
-      session = client.openSession();
+      session = client.get().openSession();
     }
   }
 }

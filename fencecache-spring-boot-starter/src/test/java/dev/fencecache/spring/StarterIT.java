@@ -2,35 +2,48 @@ package dev.fencecache.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.springframework.test.web.servlet.request.MockMvcRequestBuilders.asyncDispatch;
-import static org.springframework.test.web.servlet.request.MockMvcRequestBuilders.get;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import dev.fencecache.client.Codec;
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.ReadOptions;
+import dev.fencecache.client.Session;
 import dev.fencecache.client.engine.ClientEngine;
+import dev.fencecache.client.engine.freshness.SessionToken;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.launcher.node.InProcessServer;
 import dev.fencecache.launcher.process.PortReservation;
 import dev.fencecache.postgres.local.LocalServer;
+import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringReader;
 import java.math.BigDecimal;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.time.Instant;
-import java.util.HashMap;
+import java.util.AbstractCollection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.springframework.boot.actuate.health.HealthIndicator;
 import org.springframework.boot.actuate.health.Status;
@@ -42,11 +55,13 @@ import org.springframework.boot.test.context.FilteredClassLoader;
 import org.springframework.boot.test.context.runner.ApplicationContextRunner;
 import org.springframework.boot.test.context.runner.ReactiveWebApplicationContextRunner;
 import org.springframework.boot.test.context.runner.WebApplicationContextRunner;
+import org.springframework.core.task.TaskDecorator;
 import org.springframework.dao.TypeMismatchDataAccessException;
+import org.springframework.http.HttpMethod;
+import org.springframework.mock.web.MockHttpServletRequest;
 import org.springframework.mock.web.MockHttpServletResponse;
-import org.springframework.test.web.servlet.MockMvc;
-import org.springframework.test.web.servlet.MvcResult;
-import org.springframework.test.web.servlet.setup.MockMvcBuilders;
+import org.springframework.scheduling.annotation.Async;
+import org.springframework.scheduling.annotation.EnableAsync;
 import org.springframework.transaction.PlatformTransactionManager;
 import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.support.AbstractPlatformTransactionManager;
@@ -55,8 +70,10 @@ import org.springframework.transaction.support.TransactionSynchronization;
 import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.transaction.support.TransactionTemplate;
 import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RestController;
-import org.springframework.web.context.WebApplicationContext;
+import org.springframework.web.context.request.RequestContextHolder;
+import org.springframework.web.context.request.ServletRequestAttributes;
 
 /** A second client stands in for SQL: the application's own client learns of its writes late. */
 class StarterIT {
@@ -99,7 +116,8 @@ class StarterIT {
         "/edit-and-redirect",
         "/edit-asynchronously",
         "/edit-in-task",
-        "/edit-elsewhere"
+        "/edit-elsewhere",
+        "/edit-and-reset"
       })
   void showsEachEditToItsUser(String editPath) {
     webRunner.run(
@@ -126,6 +144,217 @@ class StarterIT {
             assertThat(browser.readCount()).isEqualTo(count);
           }
         });
+  }
+
+  @Test
+  void showsUndetectedEditOfUnsafeRequest() {
+    webRunner.run(
+        context -> {
+          var browser = new Browser(context);
+          for (int count = 2; count <= 2 * EDIT_COUNT; count += 2) {
+            MockHttpServletResponse response =
+                browser.storeCookies(browser.fetchResponse(HttpMethod.POST, "/edit-read-edit"));
+
+            assertThat(response.getContentAsString()).isEqualTo(Integer.toString(count - 1));
+            assertThat(browser.readCount()).isEqualTo(count);
+          }
+        });
+  }
+
+  @Test
+  void showsEditThatFollowsHeadersAndAnOverlappingRead() {
+    webRunner.run(
+        context -> {
+          var browser = new Browser(context);
+          for (int count = 1; count <= EDIT_COUNT; count++) {
+            browser.storeCookies(browser.fetchResponse(HttpMethod.POST, "/send-headers"));
+            browser.readCount();
+            context.getBean(CountingTransactionManager.class).incrementCount();
+
+            assertThat(browser.readCount()).isEqualTo(count);
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/edit-with-writer", "/edit-with-stream"})
+  void setsCookieBeforeFirstByteOfBody(String path) {
+    webRunner.run(
+        context ->
+            assertThat(new Browser(context).sendRequest(path).getContentAsString())
+                .contains("fencecache_commit="));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/commit-in-session?count=", "/read-new-count?count="})
+  void keepsFloorOfResponseThatASlowOneOverwrites(String path) {
+    webRunner.run(
+        context -> {
+          var browser = new Browser(context);
+          for (int count = 1; count <= EDIT_COUNT; count++) {
+            browser.readCount();
+            writer.commitValue("other", "1", Codec.UTF_8);
+            MockHttpServletResponse slowResponse = browser.fetchResponse(HttpMethod.GET, "/other");
+            browser.sendRequest(path + count);
+            String floor = browser.cookies.get("fencecache_session").getValue();
+            browser.storeCookies(slowResponse);
+
+            assertThat(getHighestFloor(browser.sendRequest("/token").getContentAsString()))
+                .isGreaterThanOrEqualTo(getHighestFloor(floor));
+            assertThat(browser.cookies).hasSize(2);
+          }
+        });
+  }
+
+  private static long getHighestFloor(String cookieValue) {
+    return SessionToken.parse(cookieValue.substring(cookieValue.lastIndexOf('.') + 1))
+        .findHighestFloor()
+        .position();
+  }
+
+  @Test
+  void showsEditDespiteCookiesOfEarlierDomain() {
+    webRunner.run(
+        context -> {
+          var browser = new Browser(context);
+          for (int count = 1; count <= EDIT_COUNT; count++) {
+            browser.sendRequest("/edit");
+            browser.cookies.values().removeIf(cookie -> cookie.getMaxAge() > 0);
+
+            assertThat(browser.readCount()).isEqualTo(count);
+            browser.cookies.forEach(browser.otherScopeCookies::putIfAbsent);
+          }
+        });
+  }
+
+  @Test
+  void showsEditToClientBean() {
+    webRunner.run(
+        context -> {
+          var browser = new Browser(context);
+          for (int count = 1; count <= EDIT_COUNT; count++) {
+            browser.sendRequest("/edit");
+            assertThat(browser.readNumber("/count-from-client")).isEqualTo(count);
+          }
+        });
+  }
+
+  @Test
+  void recordsEditOfAsyncMethodOnOwnExecutor() {
+    webRunner
+        .withBean(TaskDecorator.class, () -> task -> task)
+        .withUserConfiguration(AsyncController.class)
+        .run(
+            context ->
+                assertThat(
+                        new Browser(context).sendRequest("/async").getCookie("fencecache_commit"))
+                    .isNotNull());
+  }
+
+  @Test
+  void commitsInTaskThatOutlivesItsRequest() {
+    var recycledRequest =
+        new MockHttpServletRequest() {
+          @Override
+          public Object getAttribute(String name) {
+            throw new IllegalStateException("the request has been recycled");
+          }
+        };
+    webRunner.run(
+        context -> {
+          RequestContextHolder.setRequestAttributes(new ServletRequestAttributes(recycledRequest));
+          try {
+            assertThat(context.getBean(CounterController.class).commitEdit()).isEqualTo("saved");
+          } finally {
+            RequestContextHolder.resetRequestAttributes();
+          }
+        });
+  }
+
+  @Test
+  void bindsOneTransactionToAllReferencesToAPool() {
+    var pool = new PGSimpleDataSource();
+    plainRunner
+        .withPropertyValues(seeds)
+        .withBean("first", DataSource.class, () -> pool)
+        .withBean("second", DataSource.class, () -> pool)
+        .run(
+            context -> {
+              Object first = context.getBean("first");
+              Object alias = context.getAutowireCapableBeanFactory().initializeBean(first, "alias");
+              TransactionSynchronizationManager.bindResource(first, "transaction");
+              try {
+                assertThat(List.of(pool, alias, context.getBean("second")))
+                    .allMatch(TransactionSynchronizationManager::hasResource);
+              } finally {
+                TransactionSynchronizationManager.unbindResource(first);
+              }
+            });
+  }
+
+  @Test
+  void labelsRowsOfCollectionThatChanges() {
+    writer.commitValue("1", "1", Codec.UTF_8);
+    writer.commitValue("2", "2", Codec.UTF_8);
+    var changingKeys =
+        new AbstractCollection<String>() {
+          private int iterationCount;
+
+          @Override
+          public Iterator<String> iterator() {
+            return List.of(Integer.toString(++iterationCount)).iterator();
+          }
+
+          @Override
+          public int size() {
+            return 1;
+          }
+        };
+    webRunner.run(
+        context ->
+            assertThat(
+                    context.getBean(FenceCacheTemplate.class).getAll(changingKeys, Integer.class))
+                .isEqualTo(Map.of("1", 1)));
+  }
+
+  @Test
+  void prefersModuleBeanToDiscoveredModule() {
+    writer.commitValue("time", "1000", Codec.UTF_8);
+    var deserializer =
+        new JsonDeserializer<Instant>() {
+          @Override
+          public Instant deserialize(JsonParser parser, DeserializationContext context)
+              throws IOException {
+            return Instant.ofEpochMilli(parser.getLongValue());
+          }
+        };
+    webRunner
+        .withBean(
+            SimpleModule.class,
+            () -> new SimpleModule().addDeserializer(Instant.class, deserializer))
+        .run(
+            context ->
+                assertThat(context.getBean(FenceCacheTemplate.class).get("time", Instant.class))
+                    .contains(Instant.ofEpochSecond(1)));
+  }
+
+  @Test
+  void observesCommitWithinTimeoutOfRead() {
+    try (var ports = PortReservation.reserve(1)) {
+      plainRunner
+          .withPropertyValues(
+              "fencecache.seeds=127.0.0.1:" + ports.getPorts().get(0),
+              "fencecache.connect-timeout=0s")
+          .run(
+              context -> {
+                FenceCacheTemplate cache = context.getBean(FenceCacheTemplate.class);
+                ReadOptions options = ReadOptions.defaults().withTimeout(Duration.ofMillis(100));
+                cache.recordDatabaseCommit();
+
+                assertThatThrownBy(() -> cache.get("count", Integer.class, options))
+                    .hasMessageContaining("timeout_ms=100");
+              });
+    }
   }
 
   @Test
@@ -260,7 +489,9 @@ class StarterIT {
         var database =
             LocalServer.createPrimary(ProcessBuilder::start, ports.getPorts().get(0), List.of())) {
       database.start();
-      database.runSql("CREATE TABLE product (updated_at date)");
+      database.runSql("CREATE TABLE product (updated_at date, id serial PRIMARY KEY)");
+      database.runSql(
+          "CREATE FUNCTION remove_all() RETURNS void LANGUAGE sql AS 'DELETE FROM product'");
       var dataSource = new PGSimpleDataSource();
       dataSource.setUrl(database.getUrl());
       webRunner
@@ -268,7 +499,14 @@ class StarterIT {
           .withBean(JdbcController.class)
           .run(
               context -> {
-                for (String path : List.of("/update", "/insert-returning", "/commit-batch")) {
+                for (String path :
+                    List.of(
+                        "/update",
+                        "/insert-returning",
+                        "/commit-batch",
+                        "/copy",
+                        "/update-row",
+                        "/function")) {
                   assertThat(new Browser(context).sendRequest(path).getCookie("fencecache_commit"))
                       .as(path)
                       .isNotNull();
@@ -294,7 +532,36 @@ class StarterIT {
 
     @GetMapping("/select")
     boolean selectRows() throws SQLException {
-      return runQuery("SELECT updated_at FROM product");
+      return runQuery("SELECT updated_at FROM product")
+          || runQuery("SELECT count(*) FROM product WHERE (id IN (1, 2))");
+    }
+
+    @GetMapping("/function")
+    boolean callFunction() throws SQLException {
+      return runQuery("SELECT remove_all()");
+    }
+
+    @GetMapping("/copy")
+    long copyRow() throws SQLException, IOException {
+      try (Connection connection = dataSource.getConnection()) {
+        return connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyIn("COPY product (id) FROM STDIN", new StringReader("7\n"));
+      }
+    }
+
+    @GetMapping("/update-row")
+    void updateRow() throws SQLException {
+      try (Connection connection = dataSource.getConnection();
+          ResultSet rows =
+              connection
+                  .createStatement(ResultSet.TYPE_FORWARD_ONLY, ResultSet.CONCUR_UPDATABLE)
+                  .executeQuery("SELECT * FROM product")) {
+        rows.next();
+        rows.updateNull("updated_at");
+        rows.updateRow();
+      }
     }
 
     @GetMapping("/commit-batch")
@@ -347,11 +614,95 @@ class StarterIT {
     protected void doRollback(DefaultTransactionStatus status) {}
   }
 
+  @EnableAsync
+  @RestController
+  static class AsyncController {
+    private final CounterController counter;
+
+    AsyncController(CounterController counter) {
+      this.counter = counter;
+    }
+
+    @Async
+    @GetMapping("/async")
+    CompletableFuture<String> commitEdit() {
+      return CompletableFuture.completedFuture(counter.commitEdit());
+    }
+  }
+
   @RestController
   record CounterController(
-      FenceCacheTemplate cache, CountingTransactionManager manager, Executor executor) {
+      FenceCacheTemplate cache,
+      FenceCacheClient client,
+      CountingTransactionManager manager,
+      Executor executor) {
+    @GetMapping("/count-from-client")
+    byte[] readCountFromClient() {
+      return client.get("count").getValue();
+    }
+
+    @GetMapping("/other")
+    int readOtherRow() {
+      return cache.get("other", Integer.class, ReadOptions.primary()).orElseThrow();
+    }
+
+    @GetMapping("/token")
+    String exportToken() {
+      return cache.execute(Session::exportToken);
+    }
+
+    @GetMapping("/commit-in-session")
+    void commitInSession(String count) {
+      cache.execute(session -> session.commitValue("count", count, Codec.UTF_8));
+    }
+
+    @GetMapping("/read-new-count")
+    int readNewCount() {
+      manager.incrementCount();
+      return cache.get("count", Integer.class, ReadOptions.primary()).orElseThrow();
+    }
+
+    @PostMapping("/edit-read-edit")
+    int readBetweenUndetectedEdits() {
+      readCount();
+      manager.incrementCount();
+      int count = readCount();
+      manager.incrementCount();
+      return count;
+    }
+
+    @PostMapping("/send-headers")
+    void sendHeaders(HttpServletResponse response) throws IOException {
+      response.flushBuffer();
+    }
+
+    @GetMapping("/edit-with-writer")
+    void commitEditAndPrintCookies(HttpServletResponse response) throws IOException {
+      try (PrintWriter body = response.getWriter()) {
+        body.print(commitEdit());
+        body.print(response.getHeaders("Set-Cookie"));
+      }
+    }
+
+    @GetMapping("/edit-with-stream")
+    void commitEditAndStreamCookies(HttpServletResponse response) throws IOException {
+      try (ServletOutputStream body = response.getOutputStream()) {
+        body.print(commitEdit());
+        body.print(response.getHeaders("Set-Cookie").toString());
+      }
+    }
+
+    @GetMapping("/edit-and-reset")
+    void commitEditAndReset(HttpServletResponse response) throws IOException {
+      String result = commitEdit();
+      response.getOutputStream().print(result);
+      response.reset();
+    }
+
     @GetMapping("/count")
     int readCount() {
+      // The first read verifies the token, so that the second can use the near cache.
+      cache.get("first", Integer.class);
       return cache.get("count", Integer.class).orElse(0);
     }
 
@@ -387,35 +738,6 @@ class StarterIT {
       transactions.executeWithoutResult(status -> status.setRollbackOnly());
       transactions.setReadOnly(true);
       transactions.executeWithoutResult(status -> {});
-    }
-  }
-
-  private static final class Browser {
-    final Map<String, Cookie> cookies = new HashMap<>();
-    private final MockMvc mvc;
-
-    Browser(WebApplicationContext context) {
-      mvc =
-          MockMvcBuilders.webAppContextSetup(context)
-              .addFilters(context.getBean(SessionCookieFilter.class))
-              .build();
-    }
-
-    int readCount() throws Exception {
-      return Integer.parseInt(sendRequest("/count").getContentAsString());
-    }
-
-    MockHttpServletResponse sendRequest(String path) throws Exception {
-      var request = get(path);
-      cookies.values().forEach(request::cookie);
-      MvcResult result = mvc.perform(request).andReturn();
-      if (result.getRequest().isAsyncStarted()) {
-        result = mvc.perform(asyncDispatch(result)).andReturn();
-      }
-      for (Cookie cookie : result.getResponse().getCookies()) {
-        cookies.put(cookie.getName(), cookie);
-      }
-      return result.getResponse();
     }
   }
 }

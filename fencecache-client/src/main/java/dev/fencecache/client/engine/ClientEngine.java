@@ -234,7 +234,13 @@ public final class ClientEngine {
 
   /** Like {@link #probe}, and first raises the session's floor for every key to the result. */
   public void observeCommits(SessionState session, ResultCallback<LogPosition> callback) {
-    submitProbe(session, null, callback);
+    observeCommits(session, /* timeoutNanos= */ 0, callback);
+  }
+
+  /** The same with {@code timeoutNanos}, where 0 selects the client's timeout. */
+  public void observeCommits(
+      SessionState session, long timeoutNanos, ResultCallback<LogPosition> callback) {
+    submitProbe(session, timeoutNanos, null, callback);
   }
 
   /**
@@ -262,7 +268,7 @@ public final class ClientEngine {
       callback.onFailure(e);
       return;
     }
-    submitProbe(session, session.getUnverifiedFloor(), callback);
+    submitProbe(session, /* timeoutNanos= */ 0, session.getUnverifiedFloor(), callback);
   }
 
   /**
@@ -285,11 +291,13 @@ public final class ClientEngine {
 
   private void submitProbe(
       SessionState session,
+      long timeoutNanos,
       @Nullable LogPosition tokenFloor,
       ResultCallback<LogPosition> callback) {
     readScheduler.queue.submit(
         List.of(
-            new ProbeOperation(readScheduler, session, clock.readNanos(), tokenFloor, callback)));
+            new ProbeOperation(
+                readScheduler, session, clock.readNanos(), timeoutNanos, tokenFloor, callback)));
   }
 
   private void updateView(ClusterView view) {

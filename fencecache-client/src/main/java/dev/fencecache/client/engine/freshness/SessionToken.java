@@ -91,7 +91,7 @@ public record SessionToken(long historyId, long baseFloor, List<KeyFloor> keyFlo
     return historyId == LogPosition.NO_HISTORY;
   }
 
-  LogPosition findHighestFloor() {
+  public LogPosition findHighestFloor() {
     long highest = baseFloor;
     for (KeyFloor floor : keyFloors) {
       highest = Math.max(highest, floor.position());

@@ -20,9 +20,10 @@ public final class ProbeOperation extends Operation {
       OperationScheduler scheduler,
       SessionState session,
       long startedAtNanos,
+      long timeoutNanos,
       @Nullable LogPosition tokenFloor,
       ResultCallback<LogPosition> callback) {
-    super(scheduler, session, startedAtNanos, /* timeoutNanos= */ 0);
+    super(scheduler, session, startedAtNanos, timeoutNanos);
     this.tokenFloor = tokenFloor;
     this.callback = callback;
   }

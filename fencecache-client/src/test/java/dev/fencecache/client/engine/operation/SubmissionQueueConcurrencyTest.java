@@ -66,6 +66,6 @@ class SubmissionQueueConcurrencyTest {
             failureCount.incrementAndGet();
           }
         };
-    return List.of(new ProbeOperation(scheduler, session, 0, null, callback));
+    return List.of(new ProbeOperation(scheduler, session, 0, 0, null, callback));
   }
 }

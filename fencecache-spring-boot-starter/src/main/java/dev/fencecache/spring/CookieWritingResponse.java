@@ -1,0 +1,134 @@
+package dev.fencecache.spring;
+
+import jakarta.servlet.ServletOutputStream;
+import jakarta.servlet.WriteListener;
+import jakarta.servlet.http.HttpServletResponse;
+import jakarta.servlet.http.HttpServletResponseWrapper;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+
+/** Runs {@code cookieWriter} before each call after which the headers may be sent. */
+final class CookieWritingResponse extends HttpServletResponseWrapper {
+  private final Runnable cookieWriter;
+
+  CookieWritingResponse(HttpServletResponse response, Runnable cookieWriter) {
+    super(response);
+    this.cookieWriter = cookieWriter;
+  }
+
+  @Override
+  public ServletOutputStream getOutputStream() throws IOException {
+    return new CookieWritingStream(super.getOutputStream());
+  }
+
+  @Override
+  public PrintWriter getWriter() throws IOException {
+    PrintWriter target = super.getWriter();
+    return new PrintWriter(new CookieWritingWriter(target)) {
+      @Override
+      public boolean checkError() {
+        flush();
+        return target.checkError();
+      }
+    };
+  }
+
+  @Override
+  public void flushBuffer() throws IOException {
+    cookieWriter.run();
+    super.flushBuffer();
+  }
+
+  @Override
+  public void sendRedirect(String location) throws IOException {
+    cookieWriter.run();
+    super.sendRedirect(location);
+  }
+
+  @Override
+  public void sendError(int statusCode) throws IOException {
+    cookieWriter.run();
+    super.sendError(statusCode);
+  }
+
+  @Override
+  public void sendError(int statusCode, String message) throws IOException {
+    cookieWriter.run();
+    super.sendError(statusCode, message);
+  }
+
+  private final class CookieWritingStream extends ServletOutputStream {
+    private final ServletOutputStream target;
+
+    CookieWritingStream(ServletOutputStream target) {
+      this.target = target;
+    }
+
+    @Override
+    public boolean isReady() {
+      return target.isReady();
+    }
+
+    @Override
+    public void setWriteListener(WriteListener listener) {
+      target.setWriteListener(listener);
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+      cookieWriter.run();
+      target.write(value);
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) throws IOException {
+      cookieWriter.run();
+      target.write(bytes, offset, length);
+    }
+
+    @Override
+    public void print(String text) throws IOException {
+      cookieWriter.run();
+      target.print(text);
+    }
+
+    @Override
+    public void flush() throws IOException {
+      cookieWriter.run();
+      target.flush();
+    }
+
+    @Override
+    public void close() throws IOException {
+      cookieWriter.run();
+      target.close();
+    }
+  }
+
+  private final class CookieWritingWriter extends Writer {
+    private final PrintWriter target;
+
+    CookieWritingWriter(PrintWriter target) {
+      this.target = target;
+    }
+
+    @Override
+    public void write(char[] characters, int offset, int length) {
+      cookieWriter.run();
+      target.write(characters, offset, length);
+    }
+
+    @Override
+    public void flush() {
+      cookieWriter.run();
+      target.flush();
+    }
+
+    @Override
+    public void close() {
+      cookieWriter.run();
+      target.close();
+    }
+  }
+}
