@@ -74,7 +74,7 @@ record ColumnMapping(@Nullable String keyColumn, String keyPrefix, @Nullable Str
     return OUTER_SPACE.matcher(text).replaceAll("");
   }
 
-  private static int findIndex(List<String> names, String expected) {
+  static int findIndex(List<String> names, String expected) {
     int exactIndex = names.indexOf(expected);
     return exactIndex != NOT_FOUND
         ? exactIndex

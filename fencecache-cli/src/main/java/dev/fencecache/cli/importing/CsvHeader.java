@@ -37,7 +37,7 @@ record CsvHeader(long lineNumber, char delimiter, boolean padded, List<String> n
               new CsvHeader(
                   reader.getLineNumber(),
                   candidate,
-                  line.contains(candidate + " ") || line.contains(" " + candidate),
+                  isPadded(line, candidate),
                   splitLine(line, candidate));
           int width = header.listNamedColumns().size();
           // A line below one that is as wide is data, even if a cell equals the key column's name.
@@ -55,6 +55,10 @@ record CsvHeader(long lineNumber, char delimiter, boolean padded, List<String> n
       throw new InputException(1, "the file has no header line");
     }
     throw mapping.createMissingKeyError(widest.lineNumber, widest.names);
+  }
+
+  static boolean isPadded(String line, char delimiter) {
+    return line.contains(delimiter + " ") || line.contains(" " + delimiter);
   }
 
   CSVFormat getFormat() {

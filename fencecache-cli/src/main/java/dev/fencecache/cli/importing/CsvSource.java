@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads rows from CSV. Cells stay text: numbers and dates are never reinterpreted. */
 final class CsvSource implements RowSource {
-  private static final Pattern SCIENTIFIC_NOTATION = Pattern.compile("\\d([.,]\\d+)?E\\+\\d\\d");
+  private static final Pattern SCIENTIFIC_NOTATION =
+      Pattern.compile("\\d([.,]\\d+)?[Ee]\\+\\d{2,3}");
 
   private static final Pattern SUMMARY_LABEL =
       Pattern.compile("(grand |sub)?totals?:?|sum:?", Pattern.CASE_INSENSITIVE);
@@ -26,6 +27,7 @@ final class CsvSource implements RowSource {
   private final TextFile file;
   private final ColumnMapping mapping;
   private final CsvHeader header;
+  private final RepeatedHeaderCheck repeatedHeaders;
   private final int keyIndex;
   private final int requiredCellCount;
   private final @Nullable String valueColumn;
@@ -37,6 +39,7 @@ final class CsvSource implements RowSource {
     List<String> namedColumns = header.listNamedColumns();
     int valueIndex = mapping.findValueIndex(header.lineNumber(), namedColumns);
     keyIndex = mapping.findKeyIndex(header.names());
+    repeatedHeaders = new RepeatedHeaderCheck(header, keyIndex);
     requiredCellCount = header.names().indexOf(namedColumns.getLast()) + 1;
     valueColumn = valueIndex == ColumnMapping.NOT_FOUND ? null : namedColumns.get(valueIndex);
   }
@@ -49,11 +52,14 @@ final class CsvSource implements RowSource {
         reader.readLine();
       }
       CSVParser parser = header.getFormat().parse(reader);
+      List<String> previousCells = List.of();
       for (CSVRecord record : parser) {
         List<String> cells = Arrays.asList(record.values());
-        // Concatenated exports repeat the header.
-        if (!cells.stream().allMatch(String::isBlank) && !cells.equals(header.names())) {
-          consumer.accept(convertRecord(lineNumber, cells));
+        if (!cells.stream().map(ColumnMapping::stripSpace).allMatch(String::isBlank)) {
+          if (!repeatedHeaders.isRepeatedHeader(lineNumber, cells, previousCells)) {
+            consumer.accept(convertRecord(lineNumber, cells));
+          }
+          previousCells = cells;
         }
         lineNumber = header.lineNumber() + parser.getCurrentLineNumber() + 1;
       }

@@ -97,19 +97,25 @@ public final class ImportCommand implements Callable<Integer> {
     if (Files.isDirectory(inputFile)) {
       throw new IllegalArgumentException("path=" + inputFile + " is a directory");
     }
-    if (!standardInput && Files.isRegularFile(inputFile)) {
-      importFile(inputFile);
-      return FenceCacheCommand.EXIT_SUCCESS;
-    }
-    // A pipe can be read only once, and the import makes several passes.
+    // The import makes several passes. A pipe can be read only once, and a file can change.
+    boolean isRegularFile = !standardInput && Files.isRegularFile(inputFile);
+    Map<String, Object> attributes = isRegularFile ? readAttributes() : Map.of();
     Path copy = Files.createTempFile("fencecache-import", null);
     copy.toFile().deleteOnExit();
     try (InputStream input = standardInput ? System.in : Files.newInputStream(inputFile);
         OutputStream output = Files.newOutputStream(copy)) {
       input.transferTo(output);
     }
+    if (isRegularFile && !attributes.equals(readAttributes())) {
+      throw new IllegalStateException(
+          "path=" + inputFile + " changed while it was read; nothing was imported");
+    }
     importFile(copy);
     return FenceCacheCommand.EXIT_SUCCESS;
+  }
+
+  private Map<String, Object> readAttributes() throws IOException {
+    return Files.readAttributes(inputFile, "size,lastModifiedTime");
   }
 
   private void importFile(Path path) throws IOException {
@@ -118,7 +124,7 @@ public final class ImportCommand implements Callable<Integer> {
       var importer = new Importer(source, console.getErr());
       int rowCount = importer.validateRows(keepLast);
       if (dryRun) {
-        source.readRows(
+        importer.readLastRows(
             row ->
                 console.printJsonLine(
                     new TreeMap<>(
@@ -152,8 +158,8 @@ public final class ImportCommand implements Callable<Integer> {
     return new CsvSource(file, mapping, header);
   }
 
-  private static Format inferFormat(TextFile file) throws IOException {
-    if (file.path().toString().matches("(?i).*\\.(jsonl?|ndjson)")) {
+  private Format inferFormat(TextFile file) throws IOException {
+    if (inputFile.toString().matches("(?i).*\\.(jsonl?|ndjson)")) {
       return Format.JSONL;
     }
     try (BufferedReader reader = file.openReader()) {

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Validates a whole file and then commits its rows in batches. Not thread-safe. */
@@ -65,15 +66,23 @@ final class Importer {
     return lastOccurrences.size();
   }
 
-  /** Commits the last row of each key. Requires {@link #validateRows}. */
-  void commitRows(Function<Transaction, CompletableFuture<?>> committer) throws IOException {
+  /** Passes the last row of each key to {@code consumer}. Requires {@link #validateRows}. */
+  void readLastRows(Consumer<Row> consumer) throws IOException {
     rowIndex = 0;
     source.readRows(
         row -> {
           if (new Occurrence(rowIndex++, row.lineNumber()).equals(lastOccurrences.get(row.key()))) {
-            bufferedRows.add(row);
-            bufferedBytes += row.value().length;
+            consumer.accept(row);
           }
+        });
+  }
+
+  /** Commits the rows of {@link #readLastRows}. */
+  void commitRows(Function<Transaction, CompletableFuture<?>> committer) throws IOException {
+    readLastRows(
+        row -> {
+          bufferedRows.add(row);
+          bufferedBytes += row.value().length;
           if (bufferedRows.size() == BATCH_ROW_COUNT || bufferedBytes >= BATCH_BYTES) {
             sendBatch(committer);
           }

@@ -11,6 +11,7 @@ import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads rows from a sequence of JSON objects: one per line, indented over several lines, or within
@@ -23,16 +24,35 @@ record JsonLinesSource(TextFile file, ColumnMapping mapping) implements RowSourc
   /** A top-level field. Its {@code text} is the contents of a string, or else the value as JSON. */
   private record Field(String name, JsonToken type, String text) {}
 
+  /** Refuses a file whose key is "id", except in records that also have a field named "key". */
+  private static final class KeyFieldCheck {
+    private @Nullable Boolean isKeyedById;
+
+    void checkRecord(long lineNumber, List<String> names, int keyIndex) {
+      int idIndex = ColumnMapping.findIndex(names, "id");
+      if (idIndex == ColumnMapping.NOT_FOUND) {
+        return;
+      }
+      if (isKeyedById != null && isKeyedById != (idIndex == keyIndex)) {
+        throw new InputException(
+            lineNumber,
+            "only some records with a field \"id\" also have a field \"key\"; name the key's field with --key-column");
+      }
+      isKeyedById = idIndex == keyIndex;
+    }
+  }
+
   @Override
   public void readRows(Consumer<Row> consumer) throws IOException {
     try (JsonParser parser = FACTORY.createParser(file.openReader())) {
+      var keyFieldCheck = new KeyFieldCheck();
       JsonToken token = parser.nextToken();
       if (token == JsonToken.START_ARRAY) {
         token = parser.nextToken();
       }
       for (; token != null; token = parser.nextToken()) {
         if (token != JsonToken.END_ARRAY) {
-          consumer.accept(readRow(parser));
+          consumer.accept(readRow(parser, keyFieldCheck));
         }
       }
     } catch (JsonProcessingException e) {
@@ -40,7 +60,7 @@ record JsonLinesSource(TextFile file, ColumnMapping mapping) implements RowSourc
     }
   }
 
-  private Row readRow(JsonParser parser) throws IOException {
+  private Row readRow(JsonParser parser, KeyFieldCheck keyFieldCheck) throws IOException {
     long lineNumber = parser.currentTokenLocation().getLineNr();
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw new InputException(lineNumber, "expected a JSON object");
@@ -60,6 +80,9 @@ record JsonLinesSource(TextFile file, ColumnMapping mapping) implements RowSourc
     int keyIndex = mapping.findKeyIndex(names);
     if (keyIndex == ColumnMapping.NOT_FOUND) {
       throw mapping.createMissingKeyError(lineNumber, names);
+    }
+    if (mapping.keyColumn() == null) {
+      keyFieldCheck.checkRecord(lineNumber, names, keyIndex);
     }
     Field key = fields.get(keyIndex);
     if (key.type() != JsonToken.VALUE_STRING && key.type() != JsonToken.VALUE_NUMBER_INT) {

@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.cli.CommandResult;
+import dev.fencecache.cli.FenceCacheCommand;
 import dev.fencecache.server.admin.Json;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -40,6 +43,9 @@ class ImportCommandTest {
         "\uFEFF" + CLEAN_CSV.replace("\n", "\r\n"),
         CLEAN_CSV.replace("\n", "\r"),
         CLEAN_CSV.strip(),
+        CLEAN_CSV.replace("\n8", "\n\uFEFFid,name,price\n8"),
+        CLEAN_CSV.replace("\n8", "\n\uFEFF\"id\",\"name\",\"price\"\n8"),
+        CLEAN_CSV.replace("\n8", "\nID,Name,Price,\n8"),
         "Catalog export,,\n\n" + CLEAN_CSV + ",,\n\n",
         CLEAN_CSV.replace("\n", ",,\n"),
         CLEAN_CSV.replace("\n8", "\nid,name,price\n8"),
@@ -70,6 +76,14 @@ class ImportCommandTest {
   static Stream<Arguments> listInvalidFiles() {
     return Stream.of(
         Arguments.of("", "line 1: the file has no header"),
+        Arguments.of("id,name,price\na,Pan,2\nid,price,name\nb,3,Pot\n", "line 3: another export"),
+        Arguments.of("id,name\n1,Pan\nname,id\nPot,2\n", "line 3: another export"),
+        Arguments.of("id,name\n1,Pan\nid,cost\n2,3\n", "line 3: another export"),
+        Arguments.of("id,name\na,Pan\nid, name\nb, Pot\n", "line 3: another export"),
+        Arguments.of("id,name\na,Pan\n\uFEFFsku,cost\nb,3\n", "line 3: another export"),
+        Arguments.of("May,\nid,name\n1,Pan\nJune,\nid,name\n2,Pot\n", "line 5: the line above"),
+        Arguments.of("key,value\n4.01e+012,1\n", "line 2: key=4.01e+012 is a number"),
+        Arguments.of("{\"id\":1}\n{\"id\":2,\"key\":\"C major\"}\n", "line 2: only some records"),
         Arguments.of("sku,name\n1,key\n2,lock\n", "line 1: no column is named \"key\" or \"id\""),
         Arguments.of("id,name,price\n1,Pan,2\nTotal,,2\n", "line 3: key=Total with empty cells"),
         Arguments.of("id,a,a\n1,2,3\n", "line 1: the header has the column \"a\" twice"),
@@ -141,6 +155,43 @@ class ImportCommandTest {
             "--key-prefix=product:");
 
     assertThat(parseRows(result)).isEqualTo(Map.of("product:42", " a\nb "));
+  }
+
+  @Test
+  void keepsRowWhoseCellEqualsTheKeyColumnName() throws IOException {
+    assertThat(parseRows(importText("id,value\nde,German\nid,Indonesian\n7,id\n", UTF_8)))
+        .isEqualTo(Map.of("de", "German", "id", "Indonesian", "7", "id"));
+  }
+
+  @Test
+  void printsOnlyTheLastRowOfARepeatedKey() throws IOException {
+    assertThat(parseRows(importText("key,value\na,1\na,2\n", UTF_8, "--keep-last")))
+        .isEqualTo(Map.of("a", "2"));
+  }
+
+  @Test
+  void readsOneVersionOfAFileThatChangesBetweenPasses() throws IOException {
+    Path file = Files.writeString(directory.resolve("rows"), "Title\nkey,value\na,1\n");
+    Path newFile = Files.writeString(directory.resolve("new"), "key,value\nb,2\nc,3\n");
+    var output = new StringWriter();
+    // The note about the title line is printed after the pass that finds the header.
+    var errorOutput =
+        new StringWriter() {
+          @Override
+          public void flush() {
+            var _ = newFile.toFile().renameTo(file.toFile());
+          }
+        };
+
+    int exitCode =
+        FenceCacheCommand.createCommandLine()
+            .setOut(new PrintWriter(output, true))
+            .setErr(new PrintWriter(errorOutput, true))
+            .execute("import", "--dry-run", file.toString());
+
+    assertThat(newFile).doesNotExist();
+    assertThat(parseRows(new CommandResult(exitCode, output.toString(), errorOutput.toString())))
+        .isEqualTo(Map.of("a", "1"));
   }
 
   private CommandResult importText(String text, Charset encoding, String... options)

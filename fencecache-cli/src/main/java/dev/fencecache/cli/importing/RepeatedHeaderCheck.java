@@ -1,0 +1,83 @@
+package dev.fencecache.cli.importing;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Recognizes where a further export starts in concatenated CSV files. */
+record RepeatedHeaderCheck(CsvHeader header, int keyIndex) {
+  private static final String BYTE_ORDER_MARK = "\uFEFF";
+
+  /** After a byte order mark, the parser takes the quotes of a cell for text. */
+  private static final Pattern MARKED_QUOTES = Pattern.compile("^\uFEFF\"(.*)\"$");
+
+  /**
+   * Returns whether {@code cells} repeat the header. Throws {@link InputException} if they start an
+   * export whose rows the first header would misread.
+   *
+   * @param previousCells the preceding record that is not blank; empty for the first
+   */
+  boolean isRepeatedHeader(long lineNumber, List<String> cells, List<String> previousCells) {
+    String keyName = header.names().get(keyIndex);
+    boolean hasMark = cells.getFirst().startsWith(BYTE_ORDER_MARK);
+    if (!hasMark && cells.stream().noneMatch(cell -> isName(cell, keyName))) {
+      return false;
+    }
+    List<String> names = normalizeNames(cells);
+    List<String> expectedNames = normalizeNames(header.names());
+    if (names.equals(expectedNames) && !hasOtherPadding(cells)) {
+      if (header.lineNumber() > 1
+          && names.size() > 1
+          && normalizeNames(previousCells).size() == 1) {
+        throw new InputException(
+            lineNumber,
+            "the line above this repeated header looks like a title; import each export separately");
+      }
+      return true;
+    }
+    // One cell that equals the key column's name can be data, such as "id" among country codes.
+    long sharedCount =
+        names.stream()
+            .distinct()
+            .filter(name -> !name.isEmpty() && expectedNames.contains(name))
+            .count();
+    boolean interruptsNumericKeys =
+        keyIndex < Math.min(cells.size(), previousCells.size())
+            && hasDigit(previousCells.get(keyIndex))
+            && !hasDigit(cells.get(keyIndex));
+    boolean hasNumericKey = keyIndex < cells.size() && hasDigit(cells.get(keyIndex));
+    if (hasMark || (sharedCount > 1 && !hasNumericKey) || interruptsNumericKeys) {
+      throw new InputException(
+          lineNumber,
+          "another export starts here, whose first line differs from the header on line %d; import each export separately"
+              .formatted(header.lineNumber()));
+    }
+    return false;
+  }
+
+  private boolean hasOtherPadding(List<String> cells) {
+    char delimiter = header.delimiter();
+    return !header.padded()
+        && CsvHeader.isPadded(String.join(String.valueOf(delimiter), cells), delimiter);
+  }
+
+  private static boolean isName(String cell, String name) {
+    // The length spares large cells the regular expression, and leaves room for padding.
+    return cell.length() < name.length() + 64
+        && ColumnMapping.stripSpace(cell).equalsIgnoreCase(name);
+  }
+
+  private static boolean hasDigit(String key) {
+    return key.chars().anyMatch(Character::isDigit);
+  }
+
+  /** Returns the cells in lower case, without surrounding space and trailing empty cells. */
+  private static List<String> normalizeNames(List<String> cells) {
+    return cells.reversed().stream()
+        .map(cell -> ColumnMapping.stripSpace(MARKED_QUOTES.matcher(cell).replaceFirst("$1")))
+        .dropWhile(String::isEmpty)
+        .map(name -> name.toLowerCase(Locale.ROOT))
+        .toList()
+        .reversed();
+  }
+}
