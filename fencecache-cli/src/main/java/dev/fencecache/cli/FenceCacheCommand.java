@@ -31,8 +31,10 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -87,22 +89,74 @@ public final class FenceCacheCommand {
           "\\s*\\((start marker|for \\w+ starting) at .*|: enable `.*| \\(not recognized as one .*",
           Pattern.DOTALL);
 
+  private static final Pattern POSTGRES_URL =
+      Pattern.compile("(?is)(postgres(ql)?://|password=).+");
+
   private FenceCacheCommand() {}
 
   public static void main(String[] arguments) {
-    System.exit(createCommandLine().execute(arguments));
+    int exitCode = createCommandLine().execute(arguments);
+    if (exitCode == EXIT_SUCCESS && System.out.checkError()) {
+      System.err.println("error: the command ran, but cannot write to standard output");
+      exitCode = EXIT_FAILURE;
+    }
+    System.exit(exitCode);
   }
 
   /** Returns the configured parser. */
   public static CommandLine createCommandLine() {
-    return new CommandLine(new FenceCacheCommand())
+    var commandLine = new CommandLine(new FenceCacheCommand());
+    CommandLine.IParameterExceptionHandler usageHandler =
+        commandLine.getParameterExceptionHandler();
+    return commandLine
         // A key or value can start with "@".
         .setExpandAtFiles(false)
+        // Otherwise the value "-half" would be read as -h and further letters.
+        .setPosixClusteredShortOptionsAllowed(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(ByteSize.class, FenceCacheCommand::parseByteSize)
         .registerConverter(Charset.class, FenceCacheCommand::parseCharset)
         .registerConverter(String.class, FenceCacheCommand::checkText)
-        .setExecutionExceptionHandler((error, command, parsed) -> reportError(error, command));
+        .setExecutionStrategy(FenceCacheCommand::runCommand)
+        .setParameterExceptionHandler(
+            (error, arguments) -> {
+              String message = redactUrls(String.valueOf(error.getMessage()), List.of(arguments));
+              return usageHandler.handleParseException(
+                  message.equals(error.getMessage())
+                      ? error
+                      : new CommandLine.ParameterException(error.getCommandLine(), message),
+                  arguments);
+            })
+        .setExecutionExceptionHandler(FenceCacheCommand::reportError);
+  }
+
+  /** A key or value that is spelled like a help option must not look like a completed command. */
+  private static int runCommand(CommandLine.ParseResult parsed) {
+    int exitCode = new CommandLine.RunLast().execute(parsed);
+    CommandLine command = parsed.asCommandLineList().getLast();
+    CommandLine.ParseResult result = command.getParseResult();
+    if ((result.isUsageHelpRequested() || result.isVersionHelpRequested())
+        && !result.commandSpec().positionalParameters().isEmpty()
+        && result.matchedArgs().size() + result.unmatched().size() > 1) {
+      command
+          .getErr()
+          .println(
+              "error: the command did not run; put -- before an argument that starts with a dash");
+      return EXIT_USAGE;
+    }
+    return exitCode;
+  }
+
+  /** A misplaced PostgreSQL URL, which can hold a password, would be quoted as the bad argument. */
+  private static String redactUrls(String message, List<String> arguments) {
+    String redacted = message;
+    for (String argument : arguments) {
+      Matcher url = POSTGRES_URL.matcher(argument);
+      if (url.find()) {
+        redacted = redacted.replace(url.group(), "[redacted]");
+      }
+    }
+    return redacted;
   }
 
   private static ByteSize parseByteSize(String text) {
@@ -132,13 +186,14 @@ public final class FenceCacheCommand {
     return charset;
   }
 
-  private static int reportError(Throwable error, CommandLine command) {
+  private static int reportError(
+      Throwable error, CommandLine command, CommandLine.ParseResult parsed) {
     Throwable cause = error.getCause();
     if (cause != null
         && (error instanceof UncheckedIOException || error instanceof CompletionException)) {
-      return reportError(cause, command);
+      return reportError(cause, command, parsed);
     }
-    command.getErr().println("error: " + describeError(error));
+    command.getErr().println("error: " + redactUrls(describeError(error), parsed.originalArgs()));
     if (error.getMessage() == null || System.getenv("FENCECACHE_DEBUG") != null) {
       error.printStackTrace(command.getErr());
     }

@@ -2,11 +2,16 @@ package dev.fencecache.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UsageErrorTest {
   private static final String RUN = "run src/test/resources/workloads/every_fault.json ";
@@ -17,6 +22,11 @@ class UsageErrorTest {
     "import rows.csv --encoding ansi --data-dir, encoding=ansi is unknown",
     RUN + "--set copy_count=NaN --output, NaN",
     RUN + "--set gateway={ --output, expected close marker",
+    "put a -half --data-dir, -half",
+    "put a -V-neck --data-dir, -V-neck",
+    "put a -h --data-dir, did not run",
+    "put a --version --data-dir, did not run",
+    "delete -V --data-dir, did not run",
     "put a caf\uFFFD --data-dir, not valid text",
     "get caf\uFFFD --data-dir, not valid text",
     "import rows.csv --key-prefix caf\uFFFD --data-dir, not valid text",
@@ -33,5 +43,25 @@ class UsageErrorTest {
     result.assertError(FenceCacheCommand.EXIT_USAGE, expectedText);
     assertThat(result.errorOutput())
         .doesNotContain("java.", "dev.fencecache", "Exception", "Feature");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"up ", "up --postgres-uri=", "member add ", "up --caches "})
+  void omitsPasswordOfMisplacedUrl(String prefix) {
+    String command = prefix + "jdbc:postgresql://127.0.0.1/shop?password=hunter2";
+
+    CommandResult result = CommandResult.runCommand((Object[]) command.split(" ", -1));
+
+    assertThat(result.exitCode()).isEqualTo(FenceCacheCommand.EXIT_USAGE);
+    assertThat(result.errorOutput()).doesNotContain("hunter2");
+  }
+
+  @Test
+  void failsIfStandardOutputCannotBeWritten(@TempDir Path directory) throws IOException {
+    Path file = Files.writeString(directory.resolve("rows.csv"), "key,value\na,1\n");
+
+    CommandResult.runProcess(
+            builder -> builder.redirectOutput(new File("/dev/full")), "import", "--dry-run", file)
+        .assertError(FenceCacheCommand.EXIT_FAILURE, "cannot write to standard output");
   }
 }

@@ -90,9 +90,6 @@ public final class GetCommand implements Callable<Integer> {
       if (Optional.ofNullable(System.console()).filter(java.io.Console::isTerminal).isPresent()) {
         System.out.println();
       }
-      if (System.out.checkError()) {
-        throw new IllegalStateException("cannot write the value to standard output");
-      }
     }
   }
 
