@@ -3,6 +3,7 @@ package dev.fencecache.launcher;
 import dev.fencecache.launcher.config.ConfigFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** The files of a local cluster under its data directory. */
@@ -16,6 +17,11 @@ public record ClusterDirectory(Path root) {
     }
   }
 
+  /** Returns the directory that holds {@code configFile}. */
+  public static ClusterDirectory ofConfigFile(Path configFile) {
+    return new ClusterDirectory(configFile.toAbsolutePath().resolveSibling(""));
+  }
+
   public Path getConfigFile() {
     return root.resolve(ConfigFile.DEFAULT_NAME);
   }
@@ -23,6 +29,12 @@ public record ClusterDirectory(Path root) {
   /** Returns {@code cluster.json}, which lists each node's pid and ports. */
   public Path getProcessListFile() {
     return root.resolve("cluster.json");
+  }
+
+  /** Returns whether {@code configFile} is that of a data directory in which nodes were started. */
+  public static boolean isStartedFrom(Path configFile) {
+    return configFile.endsWith(ConfigFile.DEFAULT_NAME)
+        && Files.exists(ofConfigFile(configFile).getProcessListFile());
   }
 
   public Path getNodeDirectory(String nodeId) {

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,9 +55,12 @@ public final class LocalCluster implements AutoCloseable {
     this.lifetime = lifetime;
     this.portReservation = portReservation;
     this.adminClient = new AdminClient(deployment);
-    Map<String, Long> pids = ProcessList.readPids(directory);
+    var handles = new HashMap<String, ProcessHandle>();
+    RunningNode.listAll().stream()
+        .filter(node -> node.belongsTo(directory))
+        .forEach(node -> handles.putIfAbsent(node.nodeId(), node.handle()));
     for (MemberConfig member : deployment.config().members()) {
-      processes.put(member.id(), new NodeProcess(directory, member.id(), pids.get(member.id())));
+      processes.put(member.id(), new NodeProcess(directory, member.id(), handles.get(member.id())));
     }
   }
 
@@ -136,6 +140,10 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts those of the nodes that are not running. Does not wait until they serve. */
   public void startNodes(List<String> nodeIds) {
     checkNodeIds(nodeIds);
+    // The file marks the cluster as started, also if this command is interrupted.
+    if (!Files.exists(directory.getProcessListFile())) {
+      writeProcessList();
+    }
     var pids = new ConcurrentHashMap<String, Long>();
     try {
       runConcurrently(
@@ -194,9 +202,9 @@ public final class LocalCluster implements AutoCloseable {
    */
   public static long stopAll(ClusterDirectory directory) {
     List<NodeProcess> running =
-        ProcessList.readPids(directory).entrySet().stream()
-            .map(entry -> new NodeProcess(directory, entry.getKey(), entry.getValue()))
-            .filter(process -> process.findHandle().isPresent())
+        RunningNode.listAll().stream()
+            .filter(node -> node.belongsTo(directory))
+            .map(node -> new NodeProcess(directory, node.nodeId(), node.handle()))
             .toList();
     runConcurrently(running, NodeProcess::stop);
     return running.size();
@@ -254,7 +262,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Returns the node's status, or nothing if it is down, paused or not answering. */
   public Optional<NodeStatus> fetchStatus(String nodeId) {
     return getProcess(nodeId).isResponsive()
-        ? adminClient.fetchStatus(getConfig().getMember(nodeId)).join()
+        ? adminClient.fetchStatus(getConfig().getMember(nodeId)).join().filter(this::isOwnStatus)
         : Optional.empty();
   }
 
@@ -264,8 +272,16 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private Map<String, NodeStatus> fetchStatuses(Stream<MemberConfig> members, Duration timeout) {
-    return adminClient.fetchStatuses(
-        members.filter(member -> getProcess(member.id()).isResponsive()).toList(), timeout);
+    Map<String, NodeStatus> statuses =
+        adminClient.fetchStatuses(
+            members.filter(member -> getProcess(member.id()).isResponsive()).toList(), timeout);
+    statuses.values().removeIf(status -> !isOwnStatus(status));
+    return statuses;
+  }
+
+  /** Another process with the same id and credentials can hold the node's ports. */
+  private boolean isOwnStatus(NodeStatus status) {
+    return findProcess(status.id()).filter(process -> process.pid() == status.pid()).isPresent();
   }
 
   /** Returns the id of the primary. */

@@ -48,6 +48,7 @@ public final class Membership {
               "the cluster's member list has version=%d, but %s has published_version=%d; use the latest copy of the file, or set published_version=%d to overwrite the list"
                   .formatted(version, deployment.configFile(), config.publishedVersion(), version));
         }
+        ViewCheck.checkOrigins(deployment, config);
         version = config.publishedVersion() + 1;
         client.commit(
             Transaction.builder()
@@ -57,7 +58,7 @@ public final class Membership {
       ClusterConfig published = config.toBuilder().publishedVersion(version).build();
       return published.equals(deployment.config())
           ? deployment
-          : Deployment.save(deployment.configFile(), published);
+          : deployment.updateConfig(published);
     }
   }
 

@@ -32,28 +32,21 @@ final class NodeProcess {
   private boolean paused;
   private InjectedFaults faults = InjectedFaults.NONE;
 
-  /**
-   * Adopts the process with {@code recordedPid}, unless that pid now belongs to another program.
-   */
-  NodeProcess(ClusterDirectory directory, String nodeId, @Nullable Long recordedPid) {
+  /** Adopts {@code runningProcess}, which an earlier command started. */
+  NodeProcess(ClusterDirectory directory, String nodeId, @Nullable ProcessHandle runningProcess) {
     this.directory = directory;
     this.nodeId = nodeId;
-    this.handle = recordedPid == null ? null : ProcessHandle.of(recordedPid).orElse(null);
+    this.handle = runningProcess;
   }
 
   /** Returns the process if it is running or paused. */
   synchronized Optional<ProcessHandle> findHandle() {
-    // A zombie counts as alive but has no command line.
+    // A zombie counts as alive.
     return Optional.ofNullable(handle)
         .filter(ProcessHandle::isAlive)
         .filter(
             process ->
-                child
-                    || process
-                        .info()
-                        .commandLine()
-                        .orElse("")
-                        .endsWith(String.join(" ", listArguments())));
+                child || process.info().commandLine().filter(line -> !line.isEmpty()).isPresent());
   }
 
   /** Starts the process unless it is running, and returns its pid. */

@@ -5,7 +5,6 @@ import dev.fencecache.cli.Console;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.Membership;
 import dev.fencecache.launcher.config.ClusterConfig;
-import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.server.admin.Json;
 import java.util.List;
 import java.util.Map;
@@ -32,10 +31,13 @@ public final class ConfigCommand {
       description =
           "Apply the file's members, copy_count and uncached_prefixes to the running cluster and its clients.")
   void publishConfig(@Mixin ConfigOptions options) {
-    Deployment deployment = options.loadDeployment();
-    console.printLine(
-        "The published version is %d",
-        Membership.publishConfig(deployment, deployment.config()).config().publishedVersion());
+    options.changeDeployment(
+        deployment ->
+            console.printLine(
+                "The published version is %d",
+                Membership.publishConfig(deployment, deployment.config())
+                    .config()
+                    .publishedVersion()));
   }
 
   @Command(
@@ -54,8 +56,10 @@ public final class ConfigCommand {
       description =
           "Generate missing credentials and certificates, and update the directory of each host.")
   void generateFiles(@Mixin ConfigOptions options) {
-    Deployment deployment = options.loadDeployment();
-    deployment.generateFiles();
-    console.printLine("Every member has its secrets in %s", deployment.secrets().directory());
+    options.changeDeployment(
+        deployment -> {
+          deployment.generateFiles();
+          console.printLine("Every member has its secrets in %s", deployment.secrets().directory());
+        });
   }
 }

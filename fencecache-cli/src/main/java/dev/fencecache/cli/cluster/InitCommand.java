@@ -4,6 +4,7 @@ import dev.fencecache.cli.Console;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.ConfigFile;
+import dev.fencecache.launcher.config.ConfigLock;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.HostBundle;
 import dev.fencecache.launcher.config.MemberConfig;
@@ -104,10 +105,6 @@ public final class InitCommand implements Runnable {
   @Override
   public void run() {
     Path configFile = outputDirectory.resolve(ConfigFile.DEFAULT_NAME);
-    if (Files.exists(configFile)) {
-      throw new IllegalArgumentException(
-          "--output=" + outputDirectory + " already holds " + ConfigFile.DEFAULT_NAME);
-    }
     Topology topology = clusterOptions.overrideTopology(Topology.fromCounts(this::countNodes));
     var portsByHost = new HashMap<String, Iterator<Integer>>();
     List<MemberConfig> members =
@@ -123,6 +120,15 @@ public final class InitCommand implements Runnable {
     if (config.postgres() == null) {
       checkDiskSeparation();
     }
+    ConfigLock.runExclusively(configFile, () -> writeFiles(configFile, config));
+  }
+
+  private void writeFiles(Path configFile, ClusterConfig config) {
+    if (Files.exists(configFile)) {
+      throw new IllegalArgumentException(
+          "--output=" + outputDirectory + " already holds " + ConfigFile.DEFAULT_NAME);
+    }
+    List<MemberConfig> members = config.members();
     clusterOptions.getPostgresOptions().saveUrls(configFile, console);
     Deployment deployment = Deployment.save(configFile, config);
     console.printLine(

@@ -1,5 +1,6 @@
 package dev.fencecache.cli.cluster;
 
+import dev.fencecache.cli.DataDirectoryOption;
 import dev.fencecache.cli.FenceCacheCommand;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.ClusterDirectory;
@@ -11,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -44,17 +44,17 @@ public final class NodeCommand implements Callable<Integer> {
       names = "--data-dir",
       paramLabel = "DIRECTORY",
       description =
-          "The node keeps its files in DIRECTORY/nodes/NODE_ID. By default, the configuration file's directory.")
+          "The node keeps its files in DIRECTORY/nodes/NODE_ID. By default FENCECACHE_DATA_DIR, or else the configuration file's directory.")
   private @Nullable Path dataDirectory;
 
   @Override
   public Integer call() throws IOException {
     ClusterConfig config = ConfigFile.read(configFile);
     Role role = config.getMember(nodeId).role();
-    var directory =
-        new ClusterDirectory(
-            Objects.requireNonNullElse(
-                dataDirectory, configFile.toAbsolutePath().resolveSibling("")));
+    ClusterDirectory directory =
+        dataDirectory == null
+            ? DataDirectoryOption.selectNodeDefault(configFile, List.of(nodeId))
+            : new ClusterDirectory(dataDirectory);
     List<String> arguments =
         NodeMain.createArguments(configFile, nodeId, directory.getNodeDirectory(nodeId));
     // The start script sets this variable, and replaces itself with the command written to the

@@ -2,6 +2,7 @@ package dev.fencecache.cli.cluster;
 
 import dev.fencecache.cli.Console;
 import dev.fencecache.cli.DataDirectoryOption;
+import dev.fencecache.cli.postgres.PostgresOptions;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.Lifetime;
@@ -9,9 +10,11 @@ import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.Membership;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.ConfigFile;
+import dev.fencecache.launcher.config.ConfigLock;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.launcher.config.Secrets;
 import dev.fencecache.launcher.config.Topology;
 import java.nio.file.Files;
@@ -53,31 +56,57 @@ public final class UpCommand implements Runnable {
   public void run() {
     Duration timeout = timeoutOption.getTimeout();
     ClusterDirectory directory = dataDirectory.getDirectory();
+    if (nodeIds == null) {
+      ConfigLock.runExclusively(directory.getConfigFile(), () -> startCluster(directory, timeout));
+    } else {
+      startNodes(directory, nodeIds, timeout);
+    }
+  }
+
+  private void startCluster(ClusterDirectory directory, Duration timeout) {
     boolean existing = Files.exists(directory.getConfigFile());
-    try (LocalCluster cluster = existing ? openCluster(directory) : createCluster(directory)) {
-      if (nodeIds == null) {
-        startAll(cluster, timeout);
-        printEndpoints(cluster);
-      } else {
-        cluster.startNodes(nodeIds);
-        cluster.waitUntilServing(nodeIds, timeout);
-        console.printLine("Serving: %s", String.join(", ", nodeIds));
-      }
+    try (LocalCluster cluster = prepareCluster(directory)) {
+      startAll(cluster, timeout);
+      printEndpoints(cluster);
     } catch (RuntimeException e) {
       // A new cluster that never served must not make the next attempt's options an error.
-      if (!existing && nodeIds == null) {
+      if (!existing && Files.exists(directory.getConfigFile())) {
+        LocalCluster.stopAll(directory);
         FileOperations.deleteRecursively(directory.getConfigFile());
       }
       throw e;
     }
   }
 
+  private void startNodes(ClusterDirectory directory, List<String> selectedIds, Duration timeout) {
+    ConfigLock.runExclusively(
+        directory.getConfigFile(),
+        () -> {
+          try (LocalCluster cluster = prepareCluster(directory)) {
+            cluster.startNodes(selectedIds);
+            cluster.waitUntilListening(selectedIds, timeout);
+          }
+        });
+    // The wait holds no lock, because these nodes may need those of another command.
+    try (LocalCluster cluster = dataDirectory.openCluster()) {
+      cluster.waitUntilServing(selectedIds, timeout);
+    }
+    console.printLine("Serving: %s", String.join(", ", selectedIds));
+  }
+
+  private LocalCluster prepareCluster(ClusterDirectory directory) {
+    return Files.exists(directory.getConfigFile())
+        ? openCluster(directory)
+        : createCluster(directory);
+  }
+
   private LocalCluster createCluster(ClusterDirectory directory) {
     ClusterConfig.Builder settings =
         clusterOptions.overrideSettings(
             configFile == null ? ClusterConfig.builder() : ConfigFile.readBuilder(configFile));
-    clusterOptions.getPostgresOptions().saveUrls(directory.getConfigFile(), console);
+    PostgresOptions postgres = clusterOptions.getPostgresOptions();
     if (configFile == null || !settings.hasMembers()) {
+      postgres.saveUrls(directory.getConfigFile(), console);
       return LocalCluster.create(
           directory.root(),
           clusterOptions.overrideTopology(ClusterOptions.DEFAULT_TOPOLOGY),
@@ -90,8 +119,15 @@ public final class UpCommand implements Runnable {
       throw new IllegalArgumentException(
           "the node counts given differ from the members of --config=" + configFile);
     }
-    new Deployment(configFile, config, Secrets.locate(configFile))
-        .copyTo(directory.getConfigFile());
+    var source = new Deployment(configFile, config, Secrets.locate(configFile));
+    List<String> sourceUrls = PostgresConfig.readUrls(source);
+    if (!sourceUrls.isEmpty() && !postgres.matchesUrls(sourceUrls)) {
+      throw new IllegalArgumentException(
+          "the PostgreSQL URLs given differ from those in %s; to use only the settings of --config=%s, copy the file to a directory without secrets"
+              .formatted(source.secrets().directory(), configFile));
+    }
+    postgres.saveUrls(directory.getConfigFile(), console);
+    source.copyTo(directory.getConfigFile());
     return dataDirectory.openCluster();
   }
 
@@ -109,13 +145,25 @@ public final class UpCommand implements Runnable {
     }
     if (!matchesNodeCounts(existing)
         || !requested.publishedVersion(existing.publishedVersion()).build().equals(existing)
-        || !clusterOptions.getPostgresOptions().matchesUrls(directory.getConfigFile())) {
+        || !matchesUrls(Deployment.load(directory.getConfigFile()))) {
       throw new IllegalArgumentException(
           "the options differ from the existing cluster in "
               + directory.getConfigFile()
               + "; omit them, use `member add`, edit that file, or choose another --data-dir");
     }
     return dataDirectory.openCluster();
+  }
+
+  /** Returns whether the URLs given, as options or as secrets of {@code --config}, are these. */
+  private boolean matchesUrls(Deployment existing) {
+    List<String> urls = PostgresConfig.readUrls(existing);
+    List<String> sourceUrls =
+        configFile != null && ConfigFile.readBuilder(configFile).hasMembers()
+            ? PostgresConfig.readUrls(
+                new Deployment(configFile, existing.config(), Secrets.locate(configFile)))
+            : List.of();
+    return clusterOptions.getPostgresOptions().matchesUrls(urls)
+        && (sourceUrls.isEmpty() || sourceUrls.equals(urls));
   }
 
   private boolean matchesNodeCounts(ClusterConfig config) {

@@ -2,7 +2,6 @@ package dev.fencecache.cli.postgres;
 
 import dev.fencecache.cli.Console;
 import dev.fencecache.launcher.config.ClusterConfig;
-import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.launcher.config.Secrets;
 import dev.fencecache.launcher.config.Topology;
@@ -83,14 +82,9 @@ public final class PostgresOptions {
     PostgresConfig.writeUrls(Secrets.locate(configFile), listUrls());
   }
 
-  /** Returns whether the URLs, if any, are those of the existing cluster. */
-  public boolean matchesUrls(Path configFile) {
-    Deployment deployment = Deployment.load(configFile);
-    return primaryUrl == null
-        || PostgresConfig.listOriginIds(deployment.config()).stream()
-            .map(id -> PostgresConfig.readUrl(deployment.secrets(), id))
-            .toList()
-            .equals(listUrls());
+  /** Returns whether the URLs given, if any, are {@code storedUrls}. */
+  public boolean matchesUrls(List<String> storedUrls) {
+    return primaryUrl == null || storedUrls.equals(listUrls());
   }
 
   private List<String> listUrls() {

@@ -74,12 +74,12 @@ public final class RestoreCommand implements Callable<Integer> {
     members.forEach(member -> Membership.checkStopped(deployment, member));
 
     List<String> restoredIds = nodeId == null ? memberIds : List.of(nodeId);
+    ClusterDirectory clusterDirectory = selectClusterDirectory(restoredIds);
     String previousDataName = PREVIOUS_DATA_NAME.format(Instant.now());
     var directories = new ArrayList<DataDirectory>();
     try {
       for (String id : restoredIds) {
-        directories.add(
-            new DataDirectory(getClusterDirectory().getNodeDirectory(id), IoMode.BUFFERED));
+        directories.add(new DataDirectory(clusterDirectory.getNodeDirectory(id), IoMode.BUFFERED));
       }
       backup.restoreTo(directories, memberIds, previousDataName);
     } catch (DamagedDataException e) {
@@ -92,7 +92,7 @@ public final class RestoreCommand implements Callable<Integer> {
     console.printLine("Restored: %s", String.join(", ", restoredIds));
     console.printLine(
         "Any previous data is in %s",
-        getClusterDirectory().getNodeDirectory("NODE_ID").resolve(previousDataName));
+        clusterDirectory.getNodeDirectory("NODE_ID").resolve(previousDataName));
     return CommandLine.ExitCode.OK;
   }
 
@@ -106,8 +106,8 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  /** Defaults to the configuration file's directory, as {@code node} does. */
-  private ClusterDirectory getClusterDirectory() {
+  /** With {@code --config}, the default is that of {@code node}. */
+  private ClusterDirectory selectClusterDirectory(List<String> nodeIds) {
     boolean hasDataDirectory =
         Objects.requireNonNull(command)
             .commandLine()
@@ -115,6 +115,6 @@ public final class RestoreCommand implements Callable<Integer> {
             .hasMatchedOption("--data-dir");
     return configFile == null || hasDataDirectory
         ? dataDirectory.getDirectory()
-        : new ClusterDirectory(configFile.toAbsolutePath().resolveSibling(""));
+        : DataDirectoryOption.selectNodeDefault(configFile, nodeIds);
   }
 }

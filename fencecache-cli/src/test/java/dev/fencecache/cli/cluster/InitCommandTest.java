@@ -3,6 +3,7 @@ package dev.fencecache.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.cli.CommandResult;
+import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Topology;
@@ -17,6 +18,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InitCommandTest {
   @TempDir Path directory;
@@ -110,5 +113,61 @@ class InitCommandTest {
   @Test
   void refusesToOverwriteACluster() {
     CommandResult.runCommand("init", "--output", directory).assertError(2, "already holds");
+  }
+
+  @Test
+  void distributesNoFileThatAHostDoesNotNeed() throws IOException {
+    Path configFile = directory.resolve("fencecache.json");
+    Path secrets = directory.resolve("secrets");
+    Path bundle = directory.resolve("hosts/cache.example/secrets");
+    String[] expectedNames = bundle.toFile().list();
+    Files.copy(secrets.resolve("ca.key"), secrets.resolve("ca.key.bak"));
+    Files.writeString(bundle.resolve("cache-9.tls.key"), "the key of a removed node");
+    ConfigFile.write(configFile, ConfigFile.read(configFile).withoutMember("gateway-1"));
+
+    CommandResult.runCommand("config", "generate", "--config", configFile).assertSuccess();
+
+    assertThat(bundle.toFile().list()).containsExactlyInAnyOrder(expectedNames);
+    assertThat(directory.resolve("hosts/gateway.example/secrets")).isEmptyDirectory();
+  }
+
+  @Test
+  void keepsAuthorityKeyIfItsCertificateIsMissing() throws IOException {
+    String key = Files.readString(directory.resolve("secrets/ca.key"));
+    Files.delete(directory.resolve("secrets/ca.pem"));
+
+    CommandResult.runCommand("config", "generate", "--config", directory.resolve("fencecache.json"))
+        .assertError(2, "ca.pem does not exist");
+
+    assertThat(directory.resolve("secrets/ca.key")).hasContent(key);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"node.credential", "ca.key"})
+  void addsNoMemberWithoutTheSecretsThatItNeeds(String name) throws IOException {
+    String config = Files.readString(directory.resolve("fencecache.json"));
+    Files.delete(directory.resolve("secrets").resolve(name));
+
+    CommandResult.runCommand(
+            "member",
+            "add",
+            "cache",
+            "--host=d.example",
+            "--config",
+            directory.resolve("fencecache.json"))
+        .assertError(2, name);
+
+    assertThat(directory.resolve("secrets").resolve(name)).doesNotExist();
+    assertThat(directory.resolve("fencecache.json")).hasContent(config);
+  }
+
+  @Test
+  void refusesToExtendLoopbackClusterWithoutTls() {
+    Path configFile = directory.resolve("other/fencecache.json");
+    CommandResult.runCommand("init", "--output", directory.resolve("other")).assertSuccess();
+    ConfigFile.write(configFile, ConfigFile.readBuilder(configFile).authentication(true).build());
+
+    CommandResult.runCommand("member", "add", "cache", "--host=d.example", "--config", configFile)
+        .assertError(2, "unencrypted");
   }
 }

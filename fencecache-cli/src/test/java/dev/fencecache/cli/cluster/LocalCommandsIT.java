@@ -3,11 +3,17 @@ package dev.fencecache.cli.cluster;
 import static dev.fencecache.cli.ExternalPrograms.assumeAnyInstalled;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.cli.CommandResult;
 import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.launcher.ClusterDirectory;
+import dev.fencecache.launcher.Lifetime;
+import dev.fencecache.launcher.LocalCluster;
+import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.launcher.status.NodeSummary;
@@ -21,8 +27,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -229,5 +240,94 @@ class LocalCommandsIT {
                 .redirectError(ProcessBuilder.Redirect.DISCARD));
     assertThat(browser.waitFor(2, TimeUnit.MINUTES)).isTrue();
     return Files.readString(output);
+  }
+
+  @Test
+  void refusesCommandsOnACopyOfTheRunningCluster() {
+    cluster.runCommand("put", "product:3", "original").assertSuccess();
+    Path configFile = scratchDirectory.resolve("fencecache.json");
+    cluster.loadDeployment().copyTo(configFile);
+
+    try (var copy = new TestCluster(scratchDirectory)) {
+      for (String command :
+          List.of("delete product:3", "status", "up", "start cache-1", "member drain cache-1")) {
+        copy.runCommand((Object[]) command.split(" ", -1))
+            .assertError(1, "same ports and credentials");
+      }
+    }
+
+    // A copy of only the file and secrets is how --config names a cluster.
+    assertThat(
+            CommandResult.runCommand(
+                    "get", "product:3", "--primary", "--json", "--config", configFile)
+                .assertSuccess())
+        .contains("original");
+  }
+
+  @Test
+  void stopsNodesWhosePidsWereNeverRecorded() throws IOException {
+    Files.writeString(cluster.directory().resolve("cluster.json"), "{\"nodes\": []}");
+
+    try {
+      cluster.runCommand("stop", "cache-1").assertSuccess();
+      assertThat(cluster.runCommand("down").assertSuccess()).contains("Stopped 4 nodes");
+      assertThat(cluster.runCommand("status").exitCode()).isEqualTo(1);
+    } finally {
+      cluster.runCommand("up").assertSuccess();
+    }
+  }
+
+  @Test
+  void restoresIntoTheDirectoryOfTheEnvironmentVariable() throws IOException {
+    Path backup = scratchDirectory.resolve("backup");
+    Path volume = scratchDirectory.resolve("volume");
+    Path commandFile = scratchDirectory.resolve("command");
+    String config = "--config=" + scratchDirectory.resolve("fencecache.json");
+    Consumer<ProcessBuilder> setup =
+        builder ->
+            builder
+                .environment()
+                .putAll(
+                    Map.of(
+                        "FENCECACHE_DATA_DIR",
+                        volume.toString(),
+                        "FENCECACHE_COMMAND_FILE",
+                        commandFile.toString()));
+    cluster.runCommand("backup", backup).assertSuccess();
+    LocalCluster.create(
+            scratchDirectory, new Topology(3, 0, 0, 0, 0), ClusterConfig.builder(), Lifetime.OWNED)
+        .close();
+
+    CommandResult.runProcess(setup, "restore", backup, config).assertSuccess();
+    CommandResult.runProcess(setup, "node", "--id=primary-1", config).assertSuccess();
+
+    assertThat(volume.resolve("nodes/primary-1")).isNotEmptyDirectory();
+    assertThat(commandFile).content().contains("volume/nodes/primary-1");
+
+    // A member that has its files beside the configuration must not start without them.
+    Files.move(volume.resolve("nodes"), scratchDirectory.resolve("nodes"));
+    CommandResult.runProcess(setup, "node", "--id=primary-1", config).assertError(2, "move them");
+  }
+
+  @Test
+  void createsOneClusterForConcurrentCommands() throws Exception {
+    Callable<CommandResult> command =
+        () ->
+            CommandResult.runProcess(
+                _ -> {},
+                "up",
+                "--replicas=0",
+                "--relays=0",
+                "--caches=0",
+                "--data-dir",
+                scratchDirectory);
+
+    try (var executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Future<CommandResult>> results = executor.invokeAll(List.of(command, command));
+      assertThat(results.getFirst().get().assertSuccess())
+          .isEqualTo(results.getLast().get().assertSuccess());
+    } finally {
+      LocalCluster.stopAll(new ClusterDirectory(scratchDirectory));
+    }
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fencecache.cli.CommandResult;
 import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.exception.FenceCacheException;
@@ -13,7 +14,10 @@ import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.Membership;
+import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Secrets;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.launcher.status.NodeSummary;
@@ -23,6 +27,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -122,6 +127,71 @@ class OperationsIT {
 
     assertThatThrownBy(() -> Membership.publishConfig(outdated, outdated.config()))
         .hasMessageContaining("use the latest copy of the file");
+  }
+
+  @Test
+  void publishesWithOnlyTheSecretsOfAnOperator(@TempDir Path directory) throws IOException {
+    Deployment deployment = cluster.loadDeployment();
+    Path configFile = directory.resolve("fencecache.json");
+    Path secrets = Files.createDirectory(directory.resolve("secrets"));
+    String[] names = {"ca.pem", "admin.credential"};
+    for (String name : names) {
+      Files.copy(deployment.secrets().directory().resolve(name), secrets.resolve(name));
+    }
+    ConfigFile.write(
+        configFile, deployment.config().toBuilder().uncachedPrefixes(List.of("price:")).build());
+
+    CommandResult.runCommand("config", "publish", "--config", configFile).assertSuccess();
+
+    ClusterConfig published = ConfigFile.read(configFile);
+    ConfigFile.write(deployment.configFile(), published);
+    assertThat(published.publishedVersion()).isGreaterThan(deployment.config().publishedVersion());
+    assertThat(secrets.toFile().list()).containsExactlyInAnyOrder(names);
+  }
+
+  @Test
+  void refusesToPublishWrongAddressesOfAMajority() {
+    Deployment deployment = cluster.loadDeployment();
+    var members = new ArrayList<>(deployment.config().members());
+    MemberConfig first = members.get(0);
+    MemberConfig second = members.get(1);
+    members.set(
+        0,
+        MemberConfig.create(
+            first.id(), first.role(), second.host(), second.listPorts().iterator()));
+    members.set(
+        1,
+        MemberConfig.create(
+            second.id(), second.role(), first.host(), first.listPorts().iterator()));
+
+    assertThatThrownBy(
+            () ->
+                Membership.publishConfig(
+                    deployment, deployment.config().toBuilder().members(members).build()))
+        .hasMessageContaining("was not published");
+
+    cluster.runCommand("put", "product:2", "after").assertSuccess();
+  }
+
+  @Test
+  void movesAMemberWithASuppliedCertificate(@TempDir Path directory) throws IOException {
+    Secrets secrets = cluster.loadDeployment().secrets();
+    Path authorityKey = secrets.directory().resolve("ca.key");
+    String key = Files.readString(secrets.getKeyFile("primary-3"));
+    Files.move(authorityKey, directory.resolve("ca.key"));
+    try {
+      cluster
+          .runCommand("member", "replace", "primary-3", "--host=127.0.0.2")
+          .assertError(2, "no certificate and key for host=127.0.0.2");
+      assertThat(cluster.loadDeployment().config().getMember("primary-3").host())
+          .isEqualTo("127.0.0.1");
+
+      // The certificate of a loopback member also names localhost.
+      cluster.runCommand("member", "replace", "primary-3", "--host=localhost").assertSuccess();
+      assertThat(secrets.getKeyFile("primary-3")).hasContent(key);
+    } finally {
+      Files.move(directory.resolve("ca.key"), authorityKey);
+    }
   }
 
   @Test

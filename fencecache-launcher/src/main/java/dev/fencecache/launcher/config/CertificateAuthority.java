@@ -17,6 +17,8 @@ import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Date;
 import java.util.List;
 import java.util.UUID;
@@ -43,14 +45,83 @@ record CertificateAuthority(Secrets secrets) {
 
   /** Issues a certificate to each member that has none, creating the authority on first use. */
   void issueMissing(List<MemberConfig> members) {
+    List<MemberConfig> uncertifiedMembers =
+        members.stream()
+            .filter(member -> !Files.exists(secrets.getCertificateFile(member.id())))
+            .toList();
+    if (!Files.exists(secrets.getAuthorityCertificateFile())
+        && (Files.exists(secrets.getAuthorityKeyFile())
+            || uncertifiedMembers.size() < members.size())) {
+      throw new IllegalArgumentException(
+          "file=%s does not exist; restore it, or for a new authority also delete ca.key and every node's certificate"
+              .formatted(secrets.getAuthorityCertificateFile()));
+    }
+    issueCertificates(uncertifiedMembers);
+  }
+
+  /** Issues a certificate to the member, unless it has one for its host. */
+  void certifyHost(MemberConfig member) {
+    if (!hasCertificateForHost(member)) {
+      issueCertificates(List.of(member));
+    }
+  }
+
+  /** Throws if {@link #certifyHost} would lack a file. Changes nothing. */
+  void checkCertifiable(MemberConfig member) {
+    X509Certificate authority =
+        PemReader.readCertificates(secrets.getAuthorityCertificateFile()).getFirst();
+    if (!hasCertificateForHost(member)
+        && !hasMatchingKey(secrets.getAuthorityKeyFile(), authority)) {
+      throw new IllegalArgumentException(
+          "node_id=%s has no certificate and key for host=%s, and ca.key is missing or does not match ca.pem; supply %s and %s"
+              .formatted(
+                  member.id(),
+                  member.host(),
+                  secrets.getCertificateFile(member.id()),
+                  secrets.getKeyFile(member.id())));
+    }
+  }
+
+  private boolean hasCertificateForHost(MemberConfig member) {
+    Path file = secrets.getCertificateFile(member.id());
+    if (!Files.exists(file)) {
+      return false;
+    }
+    X509Certificate certificate = PemReader.readCertificates(file).getFirst();
+    try {
+      Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+      return names != null
+          && names.stream()
+              .anyMatch(name -> matchesHost(String.valueOf(name.get(1)), member.host()))
+          && hasMatchingKey(secrets.getKeyFile(member.id()), certificate);
+    } catch (GeneralSecurityException e) {
+      throw PemReader.createInvalidFileError(file, e);
+    }
+  }
+
+  private static boolean matchesHost(String name, String host) {
+    byte[] address = NetUtil.createByteArrayFromIpAddressString(host);
+    return address == null
+        ? name.equalsIgnoreCase(host) || name.equalsIgnoreCase(host.replaceFirst("^[^.]+", "*"))
+        : Arrays.equals(address, NetUtil.createByteArrayFromIpAddressString(name));
+  }
+
+  private static boolean hasMatchingKey(Path keyFile, X509Certificate certificate) {
+    try {
+      var _ = PemReader.readPrivateKey(keyFile, certificate);
+      return true;
+    } catch (GeneralSecurityException | IOException | IllegalArgumentException e) {
+      return false;
+    }
+  }
+
+  private void issueCertificates(List<MemberConfig> members) {
     try {
       if (!Files.exists(secrets.getAuthorityCertificateFile())) {
         createAuthority();
       }
       for (MemberConfig member : members) {
-        if (!Files.exists(secrets.getCertificateFile(member.id()))) {
-          issueCertificate(member);
-        }
+        issueCertificate(member);
       }
     } catch (GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException(

@@ -6,11 +6,13 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.server.admin.Json;
 import dev.fencecache.server.cache.entries.EntryStore;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -154,8 +156,13 @@ public record ClusterConfig(
     return toBuilder().members(List.copyOf(membersById.values())).build();
   }
 
+  /** Also drops the settings that name the id, which a later member with that id would inherit. */
   public ClusterConfig withoutMember(String nodeId) {
-    return toBuilder()
+    Builder builder = toBuilder();
+    if (postgres != null) {
+      builder.postgres(postgres.withoutReplica(nodeId));
+    }
+    return builder
         .gateway(gateway.withoutGateway(nodeId))
         .members(members.stream().filter(member -> !member.id().equals(nodeId)).toList())
         .build();
@@ -163,11 +170,16 @@ public record ClusterConfig(
 
   /** Returns the view that applies until the database holds one. */
   public ClusterView toView() {
-    return new ClusterView(
-        0,
-        members.stream().filter(member -> !member.drained()).map(MemberConfig::toMember).toList(),
-        copyCount,
-        uncachedPrefixes);
+    var viewMembers = new ArrayList<Member>();
+    for (MemberConfig member : members) {
+      if (!member.drained()) {
+        viewMembers.add(member.toMember());
+      } else if (postgres != null && member.role() == Role.REPLICA) {
+        // A drained standby can be promoted. In this role it gets requests only as the primary.
+        viewMembers.add(new Member(member.id(), Role.PRIMARY_GROUP, member.host(), member.port()));
+      }
+    }
+    return new ClusterView(0, viewMembers, copyCount, uncachedPrefixes);
   }
 
   private static void checkMembers(List<MemberConfig> members, boolean authentication) {

@@ -10,6 +10,7 @@ import dev.fencecache.transport.AccessPolicy;
 import dev.fencecache.transport.TlsContexts;
 import dev.fencecache.transport.TransportSettings;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +25,7 @@ public record Deployment(Path configFile, ClusterConfig config, Secrets secrets)
     return new Deployment(configFile, ConfigFile.read(configFile), Secrets.locate(configFile));
   }
 
-  /** Writes the configuration file and generates the secrets that it lacks. */
+  /** Writes the configuration file of a new cluster, and generates the secrets that it lacks. */
   public static Deployment save(Path configFile, ClusterConfig config) {
     var deployment = new Deployment(configFile, config, Secrets.locate(configFile));
     deployment.generateFiles();
@@ -41,9 +42,38 @@ public record Deployment(Path configFile, ClusterConfig config, Secrets secrets)
 
   /** Generates missing credentials and certificates, and updates each host's bundle. */
   public void generateFiles() {
-    secrets.generateMissing();
     if (config.tls()) {
       new CertificateAuthority(secrets).issueMissing(config.members());
+    }
+    secrets.generateMissing();
+    HostBundle.writeAll(this);
+  }
+
+  /**
+   * Replaces the configuration of an existing cluster, also in its hosts' bundles. Generates no
+   * secret, since the directory may hold only some of those that the cluster has.
+   */
+  public Deployment updateConfig(ClusterConfig newConfig) {
+    var updated = new Deployment(configFile, newConfig, secrets);
+    ConfigFile.write(configFile, newConfig);
+    if (Files.isDirectory(HostBundle.getBundlesDirectory(this))) {
+      HostBundle.writeAll(updated);
+    }
+    return updated;
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@link #writeMemberFiles} would lack a secret. */
+  public void checkMemberSecrets(MemberConfig member) {
+    Secrets.listSharedNames().forEach(secrets::readSecret);
+    if (config.tls()) {
+      new CertificateAuthority(secrets).checkCertifiable(member);
+    }
+  }
+
+  /** Gives a new or moved member a certificate for its host, and that host its bundle. */
+  public void writeMemberFiles(MemberConfig member) {
+    if (config.tls()) {
+      new CertificateAuthority(secrets).certifyHost(member);
     }
     HostBundle.writeAll(this);
   }

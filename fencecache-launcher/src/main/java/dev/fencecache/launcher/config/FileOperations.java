@@ -51,7 +51,7 @@ public final class FileOperations {
     }
   }
 
-  private static Path createDirectoriesDurably(Path directory) throws IOException {
+  static Path createDirectoriesDurably(Path directory) throws IOException {
     if (!Files.isDirectory(directory)) {
       Path parent = createDirectoriesDurably(directory.resolveSibling(""));
       Files.createDirectories(directory);

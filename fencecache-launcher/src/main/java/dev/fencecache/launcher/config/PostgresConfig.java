@@ -22,8 +22,6 @@ public record PostgresConfig(List<String> unpromotableReplicas, Boolean writerEn
   /** The primary's origin and the backup origin. */
   public static final int PRIMARY_GROUP_SIZE = 2;
 
-  static final String SECRET_PREFIX = "postgres.";
-
   public PostgresConfig {
     unpromotableReplicas = List.copyOf(Objects.requireNonNullElse(unpromotableReplicas, List.of()));
     writerEndpoint = Objects.requireNonNullElse(writerEndpoint, false);
@@ -45,6 +43,14 @@ public record PostgresConfig(List<String> unpromotableReplicas, Boolean writerEn
   public static void addStandby(Deployment deployment, String nodeId, String url) {
     DeploymentCheck.requireStandby(new JdbcUrl(url));
     deployment.secrets().writeSecret(formatSecretName(nodeId), url);
+  }
+
+  /** Returns those URLs of {@link #listOriginIds} that the deployment's directory holds. */
+  public static List<String> readUrls(Deployment deployment) {
+    return listOriginIds(deployment.config()).stream()
+        .filter(id -> deployment.secrets().hasSecret(formatSecretName(id)))
+        .map(id -> readUrl(deployment.secrets(), id))
+        .toList();
   }
 
   public static String readUrl(Secrets secrets, String nodeId) {
@@ -85,6 +91,11 @@ public record PostgresConfig(List<String> unpromotableReplicas, Boolean writerEn
         .toList();
   }
 
+  PostgresConfig withoutReplica(String nodeId) {
+    return new PostgresConfig(
+        unpromotableReplicas.stream().filter(id -> !id.equals(nodeId)).toList(), writerEndpoint);
+  }
+
   private Instance.Kind getKind(String nodeId, String primaryId) {
     if (writerEndpoint) {
       return nodeId.equals(primaryId) ? Instance.Kind.WRITER_ENDPOINT : Instance.Kind.READ_ONLY;
@@ -102,7 +113,7 @@ public record PostgresConfig(List<String> unpromotableReplicas, Boolean writerEn
         PRIMARY_GROUP_SIZE);
   }
 
-  private static String formatSecretName(String nodeId) {
-    return SECRET_PREFIX + nodeId + ".url";
+  static String formatSecretName(String nodeId) {
+    return "postgres." + nodeId + ".url";
   }
 }

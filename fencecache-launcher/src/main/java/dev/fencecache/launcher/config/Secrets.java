@@ -2,7 +2,6 @@ package dev.fencecache.launcher.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.core.signing.Signer;
 import java.io.IOException;
@@ -16,7 +15,6 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /** The {@code secrets} directory beside a configuration file: one file of mode 0600 per secret. */
@@ -30,10 +28,8 @@ public record Secrets(Path directory) {
 
   /** Generates the signing secret and each credential, keeping those that exist. */
   public void generateMissing() {
-    var names = new ArrayList<>(List.of(SIGNING_SECRET, MONITORING_CREDENTIAL));
-    Arrays.stream(Permission.values()).map(Secrets::formatCredentialName).forEach(names::add);
     var random = new SecureRandom();
-    for (String name : names) {
+    for (String name : listSharedNames()) {
       if (!Files.exists(directory.resolve(name))) {
         byte[] secret = new byte[Signer.SECRET_BYTES];
         random.nextBytes(secret);
@@ -42,13 +38,25 @@ public record Secrets(Path directory) {
     }
   }
 
+  /** Returns the names of the signing secret and the credentials. */
+  static List<String> listSharedNames() {
+    return Stream.concat(
+            Stream.of(SIGNING_SECRET, MONITORING_CREDENTIAL),
+            Arrays.stream(Permission.values()).map(Secrets::formatCredentialName))
+        .toList();
+  }
+
+  boolean hasSecret(String name) {
+    return Files.isReadable(directory.resolve(name));
+  }
+
   /** Returns whether the directory holds the secrets of a node. */
   boolean hasNodeCredential() {
     return Files.exists(directory.resolve(formatCredentialName(Permission.NODE)));
   }
 
   boolean canReadCredential(Permission permission) {
-    return Files.isReadable(directory.resolve(formatCredentialName(permission)));
+    return hasSecret(formatCredentialName(permission));
   }
 
   public byte[] readSigningSecret() {
@@ -103,8 +111,9 @@ public record Secrets(Path directory) {
     return directory.resolve(nodeId + ".tls.key");
   }
 
-  /** Deletes the node's certificate and key, so that a later node with its id gets new ones. */
-  public void deleteCertificate(String nodeId) {
+  /** Deletes the node's own files, so that a later node with its id gets new ones. */
+  public void deleteNodeFiles(String nodeId) {
+    FileOperations.deleteRecursively(directory.resolve(PostgresConfig.formatSecretName(nodeId)));
     FileOperations.deleteRecursively(getCertificateFile(nodeId));
     FileOperations.deleteRecursively(getKeyFile(nodeId));
   }
@@ -117,24 +126,20 @@ public record Secrets(Path directory) {
     }
   }
 
-  /**
-   * Returns whether {@code member} needs the file. A file named {@code NODE_ID.*} is that node's
-   * own.
-   */
-  boolean isNeededBy(Path file, MemberConfig member, Set<String> nodeIds) {
-    String name = file.getFileName().toString();
-    String stem = name.split("\\.", 2)[0];
-    if (file.equals(getAuthorityKeyFile())) {
-      return false;
+  /** Returns the names of the files that {@code member} reads. Its host gets no other. */
+  List<String> listNeededNames(ClusterConfig config, MemberConfig member) {
+    var names = new ArrayList<>(listSharedNames());
+    Stream.of(
+            getAuthorityCertificateFile(), getCertificateFile(member.id()), getKeyFile(member.id()))
+        .forEach(file -> names.add(file.getFileName().toString()));
+    switch (member.role()) {
+      case PRIMARY_GROUP, REPLICA ->
+          PostgresConfig.listOriginIds(config)
+              .forEach(id -> names.add(PostgresConfig.formatSecretName(id)));
+      case GATEWAY, RELAY -> names.remove(SIGNING_SECRET);
+      case CACHE -> {}
     }
-    if (name.startsWith(PostgresConfig.SECRET_PREFIX)) {
-      return member.role() == Role.PRIMARY_GROUP || member.role() == Role.REPLICA;
-    }
-    if (nodeIds.contains(stem)) {
-      return stem.equals(member.id());
-    }
-    return !name.equals(SIGNING_SECRET)
-        || (member.role() != Role.GATEWAY && member.role() != Role.RELAY);
+    return names;
   }
 
   /** Copies {@code file} into this directory. */

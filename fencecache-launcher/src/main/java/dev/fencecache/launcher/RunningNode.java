@@ -1,0 +1,47 @@
+package dev.fencecache.launcher;
+
+import dev.fencecache.launcher.node.NodeMain;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A node process on this machine, as its command line identifies it. A recorded pid would miss the
+ * processes of a command that was interrupted.
+ */
+record RunningNode(ProcessHandle handle, Instant startTime, String nodeId, String nodeDirectory) {
+  /** Returns every node process, the oldest first. */
+  static List<RunningNode> listAll() {
+    return ProcessHandle.allProcesses()
+        .flatMap(handle -> identifyProcess(handle).stream())
+        .sorted(Comparator.comparing(RunningNode::startTime))
+        .toList();
+  }
+
+  /** Returns nothing for another program, and for a zombie, which has no command line. */
+  static Optional<RunningNode> identifyProcess(ProcessHandle handle) {
+    ProcessHandle.Info info = handle.info();
+    String[] arguments = info.arguments().orElse(new String[0]);
+    int count = arguments.length;
+    // The main class precedes the three of NodeMain.createArguments.
+    return count >= 4 && NodeMain.class.getName().equals(arguments[count - 4])
+        ? Optional.of(
+            new RunningNode(
+                handle,
+                info.startInstant().orElse(Instant.MAX),
+                arguments[count - 2],
+                arguments[count - 1]))
+        : Optional.empty();
+  }
+
+  boolean belongsTo(ClusterDirectory directory) {
+    return nodeDirectory.equals(directory.getNodeDirectory(nodeId).toString());
+  }
+
+  /** Returns the directory for which {@link #belongsTo} holds. */
+  ClusterDirectory getClusterDirectory() {
+    return new ClusterDirectory(Path.of(nodeDirectory, "..", "..").normalize());
+  }
+}

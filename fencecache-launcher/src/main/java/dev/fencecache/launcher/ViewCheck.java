@@ -1,0 +1,80 @@
+package dev.fencecache.launcher;
+
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.runtime.ConnectionHandler;
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.process.Polling;
+import dev.fencecache.transport.NettyRuntime;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Refuses a member list that does not lead to the primary. No later list could correct it, because
+ * each is committed through the primary.
+ */
+final class ViewCheck {
+  private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+  private static final int MAX_ATTEMPT_COUNT = 10;
+
+  private final Set<String> answeredIds = ConcurrentHashMap.newKeySet();
+  private volatile boolean hasPrimaryAnswered;
+
+  private ViewCheck() {}
+
+  /**
+   * Throws {@link IllegalStateException} unless the primary, and a majority of the built-in store,
+   * answer at their addresses in {@code config}.
+   */
+  static void checkOrigins(Deployment deployment, ClusterConfig config) {
+    config.checkPrimaryGroup();
+    boolean isPostgres = config.postgres() != null;
+    List<Member> origins =
+        config.toView().members().stream()
+            .filter(
+                member ->
+                    member.role() == Role.PRIMARY_GROUP
+                        || (isPostgres && member.role() == Role.REPLICA))
+            .toList();
+    int requiredCount = isPostgres ? 1 : origins.size() / 2 + 1;
+    var check = new ViewCheck();
+    try (var runtime =
+        new NettyRuntime(
+            "view-check-" + UUID.randomUUID(),
+            deployment.createTransportSettings(Permission.ADMIN))) {
+      for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+        runtime.execute(() -> origins.forEach(origin -> check.sendProbe(runtime, origin)));
+        if (Polling.waitUntil(
+            ATTEMPT_TIMEOUT,
+            () -> check.hasPrimaryAnswered && check.answeredIds.size() >= requiredCount)) {
+          return;
+        }
+      }
+    }
+    throw new IllegalStateException(
+        "the member list was not published, because %s does not answer at the addresses in it; only node_ids=%s do"
+            .formatted(
+                check.hasPrimaryAnswered ? "a majority of the primary group" : "the primary",
+                new TreeSet<>(check.answeredIds)));
+  }
+
+  private void sendProbe(NettyRuntime runtime, Member origin) {
+    ConnectionHandler handler =
+        (connection, message) -> {
+          if (connection.getPeerId().equals(origin.id())) {
+            answeredIds.add(origin.id());
+            if (message instanceof ControlMessage.ProbeReply) {
+              hasPrimaryAnswered = true;
+            }
+          }
+        };
+    runtime.connect(origin, handler).send(new ControlMessage.ProbeRequest(1));
+  }
+}
