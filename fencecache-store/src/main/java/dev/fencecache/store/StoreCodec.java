@@ -33,8 +33,8 @@ public final class StoreCodec {
     codec.registerType(
         FIRST_DATABASE_TYPE_ID,
         RaftMessage.Heartbeat.class,
-        (out, message) -> {},
-        in -> new RaftMessage.Heartbeat());
+        (out, message) -> out.writeLong(message.processId()),
+        in -> new RaftMessage.Heartbeat(readProcessId(in)));
     codec.registerType(
         FIRST_DATABASE_TYPE_ID + 1,
         RaftMessage.Request.class,
@@ -42,18 +42,24 @@ public final class StoreCodec {
             out.writeVarLong(message.callId())
                 .writeEnum(message.procedure())
                 .writeBytes(message.payload())
-                .writeList(message.entries(), WireWriter::writeBytes),
+                .writeList(message.entries(), WireWriter::writeBytes)
+                .writeLong(message.processId()),
         in ->
             new RaftMessage.Request(
                 in.readVarLong(),
                 in.readEnum(Procedure.values()),
                 in.readBytes(MAX_MESSAGE_BYTES),
-                in.readList(MAX_MESSAGE_BYTES, reader -> reader.readBytes(MAX_MESSAGE_BYTES))));
+                in.readList(MAX_MESSAGE_BYTES, reader -> reader.readBytes(MAX_MESSAGE_BYTES)),
+                readProcessId(in)));
     codec.registerType(
         FIRST_DATABASE_TYPE_ID + 2,
         RaftMessage.Reply.class,
         (out, message) -> out.writeVarLong(message.callId()).writeBytes(message.payload()),
         in -> new RaftMessage.Reply(in.readVarLong(), in.readBytes(MAX_MESSAGE_BYTES)));
+  }
+
+  private static long readProcessId(WireReader in) {
+    return in.readAppended(WireReader::readLong, RaftMessage.NO_PROCESS_ID);
   }
 
   private static void registerReplicationTypes(MessageCodec codec) {

@@ -26,6 +26,7 @@ import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.server.admin.NodeStatus;
 import dev.fencecache.store.StoreCodec;
 import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.raft.RaftMessage.Heartbeat;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.raft.RaftMessage.Request;
 import dev.fencecache.transport.NettyRuntime;
@@ -171,12 +172,14 @@ class LostWriteRaceIT {
             .setLeaderLastEntry(TermIndexProto.newBuilder().setTerm(term))
             .build()
             .toByteArray();
+    var senderHeartbeat =
+        (Heartbeat) callMember(cluster, id, Permission.NODE, senderId, new Heartbeat(1));
     callMember(
         cluster,
         senderId,
         Permission.NODE,
         id,
-        new Request(1, Procedure.START_ELECTION, payload, List.of()));
+        new Request(1, Procedure.START_ELECTION, payload, List.of(), senderHeartbeat.processId()));
     waitUntil(() -> fetchMetric(cluster, id, "raft_term") > term);
   }
 

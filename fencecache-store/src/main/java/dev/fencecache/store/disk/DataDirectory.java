@@ -28,6 +28,7 @@ import org.apache.ratis.util.FileUtils;
  * raft/GROUP_ID/sm/           the latest snapshot
  * raft/GROUP_ID/tmp/          a snapshot being received
  * damaged/                    the data that was last discarded
+ * diverged-N/                 data whose state differed from the leader's
  * </pre>
  */
 public final class DataDirectory implements Closeable {
@@ -118,6 +119,16 @@ public final class DataDirectory implements Closeable {
     Path target = root.resolve("damaged");
     FileUtils.deleteFully(target);
     return Files.move(groupDirectory, target);
+  }
+
+  /** Like {@link #moveDamagedData}, but replaces no earlier data: its rows may be the only copy. */
+  public Path moveDivergedData() throws IOException {
+    for (int number = 1; ; number++) {
+      Path target = root.resolve("diverged-" + number);
+      if (Files.notExists(target)) {
+        return Files.move(groupDirectory, target);
+      }
+    }
   }
 
   /** Returns the snapshot with which the log begins after {@link #resetData}. */

@@ -55,12 +55,15 @@ public final class RecoveryPlan {
    */
   public StoreState loadState(LongConsumer memoryListener) throws IOException {
     StoreState state = snapshot == null ? new StoreState() : snapshot.readState(memoryListener);
+    long snapshotIndex = state.getLogIndex();
     var reader = new SegmentReader();
     for (VerifiedSegment segment : committedSegments) {
       reader.openSegment(segment.path(), segment.byteCount());
       while (reader.advanceEntry()) {
         LogEntryProto entry = reader.parseEntry();
-        if (entry.hasStateMachineLogEntry()) {
+        // The first segment can start before the snapshot's index.
+        if (entry.hasStateMachineLogEntry() && entry.getIndex() > snapshotIndex) {
+          state.advanceLogIndex(entry.getIndex());
           state.applyEntry(
               new LogEntry(entry.getStateMachineLogEntry().getLogData().toByteArray()),
               outcome -> {});

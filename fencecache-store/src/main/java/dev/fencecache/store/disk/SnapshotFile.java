@@ -65,6 +65,7 @@ public record SnapshotFile(Path path, long term, long index, IoMode ioMode) {
       while (!loader.addBlock(reader.readBlock())) {
         memoryListener.accept(loader.getState().estimateMemoryBytes());
       }
+      loader.getState().advanceLogIndex(index);
       return loader.getState();
     }
   }

@@ -2,6 +2,7 @@ package dev.fencecache.store.group;
 
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
@@ -57,6 +58,10 @@ public final class GroupMember extends StoreInstance {
   private Mode role = Mode.UNAVAILABLE;
   private @Nullable String leaderId;
   private long confirmedHistoryId = LogPosition.NO_HISTORY;
+
+  // The last history in which a member had diverged, and the highest position of any such member.
+  private long divergedHistoryId = LogPosition.NO_HISTORY;
+  private long maxDivergedPosition;
 
   // Whether a start entry has been applied since this member became the leader.
   private boolean started;
@@ -155,6 +160,26 @@ public final class GroupMember extends StoreInstance {
     restartedPeerIds.add(peerId);
   }
 
+  /**
+   * Records that a member has reached {@code divergedPosition} with another state than the
+   * leader's. Caches, replicas and sessions can have its rows, so this member, once it leads,
+   * starts a history without ancestors above that position.
+   *
+   * @return whether such a history has already started
+   */
+  public boolean recordDivergence(LogPosition divergedPosition) {
+    if (!hasAncestor(divergedPosition.historyId())) {
+      return started;
+    }
+    boolean alreadyPending = hasAncestor(divergedHistoryId);
+    divergedHistoryId = divergedPosition.historyId();
+    maxDivergedPosition = Math.max(maxDivergedPosition, divergedPosition.position());
+    if (!alreadyPending) {
+      requireStartEntry();
+    }
+    return false;
+  }
+
   /** Leads a new history from position 0. Only for data that replaces none. */
   void startWithoutLog() {
     applyEntry(LogEntry.encode(0, context.getRandom().nextLong(1, Long.MAX_VALUE), 0, List.of()));
@@ -165,6 +190,13 @@ public final class GroupMember extends StoreInstance {
   /** Sets whether this member forwards entries. Replicas then prefer the other follower. */
   public void setForwarding(boolean forwarding) {
     replicationSource.setFallbackOnly(forwarding);
+  }
+
+  /** Applies the committed entry at {@code logIndex}, and returns the digest of the new state. */
+  public long applyIndexedEntry(long logIndex, LogEntry entry) {
+    getStoreState().advanceLogIndex(logIndex);
+    applyEntry(entry);
+    return getStoreState().computeDigest();
   }
 
   /** Applies the next committed entry, and answers its callers if this process proposed it. */
@@ -198,10 +230,7 @@ public final class GroupMember extends StoreInstance {
     generatedIds.clearPositions();
     chosenIds.clearPositions();
     confirmedHistoryId = LogPosition.NO_HISTORY;
-    started = false;
-    publishRole();
-    proposals.failAll(createUnknownOutcomeError(), createNotPrimaryError());
-    proposeStartEntry();
+    requireStartEntry();
   }
 
   @Override
@@ -217,6 +246,19 @@ public final class GroupMember extends StoreInstance {
     }
     RequestError expiryError = generatedIds.checkExpiry(getStoreState(), id);
     return expiryError != null ? expiryError : chosenIds.checkCapacity(getStoreState(), id);
+  }
+
+  /** Returns whether {@code historyId} is the current history or one of its ancestors. */
+  private boolean hasAncestor(long historyId) {
+    return historyId != LogPosition.NO_HISTORY
+        && getLineage().findFork(historyId) != Lineage.NO_FORK;
+  }
+
+  private void requireStartEntry() {
+    started = false;
+    publishRole();
+    proposals.failAll(createUnknownOutcomeError(), createNotPrimaryError());
+    proposeStartEntry();
   }
 
   private void publishRole() {
@@ -241,19 +283,24 @@ public final class GroupMember extends StoreInstance {
                 && confirmedHistoryId == getHistoryId()
                 && restartedPeerIds.size() < 2);
     long queuedNanos = context.getClock().readNanos() - proposal.createdAtNanos;
+    boolean dropsAncestors = !started && hasAncestor(divergedHistoryId);
+    long childHistoryId =
+        continuesHistory && !dropsAncestors
+            ? LogPosition.NO_HISTORY
+            : context.getRandom().nextLong(1, Long.MAX_VALUE);
     var header =
         new LogEntry.Header(
             proposal.id,
-            getHistoryId(),
+            dropsAncestors ? childHistoryId : getHistoryId(),
             planTruncation(proposal),
             generatedIds.findExpiredPosition(state, queuedNanos),
             chosenIds.findExpiredPosition(state, queuedNanos),
             started
                 ? 0
-                : Math.max(1, TimeUnit.MILLISECONDS.toMicros(context.getClock().readWallMillis())),
-            continuesHistory
-                ? LogPosition.NO_HISTORY
-                : context.getRandom().nextLong(1, Long.MAX_VALUE));
+                : Math.max(
+                    maxDivergedPosition + 1,
+                    TimeUnit.MILLISECONDS.toMicros(context.getClock().readWallMillis())),
+            childHistoryId);
     log.appendEntry(
         () -> LogEntry.encode(header, proposal.transactions), () -> failProposal(proposal.id));
   }

@@ -5,6 +5,7 @@ import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.runtime.NodeContext;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,8 +16,12 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The channels to the other two members of the primary group. */
-record GroupPeers(List<PeerChannel> channels) {
+/**
+ * The channels to the other two members of the primary group.
+ *
+ * @param processId the random id that identifies this process on them
+ */
+record GroupPeers(long processId, List<PeerChannel> channels) {
   static final Duration CALL_TIMEOUT = Duration.ofSeconds(2);
 
   private static final Logger LOG = LoggerFactory.getLogger(GroupPeers.class);
@@ -40,8 +45,12 @@ record GroupPeers(List<PeerChannel> channels) {
               .formatted(
                   GROUP_SIZE, context.getNodeId(), members.stream().map(Member::id).toList()));
     }
+    long processId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
     return new GroupPeers(
-        peers.stream().map(peer -> new PeerChannel(context, peer, disconnectListener)).toList());
+        processId,
+        peers.stream()
+            .map(peer -> new PeerChannel(context, processId, peer, disconnectListener))
+            .toList());
   }
 
   Optional<PeerChannel> findChannel(@Nullable String peerId) {

@@ -57,6 +57,7 @@ final class MemberRun implements Closeable {
   private final BackgroundTasks tasks = new BackgroundTasks(failures::add);
   private final StartupGate gate = new StartupGate();
   private final DirectoryGuard directoryGuard;
+  private final StateVerifier verifier;
   private final AppendForwarder forwarder;
   private final RaftRequestHandler requestHandler;
   private final FailoverAgent failoverAgent;
@@ -75,13 +76,16 @@ final class MemberRun implements Closeable {
     directoryGuard =
         new DirectoryGuard(
             context.getNodeId(), services.memberIds, peers, directory, this::handlePeerStart);
+    verifier = new StateVerifier(context, peers, member, () -> tasks.startTask(this::rewriteFiles));
     forwarder = new AppendForwarder(context, peers);
     requestHandler =
-        new RaftRequestHandler(context, peers, directoryGuard, forwarder, services.stallLog);
+        new RaftRequestHandler(
+            context, peers, directoryGuard, verifier, forwarder, services.stallLog);
     failoverAgent = new FailoverAgent(context, peers, services.settings);
     rpc =
         new TransportRpc(
             gate,
+            verifier,
             directory,
             new FollowerAppender.Services(
                 context.getClock(),
@@ -92,7 +96,7 @@ final class MemberRun implements Closeable {
                 services.pacer,
                 services.stallLog,
                 context.getMetrics(),
-                this::rewriteFiles));
+                this::handleDamagedFile));
   }
 
   /** Starts the member, and blocks until it fails. Returns the cause. */
@@ -129,7 +133,7 @@ final class MemberRun implements Closeable {
     String leaderId = current.ratis.getLeaderId();
     if (!info.isAlive() || !current.ratis.getLog().isOpened()) {
       tasks.reportFatalError(new IOException("the Raft server has stopped after an error"));
-    } else if (info.isLeaderReady() && peers.isAnyReachable()) {
+    } else if (info.isLeaderReady() && !verifier.isDiverged() && peers.isAnyReachable()) {
       long term = info.getCurrentTerm();
       if (term != leadingTerm) {
         // Each term needs a start entry, even if the event loop missed the end of the last one.
@@ -141,7 +145,8 @@ final class MemberRun implements Closeable {
       boolean caughtUp =
           info.getLastAppliedIndex()
               >= current.protocol.getLeaderCommitIndex() - MAX_FOLLOWER_LAG_ENTRY_COUNT;
-      member.setRole(caughtUp ? Mode.FOLLOWER : Mode.UNAVAILABLE, leaderId);
+      member.setRole(
+          caughtUp && verifier.isVerified() ? Mode.FOLLOWER : Mode.UNAVAILABLE, leaderId);
     } else {
       member.setRole(Mode.UNAVAILABLE, null);
       if (gate.isOpen()) {
@@ -217,6 +222,7 @@ final class MemberRun implements Closeable {
             context,
             services.settings,
             member,
+            verifier,
             directory,
             plan.getReplayedBytes(),
             tasks,
@@ -262,6 +268,7 @@ final class MemberRun implements Closeable {
     tasks.startTask(() -> requestHandler.serveCalls(protocol, ratis.getLog()));
     tasks.startTask(() -> forwarder.serveRequests(ratis.getLog(), directory));
     tasks.startTask(() -> services.commitLog.submitEntries(ratis, rpc::notifyAppenders));
+    tasks.startTask(() -> verifier.verifyState(ratis));
     tasks.startTask(() -> failoverAgent.resignOnDiskStalls(ratis));
     tasks.startTask(
         () -> {
@@ -272,12 +279,16 @@ final class MemberRun implements Closeable {
         });
   }
 
-  /** Replaces the files of a running member, one of which is damaged, from its state in memory. */
-  private void rewriteFiles(IOException damage) {
+  private void handleDamagedFile(IOException damage) {
+    LOG.error("{}. Replacing the snapshot and the log from memory", damage.getMessage());
+    context.getMetrics().getCounter("raft_damaged_files_total").increment();
+    rewriteFiles();
+  }
+
+  /** Replaces the files of a running member from its state in memory. Can block. */
+  private void rewriteFiles() {
     RatisMember ratis = getRatis();
     if (ratis != null) {
-      LOG.error("{}. Replacing the snapshot and the log from memory", damage.getMessage());
-      context.getMetrics().getCounter("raft_damaged_files_total").increment();
       ratis.getStateMachine().rewriteFiles();
     }
   }

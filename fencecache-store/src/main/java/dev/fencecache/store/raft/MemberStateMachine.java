@@ -1,5 +1,6 @@
 package dev.fencecache.store.raft;
 
+import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.SnapshotFile;
@@ -43,6 +44,7 @@ final class MemberStateMachine extends BaseStateMachine {
 
   private final NodeContext context;
   private final GroupMember member;
+  private final StateVerifier verifier;
   private final DataDirectory directory;
   private final long segmentBytes;
   private final SnapshotStorage storage;
@@ -59,6 +61,7 @@ final class MemberStateMachine extends BaseStateMachine {
       NodeContext context,
       RaftSettings settings,
       GroupMember member,
+      StateVerifier verifier,
       DataDirectory directory,
       long replayedBytes,
       BackgroundTasks tasks,
@@ -67,6 +70,7 @@ final class MemberStateMachine extends BaseStateMachine {
       throws IOException {
     this.context = context;
     this.member = member;
+    this.verifier = verifier;
     this.directory = directory;
     this.segmentBytes = settings.getSegmentBytes();
     this.storage = new SnapshotStorage(directory);
@@ -125,7 +129,8 @@ final class MemberStateMachine extends BaseStateMachine {
             && division.getInfo().getCurrentTerm() == proto.getTerm();
     runOnEventLoop(
         () -> {
-          member.applyEntry(new LogEntry(bytes));
+          verifier.recordDigest(
+              proto.getIndex(), member.applyIndexedEntry(proto.getIndex(), new LogEntry(bytes)));
           if (isFromCurrentLeader) {
             member.confirmHistory();
           }
@@ -188,6 +193,8 @@ final class MemberStateMachine extends BaseStateMachine {
   void restoreState(StoreState state, @Nullable TermIndex lastEntry) {
     runOnEventLoop(
         () -> {
+          verifier.recordRestoredState(state);
+          member.setRole(Mode.UNAVAILABLE, null);
           member.restoreState(state);
           compactor.setLastEntry(lastEntry);
         });

@@ -16,6 +16,7 @@ import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
@@ -36,9 +37,12 @@ final class PeerChannel {
 
   private static final int HEARTBEATS_PER_RECONNECT = 8 * HEARTBEATS_PER_FAILURE_TIMEOUT;
 
+  private static final Duration RECONNECT_DELAY = Duration.ofMillis(20);
+
   private record PendingCall(CompletableFuture<byte[]> result, long deadlineNanos) {}
 
   private final NodeContext context;
+  private final long processId;
   private final String peerId;
   private final Runnable disconnectListener;
   private final Map<Long, PendingCall> pendingCalls = new ConcurrentHashMap<>();
@@ -47,8 +51,12 @@ final class PeerChannel {
   private long silentHeartbeatCount;
   private volatile boolean reachable;
 
-  PeerChannel(NodeContext context, Member peer, Runnable disconnectListener) {
+  // The last process that has answered a heartbeat at the peer's published address.
+  private volatile OptionalLong peerProcessId = OptionalLong.empty();
+
+  PeerChannel(NodeContext context, long processId, Member peer, Runnable disconnectListener) {
     this.context = context;
+    this.processId = processId;
     this.peerId = peer.id();
     this.disconnectListener = disconnectListener;
     this.link = new PeerLink(context, peer, new LinkHandler());
@@ -67,6 +75,24 @@ final class PeerChannel {
   /** Returns whether the peer is connected and has sent something recently. Thread-safe. */
   boolean isReachable() {
     return reachable;
+  }
+
+  /**
+   * Returns whether {@code senderProcessId} is the process at the peer's published address. A
+   * replaced machine or a copy of the cluster has the same node id and credential.
+   */
+  boolean isPublishedProcess(long senderProcessId) {
+    return peerProcessId.equals(OptionalLong.of(senderProcessId));
+  }
+
+  /** Returns whether the peer's release lacks process ids and state reports. Thread-safe. */
+  boolean isEarlierRelease() {
+    return isPublishedProcess(RaftMessage.NO_PROCESS_ID);
+  }
+
+  /** Ends the reconnection backoff, because the peer may have restarted. */
+  void shortenBackoff() {
+    link.shortenBackoff(RECONNECT_DELAY.toNanos());
   }
 
   /** Calls the peer without blocking. Thread-safe. */
@@ -90,7 +116,7 @@ final class PeerChannel {
     pendingCalls.put(
         callId, new PendingCall(result, context.getClock().readNanos() + timeout.toNanos()));
     if (reachable) {
-      context.execute(() -> link.send(new Request(callId, procedure, payload, entries)));
+      context.execute(() -> link.send(new Request(callId, procedure, payload, entries, processId)));
     } else {
       result.completeExceptionally(createUnreachableException());
     }
@@ -123,6 +149,7 @@ final class PeerChannel {
   void updateAddress(Member peer) {
     if (!peer.equals(link.getMember())) {
       close();
+      peerProcessId = OptionalLong.empty();
       link = new PeerLink(context, peer, new LinkHandler());
     }
   }
@@ -136,7 +163,7 @@ final class PeerChannel {
   void sendHeartbeat() {
     failExpiredCalls();
     if (link.isWritable()) {
-      link.send(new Heartbeat());
+      link.send(new Heartbeat(processId));
     }
     if (++silentHeartbeatCount > HEARTBEATS_PER_FAILURE_TIMEOUT) {
       markUnreachable();
@@ -174,6 +201,7 @@ final class PeerChannel {
   private final class LinkHandler implements ConnectionHandler {
     @Override
     public void onOpen(Connection connection) {
+      connection.send(new Heartbeat(processId));
       recordActivity();
     }
 
@@ -181,7 +209,9 @@ final class PeerChannel {
     public void onMessage(Connection connection, Message message) {
       recordActivity();
       PendingCall call = pendingCalls.get(message.callId());
-      if (call != null && message instanceof Reply reply) {
+      if (message instanceof Heartbeat heartbeat) {
+        peerProcessId = OptionalLong.of(heartbeat.processId());
+      } else if (call != null && message instanceof Reply reply) {
         call.result.complete(reply.payload());
       } else if (call != null && message instanceof Failure failure) {
         call.result.completeExceptionally(new IOException(failure.error().detail()));

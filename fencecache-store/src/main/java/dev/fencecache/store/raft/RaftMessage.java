@@ -13,19 +13,30 @@ public sealed interface RaftMessage extends Message {
     INSTALL_SNAPSHOT,
     START_ELECTION,
     FORWARD_APPEND,
-    EXCHANGE_STARTS
+    EXCHANGE_STARTS,
+    GET_STATE_REPORT,
+    REPORT_DIVERGENCE
   }
 
-  /** Shows that the sender's event loop runs. */
-  record Heartbeat() implements RaftMessage {}
+  /** The {@code processId} of a sender whose release has no such field. */
+  long NO_PROCESS_ID = 0;
 
   /**
-   * A call whose payload is a Ratis protobuf message, a {@link StartReport}, or empty for {@code
-   * GET_STATUS}.
+   * Shows that the sender's event loop runs.
+   *
+   * @param processId the random id of the sender's process
+   */
+  record Heartbeat(long processId) implements RaftMessage {}
+
+  /**
+   * A call whose payload is a Ratis protobuf message, a {@link StartReport}, the position of a
+   * diverged member, or empty.
    *
    * @param entries the log entries of an append, which travel apart so that no array is large
+   * @param processId the random id of the sender's process
    */
-  record Request(long callId, Procedure procedure, byte[] payload, List<byte[]> entries)
+  record Request(
+      long callId, Procedure procedure, byte[] payload, List<byte[]> entries, long processId)
       implements RaftMessage {
     long getByteCount() {
       long byteCount = payload.length;
@@ -36,6 +47,6 @@ public sealed interface RaftMessage extends Message {
     }
   }
 
-  /** The result of a {@link Request}: a Ratis protobuf message, a status or a start record. */
+  /** The result of a {@link Request}: a Ratis protobuf message, a status or a report. */
   record Reply(long callId, byte[] payload) implements RaftMessage {}
 }

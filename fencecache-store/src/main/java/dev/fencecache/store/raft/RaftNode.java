@@ -90,6 +90,10 @@ public final class RaftNode implements AutoCloseable {
     return run.getRatis();
   }
 
+  long getProcessId() {
+    return services.peers().processId();
+  }
+
   /** Returns a handler that serves members and replicas, and passes the rest to {@code next}. */
   public ConnectionHandler wrapHandler(ConnectionHandler next) {
     return new MessageRouter(
@@ -135,13 +139,19 @@ public final class RaftNode implements AutoCloseable {
     while (true) {
       Throwable failure = run.runUntilFailure();
       long nowNanos = context.getClock().readNanos();
-      if (failure instanceof Error || nowNanos - restartAllowedAtNanos < 0) {
+      if (failure instanceof DivergedStateException) {
+        closeFailedRun();
+        LOG.warn(
+            "Moved the data to {}; refilling from the leader",
+            services.directory().moveDivergedData());
+      } else if (failure instanceof Error || nowNanos - restartAllowedAtNanos < 0) {
         supervisor.reportFatalError(failure);
         return;
+      } else {
+        restartAllowedAtNanos = nowNanos + MIN_RESTART_INTERVAL.toNanos();
+        LOG.error("Restarting the member after a failure", failure);
+        closeFailedRun();
       }
-      restartAllowedAtNanos = nowNanos + MIN_RESTART_INTERVAL.toNanos();
-      LOG.error("Restarting the member after a failure", failure);
-      closeFailedRun();
       // The old rows go first, so that the heap never holds two tables.
       context.execute(() -> getMember().restoreState(new StoreState()));
       run = new MemberRun(services);

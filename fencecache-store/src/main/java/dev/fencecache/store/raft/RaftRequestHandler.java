@@ -32,6 +32,7 @@ final class RaftRequestHandler implements ConnectionHandler {
   private final NodeContext context;
   private final GroupPeers peers;
   private final DirectoryGuard directoryGuard;
+  private final StateVerifier verifier;
   private final AppendForwarder forwarder;
   private final StallLog stallLog;
   private final CallQueue calls;
@@ -43,11 +44,13 @@ final class RaftRequestHandler implements ConnectionHandler {
       NodeContext context,
       GroupPeers peers,
       DirectoryGuard directoryGuard,
+      StateVerifier verifier,
       AppendForwarder forwarder,
       StallLog stallLog) {
     this.context = context;
     this.peers = peers;
     this.directoryGuard = directoryGuard;
+    this.verifier = verifier;
     this.forwarder = forwarder;
     this.stallLog = stallLog;
     this.calls = new CallQueue(context.getClock());
@@ -60,12 +63,17 @@ final class RaftRequestHandler implements ConnectionHandler {
       connection.close();
       return;
     }
-    channel.get().recordActivity();
-    if (message instanceof RaftMessage.Heartbeat) {
+    if (message instanceof RaftMessage.Heartbeat heartbeat) {
+      admitSender(channel.get(), heartbeat.processId());
       // On a saturated link, the leader's own heartbeats queue behind entries. The echo does not.
-      connection.send(message);
+      connection.send(new RaftMessage.Heartbeat(peers.processId()));
     } else if (message instanceof Request request) {
       try {
+        if (!admitSender(channel.get(), request.processId())) {
+          throw new CallRefusedException(
+              "the caller has not answered at the address that %s has for node_id=%s"
+                  .formatted(context.getNodeId(), connection.getPeerId()));
+        }
         acceptRequest(connection, request);
       } catch (IOException e) {
         connection.send(createRefusal(request, e.toString()));
@@ -99,6 +107,15 @@ final class RaftRequestHandler implements ConnectionHandler {
     }
   }
 
+  private static boolean admitSender(PeerChannel channel, long processId) {
+    if (channel.isPublishedProcess(processId)) {
+      channel.recordActivity();
+      return true;
+    }
+    channel.shortenBackoff();
+    return false;
+  }
+
   private void acceptRequest(Connection connection, Request request) throws IOException {
     AppendEntriesRequestProto append = parseAppend(request);
     var call = new Call(connection, request, append);
@@ -108,6 +125,11 @@ final class RaftRequestHandler implements ConnectionHandler {
       }
     } else if (!serving) {
       throw new CallRefusedException("the member is starting");
+    } else if (request.procedure() == Procedure.GET_STATE_REPORT) {
+      connection.send(new Reply(request.callId(), verifier.getReport().encode()));
+    } else if (request.procedure() == Procedure.REPORT_DIVERGENCE) {
+      connection.send(
+          new Reply(request.callId(), verifier.handleDivergenceReport(request.payload())));
     } else if (request.procedure() == Procedure.FORWARD_APPEND) {
       var _ =
           forwarder

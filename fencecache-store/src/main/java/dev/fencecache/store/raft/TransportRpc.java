@@ -36,6 +36,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
 
   private final GroupPeers peers;
   private final StartupGate gate;
+  private final StateVerifier verifier;
   private final DataDirectory directory;
 
   private final FollowerAppender.Services services;
@@ -43,9 +44,14 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   private @Nullable LeaderState leaderState;
   private @Nullable ReplicationChain chain;
 
-  TransportRpc(StartupGate gate, DataDirectory directory, FollowerAppender.Services services) {
+  TransportRpc(
+      StartupGate gate,
+      StateVerifier verifier,
+      DataDirectory directory,
+      FollowerAppender.Services services) {
     this.peers = services.peers();
     this.gate = gate;
+    this.verifier = verifier;
     this.directory = directory;
 
     this.services = services;
@@ -58,6 +64,9 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    if (verifier.isDiverged()) {
+      throw new CallRefusedException("a member with a diverged state does not campaign");
+    }
     // A candidate votes for itself, so its own gate applies and that vote must be durable.
     gate.checkCandidate(request);
     if (!request.getPreVote()) {

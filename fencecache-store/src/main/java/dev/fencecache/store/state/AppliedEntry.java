@@ -1,7 +1,6 @@
 package dev.fencecache.store.state;
 
 import dev.fencecache.core.data.Lineage;
-import dev.fencecache.core.data.LogPosition;
 import java.util.BitSet;
 
 /**
@@ -16,8 +15,7 @@ public record AppliedEntry(long after, long through, LogEntry entry, BitSet skip
 
   /** Returns the lineage at {@code through}, given the one at {@code after}. */
   public Lineage advanceLineage(Lineage lineage) {
-    long childId = entry.decodeHeader().childHistoryId();
-    return childId == LogPosition.NO_HISTORY ? lineage : lineage.createChild(childId, after);
+    return StoreState.advanceLineage(lineage, entry.decodeHeader(), after);
   }
 
   /** Returns the size that counts against the limits of queues and messages. */

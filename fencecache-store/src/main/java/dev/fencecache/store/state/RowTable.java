@@ -1,5 +1,7 @@
 package dev.fencecache.store.state;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.fencecache.core.data.Key;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +20,7 @@ final class RowTable {
   private static final long ADDRESS_MASK = (1L << RowPages.ADDRESS_BITS) - 1;
   private static final int INDEX_BYTES_PER_ROW = 2 * Long.BYTES;
   private static final int SAVED_ROW_OVERHEAD_BYTES = 32;
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   private final RowPages pages = new RowPages();
   private final long[][] tables = new long[Key.SLOT_COUNT][2];
@@ -28,10 +31,16 @@ final class RowTable {
   private final int[] prefetchResult = new int[1];
 
   private long rowCount;
+  private long rowHashSum;
 
   /** Returns the number of rows, tombstones included. */
   long getRowCount() {
     return rowCount;
+  }
+
+  /** Returns a hash of all rows and tombstones that is independent of their insertion order. */
+  long getDigest() {
+    return rowHashSum;
   }
 
   long getByteCount() {
@@ -78,10 +87,17 @@ final class RowTable {
   }
 
   /**
-   * Replaces the row of {@code key} with one of {@code length}. The caller must fill it at once,
-   * with a position above that of every open view.
+   * Replaces the row of {@code key} with one of {@code length}.
+   *
+   * @param encoder fills the row, with a position above that of every open view
    */
-  Row allocateRow(Key key, int length) {
+  void putRow(Key key, int length, Consumer<Row> encoder) {
+    Row row = allocateRow(key, length);
+    encoder.accept(row);
+    rowHashSum += hashRow(row);
+  }
+
+  private Row allocateRow(Key key, int length) {
     int slot = key.getSlot();
     if ((tableSizes[slot] + 1) * 4L > tables[slot].length * 3L) {
       tables[slot] = doubleCapacity(tables[slot]);
@@ -93,7 +109,7 @@ final class RowTable {
       tableSizes[slot]++;
       rowCount++;
     } else {
-      saveForViews(slot, address);
+      retireRow(slot, address);
       if (pages.isCellFor(address, length)) {
         return pages.resizeRow(address, length);
       }
@@ -112,7 +128,7 @@ final class RowTable {
     if (address == EMPTY || pages.getRow(address).getPosition() != position) {
       return false;
     }
-    saveForViews(key.getSlot(), address);
+    retireRow(key.getSlot(), address);
     freeCell(address);
     removeElement(table, index);
     tableSizes[key.getSlot()]--;
@@ -134,10 +150,17 @@ final class RowTable {
     prefetchResult[0] = lengthSum;
   }
 
-  private void saveForViews(int slot, long address) {
+  /** Must be called before the row at {@code address} is overwritten or removed. */
+  private void retireRow(int slot, long address) {
+    Row row = pages.getRow(address);
+    rowHashSum -= hashRow(row);
     for (View view : views) {
-      view.saveRow(slot, pages.getRow(address));
+      view.saveRow(slot, row);
     }
+  }
+
+  private static long hashRow(Row row) {
+    return HASHER.hashBytesToLong(row.bytes(), row.offset(), row.length());
   }
 
   /** Fills the cell with the last row of its size class. */

@@ -39,7 +39,7 @@ public final class SnapshotLoader {
           Key key = row.copyKey();
           // A row or tombstone that is already present comes from a later entry.
           if (state.rows.findRow(key) == null) {
-            row.copyTo(state.rows.allocateRow(key, length));
+            state.rows.putRow(key, length, row::copyTo);
           }
           // The outbox records are consecutive, and can precede or follow the rows.
           outboxLoaded |=

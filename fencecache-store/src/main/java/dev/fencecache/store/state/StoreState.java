@@ -1,5 +1,6 @@
 package dev.fencecache.store.state;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
@@ -44,6 +45,9 @@ public final class StoreState {
   /** The approximate heap space of one retained request id. */
   public static final int REQUEST_MEMORY_BYTES = RequestTable.MEMORY_BYTES_PER_RECORD;
 
+  /** The log index of a state that precedes the first entry. */
+  public static final long NO_INDEX = -1;
+
   /** Exceeds the number of transactions that a deposed leader can have left uncommitted. */
   private static final long MIN_POSITION_JUMP = 1 << 17;
 
@@ -56,6 +60,10 @@ public final class StoreState {
   private final Outbox outbox;
   private Lineage lineage;
   private long position;
+  private long logIndex = NO_INDEX;
+
+  // The sum of hashSlot over all writes, and thus a digest of the outbox's slot counts.
+  private long slotHashSum;
 
   // The next write follows this position too. Invariant: within a history, only a write moves the
   // position, so a start entry that never committed cannot raise a fork above a lost write.
@@ -86,10 +94,27 @@ public final class StoreState {
     reservedPosition = header.reservedPosition();
     collectedThrough = header.collectedThrough();
     outbox = new Outbox(header.truncatedThrough(), header.slotCounts());
+    for (int slot = 0; slot < Key.SLOT_COUNT; slot++) {
+      slotHashSum += header.slotCounts()[slot] * hashSlot(slot);
+    }
   }
 
   static Lineage createLineage(long historyId, List<LogPosition> forks) {
     return new Lineage(historyId, forks, /* canRewind= */ false);
+  }
+
+  /**
+   * Returns the lineage after an entry with {@code header} that follows {@code position}. An entry
+   * whose {@code historyId} is its {@code childHistoryId} starts a history without ancestors.
+   */
+  static Lineage advanceLineage(Lineage lineage, LogEntry.Header header, long position) {
+    long childId = header.childHistoryId();
+    if (childId == LogPosition.NO_HISTORY) {
+      return lineage;
+    }
+    return childId == header.historyId()
+        ? createLineage(childId, List.of())
+        : lineage.createChild(childId, position);
   }
 
   public long getHistoryId() {
@@ -111,6 +136,42 @@ public final class StoreState {
 
   public long getPosition() {
     return position;
+  }
+
+  /** Returns the argument of the last call of {@link #advanceLogIndex}, or {@link #NO_INDEX}. */
+  public long getLogIndex() {
+    return logIndex;
+  }
+
+  /**
+   * Records the log index of the entry that is applied next, or of the snapshot that was loaded.
+   *
+   * @throws IllegalStateException if the state already includes {@code index}
+   */
+  public void advanceLogIndex(long index) {
+    if (index <= logIndex) {
+      throw new IllegalStateException(
+          "log index=" + index + " must be above the applied index=" + logIndex);
+    }
+    logIndex = index;
+  }
+
+  /**
+   * Returns a hash of the state in constant time. Members compare it at equal log indexes, so its
+   * definition is part of the wire protocol.
+   */
+  public long computeDigest() {
+    return Hashing.komihash5_0()
+        .hashStream()
+        .putLong(getHistoryId())
+        .putLong(position)
+        .putLong(reservedPosition)
+        .putLong(collectedThrough)
+        .putLong(rows.getDigest())
+        .putLong(slotHashSum)
+        .putLong(generatedRequests.getRecordCount())
+        .putLong(chosenRequests.getRecordCount())
+        .getAsLong();
   }
 
   public Outbox getOutbox() {
@@ -245,7 +306,7 @@ public final class StoreState {
         long range = Math.clamp(clockLagMicros, MIN_RANDOM_JUMP_RANGE, MAX_RANDOM_JUMP_RANGE);
         reservedPosition += Math.floorMod(header.childHistoryId(), range);
       }
-      lineage = lineage.createChild(header.childHistoryId(), position);
+      lineage = advanceLineage(lineage, header, position);
       position = reservedPosition;
     }
   }
@@ -323,12 +384,21 @@ public final class StoreState {
     long[] slotSequences = new long[writes.length];
     for (int i = 0; i < writes.length; i++) {
       EncodedWrite write = writes[i];
-      rows.allocateRow(write.key(), Row.computeLength(write.key(), write.valueLength()))
-          .encode(write.key(), position, entry.bytes(), write.valueOffset(), write.valueLength());
+      rows.putRow(
+          write.key(),
+          Row.computeLength(write.key(), write.valueLength()),
+          row ->
+              row.encode(
+                  write.key(), position, entry.bytes(), write.valueOffset(), write.valueLength()));
+      slotHashSum += hashSlot(write.key().getSlot());
       slotSequences[i] =
           outbox.addRecord(position, write.key(), write.valueLength() == Row.NO_VALUE);
     }
     return slotSequences;
+  }
+
+  private static long hashSlot(int slot) {
+    return Hashing.komihash5_0().hashLongToLong(slot);
   }
 
   private Receipt createReceipt(long commitPosition, long[] slotSequences) {
@@ -337,9 +407,10 @@ public final class StoreState {
     return new Receipt(getHistoryId(), commitPosition, true, versions, slotSequences);
   }
 
-  private void truncateThrough(long truncatedPosition) {
+  private void truncateThrough(long leaderPosition) {
+    // The position of a diverged leader can be above that of this state.
+    long truncatedPosition = Math.min(leaderPosition, position);
     if (!loading && truncatedPosition > outbox.getTruncatedThrough()) {
-      Limits.checkRange("truncate_through", truncatedPosition, 0, position);
       outbox.truncateThrough(truncatedPosition, this::collectTombstone);
     }
   }

@@ -59,7 +59,7 @@ class CallQueueTest {
             .setPreviousLog(TermIndex.valueOf(1, index - 1).toProto())
             .addEntries(LogEntryProto.newBuilder().setTerm(1).setIndex(index))
             .build();
-    var request = new Request(index, Procedure.APPEND_ENTRIES, new byte[0], List.of());
+    var request = new Request(index, Procedure.APPEND_ENTRIES, new byte[0], List.of(), 1);
     assertThat(queue.offerCall(new CallQueue.Call(null, request, append))).isTrue();
   }
 

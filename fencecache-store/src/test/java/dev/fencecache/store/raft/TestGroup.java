@@ -26,6 +26,7 @@ import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.transport.AccessPolicy;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.transport.TransportSettings;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -56,6 +57,7 @@ final class TestGroup implements AutoCloseable {
           256L << 20);
 
   private final Path root;
+  private final Duration minSnapshotInterval;
   private final Map<String, Member> members = new TreeMap<>();
   private final Map<String, NettyRuntime> runtimes = new TreeMap<>();
   private final Map<String, RaftNode> nodes = new TreeMap<>();
@@ -68,7 +70,12 @@ final class TestGroup implements AutoCloseable {
   private final InetSocketAddress refusingAddress;
 
   TestGroup(Path root) {
+    this(root, Duration.ZERO);
+  }
+
+  TestGroup(Path root, Duration minSnapshotInterval) {
     this.root = root;
+    this.minSnapshotInterval = minSnapshotInterval;
     refusingAddress = refusingRuntime.listen(createLoopbackAddress(1), (connection, message) -> {});
     IDS.forEach(id -> publishAddress(id, refusingAddress));
   }
@@ -82,7 +89,7 @@ final class TestGroup implements AutoCloseable {
     var runtime = new NettyRuntime(id, TRANSPORT);
     var settings =
         new RaftSettings(
-            getDirectory(id), Duration.ofMillis(300), MIN_LOG_BYTES, Duration.ZERO, 1L << 30);
+            getDirectory(id), Duration.ofMillis(300), MIN_LOG_BYTES, minSnapshotInterval, 1L << 30);
     RaftNode node =
         runtime.call(
             () ->
@@ -136,7 +143,13 @@ final class TestGroup implements AutoCloseable {
   PeerChannel openChannel(String senderId, String receiverId) {
     NettyRuntime runtime = runtimes.get(senderId);
     PeerChannel channel =
-        runtime.call(() -> new PeerChannel(runtime, members.get(receiverId), () -> {}));
+        runtime.call(
+            () ->
+                new PeerChannel(
+                    runtime,
+                    nodes.get(senderId).getProcessId(),
+                    members.get(receiverId),
+                    () -> {}));
     waitUntil(channel::isReachable);
     return channel;
   }
@@ -188,6 +201,18 @@ final class TestGroup implements AutoCloseable {
                       state.mode() != Mode.UNAVAILABLE && leaderId.get().equals(state.primaryId()));
         });
     return leaderId.get();
+  }
+
+  /** Holds elections until {@code id} leads. */
+  void moveLeadership(String id) throws IOException {
+    for (String leaderId = waitForLeader(); !leaderId.equals(id); leaderId = waitForLeader()) {
+      getRatis(leaderId).transferLeadership(id, Duration.ofSeconds(2));
+    }
+  }
+
+  /** Makes the running members call those of {@code other} instead of each other. */
+  void adoptAddresses(TestGroup other) {
+    publishView(other.createView());
   }
 
   Receipt commitValue(String key, String value) {
@@ -285,7 +310,10 @@ final class TestGroup implements AutoCloseable {
         id,
         new Member(
             id, Role.PRIMARY_GROUP, address.getAddress().getHostAddress(), address.getPort()));
-    ClusterView view = createView();
+    publishView(createView());
+  }
+
+  private void publishView(ClusterView view) {
     nodes.forEach((nodeId, node) -> runtimes.get(nodeId).execute(() -> node.updateView(view)));
   }
 
