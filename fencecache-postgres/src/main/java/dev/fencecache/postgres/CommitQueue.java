@@ -4,30 +4,39 @@ import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.postgres.CommitStatement.Outcome;
+import dev.fencecache.postgres.CommitStatement.Result;
+import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
+import java.nio.charset.StandardCharsets;
+import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Runs API transactions in groups that share a database transaction. Groups in flight have disjoint
- * keys, so they do not wait for each other's row locks. The members of a failed group move to a
- * second queue that runs each alone, so that an invalid value or a row locked by another program
- * fails or delays only its own transaction. Confined to the event loop.
+ * Runs API transactions in groups that share a database transaction. A commit runs alone if its
+ * tables require that, or after its group has failed, so that an invalid value or a row locked by
+ * another program fails or delays only its own transaction. A commit stays in the queue until its
+ * last attempt has ended, and no later commit of one of its keys overtakes it. Confined to the
+ * event loop.
  */
 final class CommitQueue {
-  private static final int MAX_GROUP_COUNT = 12;
   private static final int TARGET_GROUP_ROW_COUNT = 96;
   private static final int MAX_GROUP_ROW_COUNT = 256;
   private static final int MAX_QUEUED_COMMIT_COUNT = 8192;
   private static final long MAX_QUEUED_BYTES = 64L * 1024 * 1024;
   private static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(2);
-  private static final Duration GROUP_LOCK_TIMEOUT = Duration.ofMillis(50);
-  private static final Duration RETRY_LOCK_TIMEOUT = Duration.ofMillis(900);
+
+  /** After this time a group finds out again whether a table's commits must run alone. */
+  private static final Duration EXCLUSIVE_PREFIX_LIFETIME = Duration.ofSeconds(10);
 
   /** Each group costs a WAL flush on every instance and a round, whatever its size. */
   private static final Duration MIN_GROUP_INTERVAL = Duration.ofMillis(8);
@@ -38,48 +47,70 @@ final class CommitQueue {
    */
   private static final Duration QUEUE_TIME_PER_GROUP = Duration.ofMillis(16);
 
-  private record Entry(PendingCommit commit, long byteCount, long queuedAtNanos) {}
+  /** A kind of attempt, with its own limit of connections. */
+  private enum Pool {
+    GROUP(12, Duration.ofMillis(50)),
+
+    /** One commit, which fails if it does not get its locks. */
+    WAITING(6, Duration.ofMillis(900)),
+
+    /** One commit while {@link #WAITING} is full, so that blocked commits delay no others. */
+    NON_WAITING(6, Duration.ofMillis(2));
+
+    final int connectionCount;
+    final Duration lockTimeout;
+
+    Pool(int connectionCount, Duration lockTimeout) {
+      this.connectionCount = connectionCount;
+      this.lockTimeout = lockTimeout;
+    }
+  }
+
+  private static final class Entry {
+    final PendingCommit commit;
+    final long byteCount;
+    long queuedAtNanos;
+    boolean isRunning;
+    boolean mustRunAlone;
+
+    /** The earliest start of another {@link Pool#NON_WAITING} attempt. */
+    long backoffEndNanos;
+
+    Entry(PendingCommit commit, long nowNanos) {
+      this.commit = commit;
+      this.byteCount = commit.getByteCount();
+      this.queuedAtNanos = nowNanos;
+      this.backoffEndNanos = nowNanos;
+    }
+  }
 
   private final NodeContext context;
   private final SqlExecutor executor;
   private final CatalogCache catalogCache;
   private final Duration requestRetention;
 
-  /** Null in the retry queue itself. */
-  private final @Nullable CommitQueue retryQueue;
+  /** In the order of arrival. */
+  private final Set<Entry> entries = new LinkedHashSet<>();
 
-  private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-  private final Set<Key> keysInFlight = new HashSet<>();
+  /** The key prefixes whose commits must run alone, with their bytes. */
+  private final Map<String, byte[]> exclusivePrefixes = new HashMap<>();
+
+  private final Map<Pool, Integer> attemptCounts = new EnumMap<>(Pool.class);
   private long queuedBytes;
-  private int groupCount;
   private long groupStartNanos;
-  private boolean isStartScheduled;
+  private boolean isGroupStartScheduled;
+  private boolean isSingleStartScheduled;
 
-  private CommitQueue(
-      NodeContext context,
-      SqlExecutor executor,
-      CatalogCache catalogCache,
-      Duration requestRetention,
-      @Nullable CommitQueue retryQueue) {
-    this.context = context;
-    this.executor = executor;
-    this.catalogCache = catalogCache;
-    this.requestRetention = requestRetention;
-    this.retryQueue = retryQueue;
-    this.groupStartNanos = context.getClock().readNanos();
-  }
-
-  static CommitQueue create(
+  CommitQueue(
       NodeContext context,
       SqlExecutor executor,
       CatalogCache catalogCache,
       Duration requestRetention) {
-    return new CommitQueue(
-        context,
-        executor,
-        catalogCache,
-        requestRetention,
-        new CommitQueue(context, executor, catalogCache, requestRetention, null));
+    this.context = context;
+    this.executor = executor;
+    this.catalogCache = catalogCache;
+    this.requestRetention = requestRetention;
+    this.groupStartNanos = context.getClock().readNanos();
   }
 
   void addCommit(PendingCommit commit) {
@@ -87,10 +118,31 @@ final class CommitQueue {
       refuseCommit(commit);
       return;
     }
-    var entry = new Entry(commit, commit.getByteCount(), context.getClock().readNanos());
+    var entry = new Entry(commit, context.getClock().readNanos());
+    entry.mustRunAlone = hasExclusivePrefix(commit);
     entries.add(entry);
     queuedBytes += entry.byteCount;
-    scheduleStart();
+    if (entry.mustRunAlone) {
+      scheduleSingleStart();
+    } else {
+      scheduleGroupStart();
+    }
+  }
+
+  private boolean hasExclusivePrefix(PendingCommit commit) {
+    for (byte[] prefix : exclusivePrefixes.values()) {
+      if (commit.getKeys().stream().anyMatch(key -> key.startsWith(prefix))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void addExclusivePrefix(String prefix) {
+    if (exclusivePrefixes.put(prefix, prefix.getBytes(StandardCharsets.UTF_8)) == null) {
+      context.schedule(EXCLUSIVE_PREFIX_LIFETIME.toNanos(), () -> exclusivePrefixes.remove(prefix));
+      entries.forEach(entry -> entry.mustRunAlone |= hasExclusivePrefix(entry.commit));
+    }
   }
 
   private void refuseCommit(PendingCommit commit) {
@@ -98,9 +150,62 @@ final class CommitQueue {
         ErrorCode.OVERLOADED, "commit_count=" + entries.size() + " commits await PostgreSQL");
   }
 
-  private void scheduleStart() {
-    if (!isStartScheduled && !entries.isEmpty()) {
-      isStartScheduled = true;
+  private void refuseOverdueCommits(long nowNanos) {
+    List<Entry> overdueEntries =
+        entries.stream()
+            .filter(
+                entry ->
+                    !entry.isRunning
+                        && (nowNanos - entry.queuedAtNanos > MAX_QUEUE_TIME.toNanos()
+                            || entry.commit.isExpired()))
+            .toList();
+    for (Entry entry : overdueEntries) {
+      if (entry.commit.isExpired()) {
+        entry.commit.fail(ErrorCode.UNAVAILABLE, "the commit waited too long at the origin");
+      } else {
+        refuseCommit(entry.commit);
+      }
+      releaseEntry(entry);
+    }
+  }
+
+  private int countFreeConnections(Pool pool) {
+    return pool.connectionCount - attemptCounts.getOrDefault(pool, 0);
+  }
+
+  private void scheduleSingleStart() {
+    if (!isSingleStartScheduled && !entries.isEmpty()) {
+      isSingleStartScheduled = true;
+      context.execute(this::startSingleCommits);
+    }
+  }
+
+  private void startSingleCommits() {
+    isSingleStartScheduled = false;
+    if (entries.stream().noneMatch(entry -> entry.mustRunAlone && !entry.isRunning)) {
+      return;
+    }
+    long nowNanos = context.getClock().readNanos();
+    refuseOverdueCommits(nowNanos);
+    var earlierKeys = new HashSet<Key>();
+    for (Entry entry : entries) {
+      Pool pool = countFreeConnections(Pool.WAITING) > 0 ? Pool.WAITING : Pool.NON_WAITING;
+      if (countFreeConnections(pool) == 0) {
+        return;
+      }
+      if (entry.mustRunAlone
+          && !entry.isRunning
+          && (pool == Pool.WAITING || nowNanos - entry.backoffEndNanos >= 0)
+          && Collections.disjoint(earlierKeys, entry.commit.getKeys())) {
+        startAttempt(List.of(entry), pool);
+      }
+      earlierKeys.addAll(entry.commit.getKeys());
+    }
+  }
+
+  private void scheduleGroupStart() {
+    if (!isGroupStartScheduled && !entries.isEmpty()) {
+      isGroupStartScheduled = true;
       long delayNanos =
           groupStartNanos + MIN_GROUP_INTERVAL.toNanos() - context.getClock().readNanos();
       context.schedule(Math.max(0, delayNanos), this::startGroups);
@@ -108,84 +213,121 @@ final class CommitQueue {
   }
 
   private void startGroups() {
-    isStartScheduled = false;
-    long nowNanos = context.getClock().readNanos();
-    while (!entries.isEmpty()
-        && nowNanos - entries.getFirst().queuedAtNanos > MAX_QUEUE_TIME.toNanos()) {
-      queuedBytes -= entries.getFirst().byteCount;
-      refuseCommit(entries.removeFirst().commit);
+    isGroupStartScheduled = false;
+    if (entries.stream().allMatch(entry -> entry.mustRunAlone || entry.isRunning)) {
+      return;
     }
-    int newGroupCount = countNewGroups(nowNanos);
+    long nowNanos = context.getClock().readNanos();
+    refuseOverdueCommits(nowNanos);
+    List<Entry> readyEntries = listGroupableEntries();
+    int newGroupCount = countNewGroups(readyEntries, nowNanos);
     if (newGroupCount == 0) {
       return;
     }
-    var planner =
-        new GroupPlanner<PendingCommit>(
-            newGroupCount, retryQueue == null ? 1 : MAX_GROUP_ROW_COUNT, keysInFlight);
-    for (int remainingCount = entries.size(); remainingCount > 0; remainingCount--) {
-      Entry entry = entries.removeFirst();
-      if (entry.commit.isExpired()) {
-        queuedBytes -= entry.byteCount;
-        entry.commit.fail(ErrorCode.UNAVAILABLE, "the commit waited too long at the origin");
-      } else if (planner.tryAddCommit(entry.commit, entry.commit.getKeys(), entry.byteCount)) {
-        queuedBytes -= entry.byteCount;
-      } else {
-        entries.addLast(entry);
-      }
-    }
-    planner.listGroups().forEach(this::startGroup);
+    groupStartNanos = nowNanos;
+    var planner = new GroupPlanner<Entry>(newGroupCount, MAX_GROUP_ROW_COUNT);
+    readyEntries.forEach(
+        entry -> planner.tryAddCommit(entry, entry.commit.getKeys(), entry.byteCount));
+    planner.listGroups().forEach(group -> startAttempt(group, Pool.GROUP));
   }
 
-  private int countNewGroups(long nowNanos) {
+  /** Returns the commits that can join a group, as can all earlier commits of their keys. */
+  private List<Entry> listGroupableEntries() {
+    var groupableEntries = new ArrayList<Entry>();
+    var blockedKeys = new HashSet<Key>();
+    for (Entry entry : entries) {
+      List<Key> keys = entry.commit.getKeys();
+      if (entry.isRunning || entry.mustRunAlone || !Collections.disjoint(blockedKeys, keys)) {
+        blockedKeys.addAll(keys);
+      } else {
+        groupableEntries.add(entry);
+      }
+    }
+    return groupableEntries;
+  }
+
+  private int countNewGroups(List<Entry> readyEntries, long nowNanos) {
     int readyRowCount = 0;
     long maxWaitNanos = 0;
-    for (Entry entry : entries) {
-      if (Collections.disjoint(keysInFlight, entry.commit.getKeys())) {
-        readyRowCount += entry.commit.getKeys().size();
-        maxWaitNanos = Math.max(maxWaitNanos, nowNanos - entry.queuedAtNanos);
-      }
+    for (Entry entry : readyEntries) {
+      readyRowCount += entry.commit.getKeys().size();
+      maxWaitNanos = Math.max(maxWaitNanos, nowNanos - entry.queuedAtNanos);
     }
     long targetCount =
         Math.max(
-            Math.ceilDiv(readyRowCount, retryQueue == null ? 1 : TARGET_GROUP_ROW_COUNT),
+            Math.ceilDiv(readyRowCount, TARGET_GROUP_ROW_COUNT),
             Math.ceilDiv(maxWaitNanos, QUEUE_TIME_PER_GROUP.toNanos()));
-    return Math.clamp(targetCount, 0, MAX_GROUP_COUNT - groupCount);
+    return Math.clamp(targetCount, 0, countFreeConnections(Pool.GROUP));
   }
 
-  private void startGroup(List<PendingCommit> group) {
-    groupCount++;
-    if (retryQueue != null) {
-      groupStartNanos = context.getClock().readNanos();
-    }
-    group.forEach(commit -> keysInFlight.addAll(commit.getKeys()));
-    List<Transaction> transactions = group.stream().map(PendingCommit::startAttempt).toList();
-    boolean isRetry = retryQueue == null;
-    CommitQueue nextQueue = retryQueue == null ? this : retryQueue;
+  private void startAttempt(List<Entry> group, Pool pool) {
+    attemptCounts.merge(pool, 1, Integer::sum);
+    group.forEach(entry -> entry.isRunning = true);
+    List<Transaction> transactions =
+        group.stream().map(entry -> entry.commit.startAttempt()).toList();
+    boolean isRetry = group.getFirst().commit.hasFailedAttempt();
     executor.submitTask(
-        connection ->
-            CommitStatement.applyTransactions(
-                connection,
-                isRetry ? catalogCache.reloadCatalog(connection) : catalogCache.getCatalog(),
-                transactions,
-                (isRetry ? RETRY_LOCK_TIMEOUT : GROUP_LOCK_TIMEOUT).toMillis(),
-                requestRetention),
+        CommitFailure.classifyFailures(
+            connection ->
+                CommitStatement.applyTransactions(
+                    connection,
+                    isRetry ? catalogCache.reloadCatalog(connection) : catalogCache.getCatalog(),
+                    transactions,
+                    pool.lockTimeout.toMillis(),
+                    requestRetention)),
         results -> {
-          finishGroup(group, "succeeded");
+          finishAttempt(pool, "succeeded");
           for (int index = 0; index < group.size(); index++) {
-            group.get(index).handleResult(results.get(index));
+            handleResult(group.get(index), results.get(index));
           }
         },
         exception -> {
-          finishGroup(group, "failed");
-          group.forEach(
-              commit -> commit.handleFailure(exception, () -> nextQueue.addCommit(commit)));
+          finishAttempt(pool, "failed");
+          group.forEach(entry -> handleFailure(entry, pool, exception));
         });
   }
 
-  private void finishGroup(List<PendingCommit> group, String outcome) {
+  private void finishAttempt(Pool pool, String outcome) {
     context.getMetrics().getCounter("postgres_commit_groups_total", "outcome", outcome).add(1);
-    groupCount--;
-    group.forEach(commit -> commit.getKeys().forEach(keysInFlight::remove));
-    scheduleStart();
+    attemptCounts.merge(pool, -1, Integer::sum);
+  }
+
+  private void handleResult(Entry entry, Result result) {
+    if (result.outcome() == Outcome.NOT_SHAREABLE && result.detail() != null) {
+      addExclusivePrefix(result.detail());
+    }
+    entry.commit.handleResult(result);
+    releaseEntry(entry);
+  }
+
+  private void handleFailure(Entry entry, Pool pool, SQLException exception) {
+    boolean isBlocked = Sql.hasState(exception, CommitFailure.LOCK_TIMEOUT_STATE);
+    entry.mustRunAlone = true;
+    if (!isBlocked || pool == Pool.WAITING) {
+      entry.commit.handleFailure(exception, () -> requeueEntry(entry));
+    } else if (pool == Pool.GROUP) {
+      requeueEntry(entry);
+    } else {
+      long nowNanos = context.getClock().readNanos();
+      long backoffNanos = nowNanos - entry.queuedAtNanos;
+      entry.backoffEndNanos = nowNanos + backoffNanos;
+      context.schedule(backoffNanos, this::scheduleSingleStart);
+      releaseEntry(entry);
+    }
+  }
+
+  private void requeueEntry(Entry entry) {
+    entry.queuedAtNanos = context.getClock().readNanos();
+    releaseEntry(entry);
+  }
+
+  private void releaseEntry(Entry entry) {
+    entry.isRunning = false;
+    if (entry.commit.isFinished()) {
+    entries.remove(entry);
+    queuedBytes -= entry.byteCount;
+    }
+    scheduleSingleStart();
+    scheduleGroupStart();
   }
 }

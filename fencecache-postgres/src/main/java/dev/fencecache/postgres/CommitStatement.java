@@ -34,7 +34,8 @@ final class CommitStatement {
     APPLIED,
     REPEATED,
     CONFLICT,
-    REUSED_ID
+    REUSED_ID,
+    NOT_SHAREABLE
   }
 
   /**
@@ -42,18 +43,21 @@ final class CommitStatement {
    *
    * @param hasSameValues whether reads return exactly the bytes that were written
    * @param indirectKeyHashes see {@link Receipt}
+   * @param detail for {@code NOT_SHAREABLE}, a key prefix whose commits must run alone
    */
   record Result(
       Outcome outcome,
       long[] writeNumbers,
       long[] versions,
       boolean hasSameValues,
-      long @Nullable [] indirectKeyHashes) {}
+      long @Nullable [] indirectKeyHashes,
+      @Nullable String detail) {}
 
   /**
    * A {@code fencecache.api_write}.
    *
    * @param stage a condition on a key that the group has written needs a later stage
+   * @param step orders the writes of one key. Neither is used if the order of all writes matters
    */
   private record PlannedWrite(
       int stage,
@@ -65,16 +69,6 @@ final class CommitStatement {
       Write write) {
     String formatRequestId() {
       return new UUID(transaction.requestId().high(), transaction.requestId().low()).toString();
-    }
-
-    /**
-     * Keeps the order across tables, and of deletes and upserts, since constraints depend on it.
-     */
-    int computeNextStep(RowAddress nextAddress, Write nextWrite) {
-      boolean isSameKind =
-          address.table().equals(nextAddress.table())
-              && (write.value() == null) == (nextWrite.value() == null);
-      return isSameKind ? step : step + 1;
     }
   }
 
@@ -183,23 +177,21 @@ final class CommitStatement {
     for (int index = 0; index < transactions.size(); index++) {
       Transaction transaction = transactions.get(index);
       int stage = 0;
-      int firstStep = 0;
+      int step = 0;
       for (Write write : transaction.writes()) {
         PlannedWrite earlier = lastWritesByKey.get(write.key());
         if (earlier != null) {
           boolean isConditional = write.expectedVersion() != Write.ANY_VERSION;
           stage = Math.max(stage, earlier.stage + (isConditional ? 1 : 0));
-          firstStep = Math.max(firstStep, earlier.step + 1);
+          step = Math.max(step, earlier.step + 1);
         }
       }
       byte[] digest = computeDigest(transaction);
-      PlannedWrite previous = null;
       for (Write write : transaction.writes()) {
         RowAddress address = resolveKey(catalog, write);
-        int step = previous == null ? firstStep : previous.computeNextStep(address, write);
-        previous = new PlannedWrite(stage, index, transaction, digest, step, address, write);
-        plannedWrites.add(previous);
-        lastWritesByKey.put(write.key(), previous);
+        var planned = new PlannedWrite(stage, index, transaction, digest, step, address, write);
+        plannedWrites.add(planned);
+        lastWritesByKey.put(write.key(), planned);
       }
     }
     return plannedWrites;
@@ -225,7 +217,8 @@ final class CommitStatement {
         row.getLongs("write_numbers"),
         row.getLongs("versions"),
         row.isTrue("has_same_values"),
-        outcome == Outcome.APPLIED ? indirectKeyHashes : null);
+        outcome == Outcome.APPLIED ? indirectKeyHashes : null,
+        row.findString("detail"));
   }
 
   private static byte[] computeDigest(Transaction transaction) {

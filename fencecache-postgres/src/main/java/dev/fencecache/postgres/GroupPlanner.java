@@ -28,28 +28,25 @@ final class GroupPlanner<T> {
 
   private final List<Group<T>> groups;
   private final int maxRowCount;
-  private final Set<Key> keysInFlight;
   private final Set<Key> skippedKeys = new HashSet<>();
   private final Map<Key, Group<T>> groupsByKey = new HashMap<>();
 
-  GroupPlanner(int groupCount, int maxRowCount, Set<Key> keysInFlight) {
+  GroupPlanner(int groupCount, int maxRowCount) {
     this.groups = Stream.generate(Group<T>::new).limit(groupCount).toList();
     this.maxRowCount = maxRowCount;
-    this.keysInFlight = keysInFlight;
   }
 
-  /** Returns false if {@code commit} must wait for a later group. */
-  boolean tryAddCommit(T commit, List<Key> keys, long byteCount) {
+  /** Adds {@code commit} unless it must wait for a later group. */
+  void tryAddCommit(T commit, List<Key> keys, long byteCount) {
     Group<T> group = selectGroup(keys);
     if (group == null || group.rowCount >= maxRowCount || group.byteCount >= MAX_GROUP_BYTES) {
       skippedKeys.addAll(keys);
-      return false;
+      return;
     }
     group.commits.add(commit);
     group.rowCount += keys.size();
     group.byteCount += byteCount;
     keys.forEach(key -> groupsByKey.put(key, group));
-    return true;
   }
 
   List<List<T>> listGroups() {
@@ -60,8 +57,7 @@ final class GroupPlanner<T> {
     Group<T> selected = null;
     for (Key key : keys) {
       Group<T> owner = groupsByKey.get(key);
-      if (keysInFlight.contains(key)
-          || skippedKeys.contains(key)
+      if (skippedKeys.contains(key)
           || (owner != null && selected != null && !owner.equals(selected))) {
         return null;
       } else if (owner != null) {

@@ -22,14 +22,6 @@ import java.util.List;
 final class PendingCommit {
   private static final int MAX_ATTEMPT_COUNT = 4;
 
-  /** Data exceptions, constraints, generated columns, size limits and RAISE in a trigger. */
-  private static final String[] INVALID_STATES = {"22", "23", "428C9", "54", "P0"};
-
-  /** Failures to connect, rollbacks, access rule violations and lock timeouts. */
-  private static final String[] ABORTED_STATES = {
-    "08001", "08004", "25", "28", "40", "42", "55", "57P03"
-  };
-
   private final Transaction transaction;
   private final List<Key> keys;
   private final Callback<Receipt> callback;
@@ -39,6 +31,7 @@ final class PendingCommit {
   private long historyId;
   private int failureCount;
   private boolean mayHaveCommitted;
+  private boolean isFinished;
 
   PendingCommit(
       Transaction transaction, Callback<Receipt> callback, Sequencer sequencer, Clock clock) {
@@ -61,6 +54,15 @@ final class PendingCommit {
     return receivedAt.isOlderThan(Limits.MAX_COMMIT_ATTEMPT_AGE, clock);
   }
 
+  /** Returns whether the commit needs no further attempt. */
+  boolean isFinished() {
+    return isFinished;
+  }
+
+  boolean hasFailedAttempt() {
+    return failureCount > 0;
+  }
+
   List<Key> getKeys() {
     return keys;
   }
@@ -73,6 +75,7 @@ final class PendingCommit {
     switch (result.outcome()) {
       case APPLIED, REPEATED -> {
         mayHaveCommitted = true;
+        isFinished = true;
         // A round reads the catalog before it takes its snapshot. So the prefix of a trigger's
         // TRUNCATE is certain to be in the log only after a round that starts after the commit.
         sequencer.awaitSequencing(
@@ -85,27 +88,35 @@ final class PendingCommit {
       }
       case CONFLICT -> fail(ErrorCode.CONFLICT, "a row does not have its expected_version");
       case REUSED_ID -> fail(ErrorCode.INVALID_REQUEST, "request_id was used for other writes");
+      case NOT_SHAREABLE -> {}
     }
   }
 
-  /** Runs {@code retryAction} later if another attempt can succeed, and otherwise replies. */
-  void handleFailure(SQLException exception, Runnable retryAction) {
-    boolean isInvalid = Sql.hasState(exception, INVALID_STATES);
-    mayHaveCommitted |= !isInvalid && !Sql.hasState(exception, ABORTED_STATES);
+  /** Runs {@code nextAction} once the commit is finished or ready for another attempt. */
+  void handleFailure(SQLException exception, Runnable nextAction) {
+    CommitFailure.Kind kind = CommitFailure.getKind(exception);
+    mayHaveCommitted |= kind == CommitFailure.Kind.UNKNOWN_OUTCOME;
     // The first failure can be due to another transaction of the group, or to an outdated catalog.
     if (++failureCount == 1
         || (Sql.hasState(exception, "40") && failureCount < MAX_ATTEMPT_COUNT)) {
       // The round records any change to the table that made the attempt fail.
       sequencer.awaitSequencing(
-          () -> false, retryAction, detail -> fail(ErrorCode.UNAVAILABLE, detail));
+          () -> false,
+          nextAction,
+          detail -> {
+            fail(ErrorCode.UNAVAILABLE, detail);
+            nextAction.run();
+          });
     } else {
       fail(
-          isInvalid ? ErrorCode.INVALID_REQUEST : ErrorCode.UNAVAILABLE,
+          kind == CommitFailure.Kind.INVALID ? ErrorCode.INVALID_REQUEST : ErrorCode.UNAVAILABLE,
           Sql.describeFailure(exception));
+      nextAction.run();
     }
   }
 
   void fail(ErrorCode code, String detail) {
+    isFinished = true;
     callback.onFailure(RequestError.of(mayHaveCommitted ? ErrorCode.INDETERMINATE : code, detail));
   }
 

@@ -98,7 +98,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     executor = new SqlExecutor(url, SOCKET_TIMEOUT, context);
     sequencer = new Sequencer(context, executor, instanceId, new RoundListener());
     reader = new RowReader(context, executor, sequencer, catalogCache);
-    commitQueue = CommitQueue.create(context, executor, catalogCache, settings.requestRetention());
+    commitQueue = new CommitQueue(context, executor, catalogCache, settings.requestRetention());
     tableMonitor = new TableMonitor(context, executor);
     cleaner = new LogCleaner(executor, catalogCache, settings);
   }

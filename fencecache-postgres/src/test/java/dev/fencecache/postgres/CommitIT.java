@@ -238,6 +238,23 @@ class CommitIT extends PostgresFixture {
   }
 
   @Test
+  void changesNothingIfKeyNamesSeveralRows() throws SQLException {
+    runSql(
+        """
+        ALTER TABLE product DROP CONSTRAINT product_pkey, ADD PRIMARY KEY (id, stock);
+        INSERT INTO product VALUES (1, 10, 6)
+        """);
+
+    for (String value : new String[] {"{\"price\": 0}", null}) {
+      Write write = createWrite("product:1", value);
+      assertThatThrownBy(() -> origin.commit(write)).hasMessageContaining("postgres check");
+      assertThatThrownBy(() -> origin.commit(write, createWrite("product:2", value)))
+          .hasMessageContaining("postgres check");
+    }
+    assertThat(queryLong(connection, "SELECT sum(price) FROM product")).isEqualTo(40);
+  }
+
+  @Test
   void commitsLargestTransaction() {
     origin.commit(
         IntStream.range(0, Limits.MAX_TRANSACTION_ROW_COUNT)

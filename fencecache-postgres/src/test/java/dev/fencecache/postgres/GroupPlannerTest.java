@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.Key;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Each commit is a string with one key per character. */
@@ -22,12 +21,12 @@ class GroupPlannerTest {
   }
 
   @Test
-  void defersCommitsBehindKeyInFlightOrFullGroup() {
-    assertThat(planGroups(1, "xa", "a", "b", "b")).containsExactly(List.of("b"));
+  void defersCommitsBehindFullGroup() {
+    assertThat(planGroups(1, "b", "ba", "a")).containsExactly(List.of("b"));
   }
 
   private static List<List<String>> planGroups(int maxRowCount, String... commits) {
-    var planner = new GroupPlanner<String>(2, maxRowCount, Set.of(Key.of("x")));
+    var planner = new GroupPlanner<String>(2, maxRowCount);
     for (String commit : commits) {
       planner.tryAddCommit(
           commit, commit.chars().mapToObj(Character::toString).map(Key::of).toList(), 1);

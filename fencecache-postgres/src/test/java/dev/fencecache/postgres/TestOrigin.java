@@ -204,6 +204,20 @@ final class TestOrigin implements AutoCloseable {
     return startCall((target, callback) -> target.commit(transaction, callback));
   }
 
+  /** Queues all {@code transactions} before the origin can start a group. */
+  List<CompletableFuture<Receipt>> startCommits(List<Transaction> transactions) {
+    return runtime.call(() -> transactions.stream().map(this::startCommit).toList());
+  }
+
+  /** Waits for {@code commit}, and returns "OK" or its error code. */
+  static String getOutcome(CompletableFuture<Receipt> commit) {
+    return commit
+        .handle(
+            (_, failure) ->
+                failure == null ? "OK" : String.valueOf(failure.getMessage()).split(":", 2)[0])
+        .join();
+  }
+
   Receipt commit(Write... writes) {
     return startCommit(createTransaction(writes)).join();
   }

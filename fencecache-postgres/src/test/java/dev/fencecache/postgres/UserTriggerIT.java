@@ -10,9 +10,9 @@ import dev.fencecache.core.data.Write;
 import dev.fencecache.postgres.schema.TableOptions;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -157,21 +157,100 @@ class UserTriggerIT extends PostgresFixture {
     assertThat(origin.commit(createWrite("page:1", null)).indirectKeyHashes()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TRIGGER run AFTER INSERT ON product EXECUTE FUNCTION rewrite_first_page()",
+        "CREATE RULE report AS ON DELETE TO product DO ALSO NOTIFY product",
+        "CREATE TABLE offer (product_id integer REFERENCES product INITIALLY DEFERRED)",
+        """
+        CREATE TABLE offer (product_id integer REFERENCES product ON DELETE CASCADE)
+        PARTITION BY LIST (product_id);
+        CREATE TABLE other_offer PARTITION OF offer DEFAULT;
+        CREATE TRIGGER run AFTER DELETE ON other_offer FOR EACH ROW EXECUTE FUNCTION rewrite_first_page()
+        """,
+        "ALTER TABLE product ADD created_at timestamptz DEFAULT now()",
+        "ALTER TABLE product ADD created_at timestamptz DEFAULT CURRENT_TIMESTAMP",
+        "CREATE DOMAIN instant timestamptz DEFAULT now(); ALTER TABLE product ADD created_at instant"
+      })
+  void givesEachCommitItsOwnTransactionIfSchemaCanTell(String definition) throws SQLException {
+    runSql(definition);
+    origin.commit(createWrite("product:1", "{}"));
+
+    commitAsGroup(createWrite("product:3", "{}"), createWrite("product:4", "{}"));
+
+    assertThat(queryLong(connection, "SELECT count(DISTINCT xmin::text) FROM product WHERE id > 2"))
+        .isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"45000", "U0001", "0A000", "42501", "55000"})
+  void rejectsCommitThatTriggerRefusesWithOwnSqlState(String state) throws SQLException {
+    runSql(
+        """
+        CREATE FUNCTION refuse_write() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN RAISE 'sold out' USING ERRCODE = '%s'; END $$;
+        CREATE TRIGGER refuse_write BEFORE INSERT ON product FOR EACH ROW EXECUTE FUNCTION refuse_write()
+        """
+            .formatted(state));
+
+    assertThatThrownBy(() -> origin.commit(createWrite("product:3", "{}")))
+        .hasMessageContaining("INVALID_REQUEST: sold out");
+  }
+
+  @Test
+  void acknowledgesSuppressedUpdateOfRowThatHasItsValues() throws SQLException {
+    runSql(
+        """
+        CREATE TRIGGER suppress BEFORE UPDATE ON page
+        FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger()
+        """);
+
+    Receipt receipt = origin.commit(createWrite("page:1", "old"));
+
+    assertThat(receipt.versions()).containsExactly(origin.read("page:1").version());
+  }
+
+  @Test
+  void rejectsWriteThatTriggerDiscards() throws SQLException {
+    runSql(
+        """
+        CREATE FUNCTION discard_write() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER discard_write BEFORE INSERT OR UPDATE OR DELETE ON page
+        FOR EACH ROW EXECUTE FUNCTION discard_write()
+        """);
+
+    for (Write write :
+        List.of(
+            createWrite("page:1", "new"),
+            createWrite("page:2", null),
+            createWrite("page:3", "new"))) {
+      assertThatThrownBy(() -> origin.commit(write))
+          .hasMessageContainingAll("INVALID_REQUEST", "suppressed");
+    }
+  }
+
+  @Test
+  void appliesInsertRule() throws SQLException {
+    runSql("CREATE RULE copy AS ON INSERT TO page DO ALSO INSERT INTO product VALUES (NEW.id)");
+
+    origin.commit(createWrite("page:3", "new"));
+
+    assertThat(origin.readText("page:3")).isEqualTo("new");
+    assertThat(origin.readText("product:3")).isNotNull();
+  }
+
   private void createRewriteTrigger(String trigger) throws SQLException {
     runSql(
         "CREATE %s FOR EACH ROW WHEN (NEW.body = 'new') EXECUTE FUNCTION rewrite_first_page()"
             .formatted(trigger));
   }
 
-  /** Queues one transaction per write before the origin can start a group. */
   private List<Receipt> commitAsGroup(Write... writes) {
-    var commits = new ArrayList<CompletableFuture<Receipt>>();
-    origin.runWhilePaused(
-        () -> {
-          for (Write write : writes) {
-            commits.add(origin.startCommit(createTransaction(write)));
-          }
-        });
-    return commits.stream().map(CompletableFuture::join).toList();
+    return origin
+        .startCommits(Stream.of(writes).map(TestOrigin::createTransaction).toList())
+        .stream()
+        .map(CompletableFuture::join)
+        .toList();
   }
 }

@@ -28,7 +28,7 @@ final class ScriptPlanner {
           List.of("tables.sql"),
           List.of("format-2.sql"),
           List.of("format-3.sql", "format-3-commits.sql"),
-          List.of("format-4.sql"));
+          List.of("format-4.sql", "format-4-commits.sql"));
 
   /** The functions of the current format. An upgrade drops all older ones. */
   private static final List<String> FUNCTION_FILES =
@@ -38,6 +38,8 @@ final class ScriptPlanner {
           "record.sql",
           "log.sql",
           "history.sql",
+          "sharing.sql",
+          "write.sql",
           "commit.sql",
           "cleanup.sql",
           "install.sql");

@@ -1,225 +1,12 @@
--- Returns the quoted key columns, each after qualifier.
-CREATE OR REPLACE FUNCTION fencecache.list_key_columns(cached fencecache.cached_table, qualifier text)
-RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$
+-- Applies the settings of ALTER DATABASE and ALTER ROLE that the driver's startup message overrides.
+CREATE OR REPLACE FUNCTION fencecache.apply_role_settings() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN substr(format(repeat(',' || qualifier || '%I', cardinality(cached.key_columns)),
-                       VARIADIC cached.key_columns), 2);
-END $$;
-
--- Returns the SQL condition that the row t has the key w.primary_key.
-CREATE OR REPLACE FUNCTION fencecache.match_key(cached fencecache.cached_table) RETURNS text
-LANGUAGE sql STABLE AS $$
-  SELECT format('(%s) = (%s)', fencecache.list_key_columns(cached, 't.'), cached.key_values)
-$$;
-
--- Validates a JSON value and returns the names of its fields.
-CREATE OR REPLACE FUNCTION fencecache.list_fields(
-  key_columns name[], key_types text[], primary_key text, value bytea)
-RETURNS text[] LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  document CONSTANT json := convert_from(value, 'UTF8')::json;
-  part text := primary_key;
-  field text;
-BEGIN
-  IF json_typeof(document) <> 'object' THEN
-    RAISE invalid_parameter_value USING MESSAGE =
-      format('the value must be a JSON object of columns, not a JSON %s', json_typeof(document));
-  END IF;
-  FOR index IN 1 .. cardinality(key_columns) LOOP
-    field := document ->> key_columns[index];
-    IF cardinality(key_columns) > 1 THEN
-      part := replace(replace(split_part(primary_key, ':', index), '%3A', ':'), '%25', '%');
-    END IF;
-    IF key_types[index] = 'timestamptz' THEN
-      field := field::timestamptz;
-      part := part::timestamptz;
-    END IF;
-    IF field <> part THEN
-      RAISE invalid_parameter_value USING MESSAGE =
-        format('field=%I must equal the primary key in the key', key_columns[index]);
-    END IF;
-  END LOOP;
-  RETURN ARRAY(SELECT json_object_keys(document));
-END $$;
-
--- Returns the quoted columns that JSON values with these fields set, and a query that takes the
--- columns from w.value; both NULL if they set none.
-CREATE OR REPLACE FUNCTION fencecache.map_fields(
-  cached fencecache.cached_table, field_names text[], OUT column_list text, OUT source_query text)
-LANGUAGE plpgsql AS $$
-DECLARE
-  unknown_field text;
-BEGIN
-  SELECT min(field) FILTER (WHERE attname IS NULL),
-         string_agg(quote_ident(attname), ', ') FILTER (WHERE is_writable),
-         'SELECT * FROM json_to_record(convert_from(w.value, ''UTF8'')::json) AS fields ('
-           || string_agg(quote_ident(attname) || ' ' || format_type(atttypid, atttypmod), ', ')
-              FILTER (WHERE is_writable) || ')'
-    INTO unknown_field, column_list, source_query
-    FROM (SELECT DISTINCT unnest(field_names)) fields (field)
-    LEFT JOIN (SELECT attname, atttypid, atttypmod,
-                      attname <> ALL (cached.key_columns) AND attgenerated = '' AND attidentity <> 'a'
-                 FROM pg_attribute
-                WHERE attrelid = format('%I.%I', cached.schema_name, cached.table_name)::regclass
-                  AND attnum > 0 AND NOT attisdropped
-                  AND (cached.column_names IS NULL OR attname = ANY (cached.column_names))
-              ) columns (attname, atttypid, atttypmod, is_writable) ON attname::text = field;
-  IF unknown_field IS NOT NULL THEN
-    RAISE invalid_parameter_value USING MESSAGE =
-      format('field=%s is not a cached column of table=%I',
-             to_json(left(unknown_field, 64)), cached.table_name);
-  END IF;
-END $$;
-
--- Updates or inserts rows.
--- INSERT ON CONFLICT DO UPDATE would reject a value that omits a NOT NULL column of an existing row.
-CREATE OR REPLACE FUNCTION fencecache.upsert_rows(
-  cached fencecache.cached_table, field_names text[], primary_keys text[], row_values bytea[],
-  must_insert boolean) RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  target CONSTANT text := format('%I.%I AS t', cached.schema_name, cached.table_name);
-  column_list text := quote_ident(cached.value_column);
-  source_query text := 'SELECT w.value';
-  statement text;
-  stored_key text;
-  stored_keys text[];
-  has_other_key boolean;
-BEGIN
-  IF cached.value_column IS NULL THEN
-    SELECT * INTO column_list, source_query FROM fencecache.map_fields(cached, field_names);
-  END IF;
-  FOREACH statement IN ARRAY ARRAY[
-    CASE WHEN must_insert THEN NULL
-         WHEN column_list IS NULL
-           THEN 'SELECT w.primary_key FROM %1$s, %7$s WHERE %3$s FOR NO KEY UPDATE OF t'
-         ELSE 'UPDATE %1$s SET (%4$s) = (%5$s) FROM %7$s WHERE %3$s RETURNING %8$s' END,
-    'INSERT INTO %1$s (%2$s%6$s) SELECT %9$s, source.*
-     FROM %7$s, LATERAL (%5$s) source ON CONFLICT (%2$s) DO NOTHING RETURNING %8$s'
-  ] LOOP
-    CONTINUE WHEN statement IS NULL;
-    stored_keys := '{}';
-    FOR stored_key IN EXECUTE format(
-      statement, target, fencecache.list_key_columns(cached, ''), fencecache.match_key(cached),
-      column_list, coalesce(source_query, 'SELECT'), ', ' || column_list,
-      -- Planning a join takes longer than writing one row.
-      CASE cardinality(primary_keys) WHEN 1 THEN '(SELECT $1[1], $2[1])' ELSE 'unnest($1, $2)' END
-        || ' w (primary_key, value)',
-      cached.key_expression, cached.key_values) USING primary_keys, row_values
-    LOOP
-      stored_keys := array_append(stored_keys, stored_key);
-    END LOOP;
-    IF stored_keys = primary_keys THEN
-      RETURN;
-    END IF;
-
-    SELECT array_agg(key ORDER BY w.index) FILTER (WHERE stored.key IS NULL),
-           array_agg(w.value ORDER BY w.index) FILTER (WHERE stored.key IS NULL),
-           bool_or(w.key IS NULL)
-      INTO primary_keys, row_values, has_other_key
-      FROM unnest(primary_keys, row_values) WITH ORDINALITY w (key, value, index)
-      FULL JOIN unnest(stored_keys) stored (key) USING (key);
-    IF has_other_key THEN
-      RAISE invalid_parameter_value USING MESSAGE =
-        format('table=%I stored a row under another primary key', cached.table_name);
-    ELSIF primary_keys IS NULL THEN
-      RETURN;
-    END IF;
-  END LOOP;
-  RAISE serialization_failure USING MESSAGE =
-    'a row was inserted concurrently, or a trigger suppressed the write';
-END $$;
-
--- Locks one row against writers and returns whether it exists.
-CREATE OR REPLACE FUNCTION fencecache.lock_row(cached fencecache.cached_table, primary_key text)
-RETURNS boolean LANGUAGE plpgsql AS $$
-DECLARE
-  is_present boolean;
-BEGIN
-  EXECUTE format('SELECT true FROM %I.%I t, (SELECT $1) w (primary_key) WHERE %s FOR NO KEY UPDATE OF t',
-                 cached.schema_name, cached.table_name, fencecache.match_key(cached))
-  INTO is_present USING primary_key;
-  RETURN is_present IS TRUE;
-END $$;
-
--- Locks the row of a conditional write and returns whether it has the expected version. An absent
--- row cannot be locked, so its write fails if the row has been inserted by then.
-CREATE OR REPLACE FUNCTION fencecache.meets_condition(write fencecache.api_write) RETURNS boolean
-LANGUAGE plpgsql AS $$
-DECLARE
-  cached fencecache.cached_table;
-BEGIN
-  SELECT * INTO STRICT cached FROM fencecache.cached_table WHERE key_prefix = write.key_prefix;
-  IF NOT fencecache.lock_row(cached, write.primary_key) THEN
-    RETURN write.expected_version = 0;
-  END IF;
-  RETURN write.expected_version = fencecache.compute_version(cached, coalesce(
-    (SELECT write_number FROM fencecache.key_version
-      WHERE key = write.key_prefix || write.primary_key), 0));
-END $$;
-
--- Records a write that changed nothing, since its receipt needs a version and a position. No trigger
--- has computed the keys of the views that show the row, or did until its recent deletion.
-CREATE OR REPLACE FUNCTION fencecache.record_unchanged_row(
-  cached fencecache.cached_table, primary_key text, is_delete boolean)
-RETURNS bigint LANGUAGE plpgsql AS $$
-DECLARE
-  write_number CONSTANT bigint :=
-    fencecache.record_write(cached.key_prefix || primary_key, is_delete);
-BEGIN
-  IF is_delete AND fencecache.lock_row(cached, primary_key) THEN
-    RAISE serialization_failure USING MESSAGE =
-      'a row was inserted concurrently, or a trigger suppressed the delete';
-  END IF;
-  PERFORM set_config('fencecache.has_unknown_view_keys', 'on', true) FROM fencecache.source_table s
-    WHERE (s.schema_name, s.table_name) = (cached.schema_name, cached.table_name)
-      AND s.key_prefix <> cached.key_prefix;
-  RETURN write_number;
-END $$;
-
--- Applies the writes with as few statements as possible, and returns their write numbers.
-CREATE OR REPLACE FUNCTION fencecache.apply_writes(writes fencecache.api_write[]) RETURNS bigint[]
-LANGUAGE plpgsql AS $$
-DECLARE
-  cached fencecache.cached_table;
-  part record;
-  recorded record;
-  start_number bigint;
-  write_numbers bigint[] := array_fill(0::bigint, ARRAY[cardinality(writes)]);
-BEGIN
-  FOR part IN
-    SELECT w.step, key_prefix, w.value IS NULL AS is_delete, w.expected_version = 0 AS is_absent,
-           CASE WHEN t.value_column IS NULL
-                THEN fencecache.list_fields(t.key_columns, t.key_types, w.primary_key, w.value)
-           END AS field_names,
-           array_agg(w.primary_key) AS primary_keys, array_agg(w.value) AS row_values,
-           array_agg(ordinality) AS indexes
-      FROM unnest(writes) WITH ORDINALITY w JOIN fencecache.cached_table t USING (key_prefix)
-     GROUP BY 1, 2, 3, 4, 5 ORDER BY 1, min(ordinality)
-  LOOP
-    IF cached.key_prefix IS DISTINCT FROM part.key_prefix THEN
-      SELECT * INTO STRICT cached FROM fencecache.cached_table WHERE key_prefix = part.key_prefix;
-    END IF;
-    start_number := nextval('fencecache.write_number');
-    IF NOT part.is_delete THEN
-      PERFORM fencecache.upsert_rows(
-        cached, part.field_names, part.primary_keys, part.row_values, part.is_absent);
-    ELSIF NOT part.is_absent THEN
-      EXECUTE format('DELETE FROM %I.%I t USING unnest($1) w (primary_key) WHERE %s',
-                     cached.schema_name, cached.table_name, fencecache.match_key(cached))
-      USING part.primary_keys;
-    END IF;
-    FOR recorded IN
-      SELECT w.*, (SELECT write_number FROM fencecache.key_version
-                    WHERE key = cached.key_prefix || w.primary_key AND write_number > start_number
-                      AND transaction_id = pg_current_xact_id())
-        FROM unnest(part.indexes, part.primary_keys) w (index, primary_key)
-    LOOP
-      write_numbers[recorded.index] := coalesce(
-        recorded.write_number,
-        fencecache.record_unchanged_row(cached, recorded.primary_key, part.is_delete));
-    END LOOP;
-  END LOOP;
-  RETURN write_numbers;
+  PERFORM set_config(part[1], part[2], true)
+     FROM pg_db_role_setting, unnest(setconfig) setting,
+          regexp_matches(setting, '^(DateStyle|TimeZone)=(.*)', 'i') part
+    WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+      AND setrole IN (0, quote_ident(session_user)::regrole)
+    ORDER BY setrole, setdatabase;
 END $$;
 
 -- Whether a trigger, rule or cascade of this transaction also wrote a key of these applied writes.
@@ -281,11 +68,17 @@ END $$;
 
 -- Applies API transactions with distinct request ids. Only the outcome APPLIED changes anything, so
 -- they need no savepoints. The results describe the rows as they will commit. has_same_values is
--- whether reads will yield exactly what the transaction wrote.
+-- whether reads will yield exactly what the transaction wrote. If some need a transaction of their own,
+-- all have the outcome NOT_SHAREABLE, and the detail of those is the key prefix that is the reason.
+-- The SET clause restores the DateStyle on which the driver depends.
 CREATE OR REPLACE FUNCTION fencecache.apply_transactions(writes fencecache.api_write[])
 RETURNS TABLE (index integer, outcome text, write_numbers bigint[], versions bigint[],
-               has_same_values boolean) LANGUAGE plpgsql AS $$
+               has_same_values boolean, detail text) LANGUAGE plpgsql SET DateStyle = ISO AS $$
 DECLARE
+  key_prefixes CONSTANT text[] := ARRAY(SELECT DISTINCT key_prefix FROM unnest(writes));
+  is_shared CONSTANT boolean := writes[cardinality(writes)].transaction_index > 0;
+  exclusive_prefixes text[];
+  is_ordered boolean := true;
   stage_writes fencecache.api_write[];
   conflict_indexes integer[];
   skipped_indexes integer[];
@@ -297,8 +90,26 @@ BEGIN
   IF NOT fencecache.has_current_history() THEN
     RAISE serialization_failure USING MESSAGE = 'the restarted or promoted server has no history yet';
   END IF;
-  FOR current_stage IN 0 .. (SELECT max(stage) FROM unnest(writes)) LOOP
-    stage_writes := ARRAY(SELECT w FROM unnest(writes) w WHERE stage = current_stage);
+  PERFORM fencecache.apply_role_settings();
+  IF cardinality(writes) > 1 THEN
+    SELECT * INTO exclusive_prefixes, is_ordered FROM fencecache.classify_prefixes(key_prefixes);
+  END IF;
+  IF is_shared AND exclusive_prefixes IS NOT NULL THEN
+    RETURN QUERY
+      SELECT transaction_index, 'NOT_SHAREABLE', '{}'::bigint[], '{}'::bigint[], false,
+             min(key_prefix) FILTER (WHERE key_prefix = ANY (exclusive_prefixes))
+        FROM unnest(writes) GROUP BY 1;
+    RETURN;
+  END IF;
+  FOR stage_writes IN
+    SELECT array_agg(write ORDER BY write_index)
+      FROM (SELECT *, -- If the order matters, each transaction with a condition starts a stage.
+                   CASE WHEN is_ordered THEN count(*) FILTER (WHERE (write).expected_version >= 0)
+                                               OVER (ORDER BY (write).transaction_index)
+                        ELSE (write).stage END AS stage
+              FROM (SELECT unnest(writes), generate_subscripts(writes, 1)) w (write, write_index)) w
+     GROUP BY stage ORDER BY stage
+  LOOP
     conflict_indexes := ARRAY(
       SELECT w.transaction_index FROM unnest(stage_writes) w
        WHERE CASE WHEN w.expected_version >= 0 THEN NOT fencecache.meets_condition(w) END);
@@ -326,14 +137,22 @@ BEGIN
                              WHERE transaction_index <> ALL (skipped_indexes));
     END IF;
     applied_writes := applied_writes || stage_writes;
-    applied_numbers := applied_numbers || fencecache.apply_writes(stage_writes);
+    applied_numbers := applied_numbers || fencecache.apply_writes(stage_writes, is_ordered);
   END LOOP;
 
+  -- A migration can have committed since the classification. Now the written tables are locked.
+  IF is_shared OR NOT is_ordered THEN
+    PERFORM FROM fencecache.classify_prefixes(key_prefixes) c (prefixes, needs_order)
+      WHERE (is_shared AND prefixes IS NOT NULL) OR (needs_order AND NOT is_ordered);
+    IF FOUND THEN
+      RAISE serialization_failure USING MESSAGE = 'a table was altered during the commit';
+    END IF;
+  END IF;
   SET CONSTRAINTS ALL IMMEDIATE;  -- Runs the deferred triggers.
   IF fencecache.has_rewritten_key(applied_writes) THEN
-    IF EXISTS (SELECT FROM unnest(writes) WHERE transaction_index > 0) THEN
+    IF is_shared THEN
       RAISE serialization_failure USING MESSAGE =
-        'a trigger wrote a row of the group, possibly that of another transaction';
+        'a cascade wrote a row of the group, possibly that of another transaction';
     END IF;
     applied_numbers := ARRAY(
       SELECT (SELECT write_number FROM fencecache.key_version WHERE key = key_prefix || primary_key)

@@ -1,0 +1,375 @@
+-- The functions that turn the writes of a commit into statements.
+
+-- Returns the quoted key columns, each after qualifier.
+CREATE OR REPLACE FUNCTION fencecache.list_key_columns(cached fencecache.cached_table, qualifier text)
+RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+  RETURN substr(format(repeat(',' || qualifier || '%I', cardinality(cached.key_columns)),
+                       VARIADIC cached.key_columns), 2);
+END $$;
+
+-- Returns the SQL condition that the row t has the key w.primary_key.
+CREATE OR REPLACE FUNCTION fencecache.match_key(cached fencecache.cached_table) RETURNS text
+LANGUAGE sql STABLE AS $$
+  SELECT format('(%s) = (%s)', fencecache.list_key_columns(cached, 't.'), cached.key_values)
+$$;
+
+-- Validates a JSON value and returns the names of its fields.
+CREATE OR REPLACE FUNCTION fencecache.list_fields(
+  key_columns name[], key_types text[], primary_key text, value bytea)
+RETURNS text[] LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  document CONSTANT json := convert_from(value, 'UTF8')::json;
+  part text := primary_key;
+  field text;
+BEGIN
+  IF json_typeof(document) <> 'object' THEN
+    RAISE invalid_parameter_value USING MESSAGE =
+      format('the value must be a JSON object of columns, not a JSON %s', json_typeof(document));
+  END IF;
+  FOR index IN 1 .. cardinality(key_columns) LOOP
+    field := document ->> key_columns[index];
+    IF cardinality(key_columns) > 1 THEN
+      part := replace(replace(split_part(primary_key, ':', index), '%3A', ':'), '%25', '%');
+    END IF;
+    IF key_types[index] = 'timestamptz' THEN
+      field := field::timestamptz;
+      part := part::timestamptz;
+    END IF;
+    IF field <> part THEN
+      RAISE invalid_parameter_value USING MESSAGE =
+        format('field=%I must equal the primary key in the key', key_columns[index]);
+    END IF;
+  END LOOP;
+  RETURN ARRAY(SELECT json_object_keys(document));
+END $$;
+
+-- Returns old_value if a read shows both values alike. JSON has no array bounds and only one null, so
+-- writing back what was read would otherwise change the column.
+CREATE OR REPLACE FUNCTION fencecache.choose_value(old_value anyelement, new_value anyelement)
+RETURNS anyelement LANGUAGE plpgsql STABLE SET extra_float_digits = 1 AS $$
+BEGIN
+  IF coalesce(to_json(old_value)::text, 'null') = coalesce(to_json(new_value)::text, 'null') THEN
+    RETURN old_value;
+  END IF;
+  RETURN new_value;
+END $$;
+
+-- Returns the type as which a column's JSON field is parsed into the row f, and the SQL for the
+-- column's value in a new row and in the existing row t.
+CREATE OR REPLACE FUNCTION fencecache.map_field(
+  column_name name, type_id oid, type_modifier integer,
+  OUT field_type text, OUT insert_value text, OUT update_value text) LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  base record;
+BEGIN
+  field_type := format_type(type_id, type_modifier);
+  LOOP
+    SELECT typname, typnamespace, typcategory, typbasetype INTO base FROM pg_type WHERE oid = type_id;
+    EXIT WHEN NOT FOUND OR base.typbasetype = 0;
+    type_id := base.typbasetype;
+  END LOOP;
+  insert_value := format('f.%I', column_name);
+  IF type_id = ANY ('{json[],jsonb[]}'::regtype[]) THEN
+    -- json_to_record would take an element that is an array for another dimension.
+    insert_value := format(
+      $sql$CASE json_typeof(%1$s)
+             WHEN 'array' THEN ARRAY(SELECT nullif(e.value::text, 'null')
+                                       FROM json_array_elements(%1$s) e)::text
+             ELSE %1$s #>> '{}' END::%2$s$sql$, insert_value, field_type);
+    update_value := format(
+      'CASE WHEN to_%3$s(t.%1$I)::text = to_%3$s(%2$s)::text THEN t.%1$I ELSE %2$s END',
+      column_name, insert_value, ltrim(base.typname, '_'));
+    field_type := 'json';
+  ELSIF base.typname = 'hstore' AND base.typcategory = 'U' THEN
+    insert_value := format(
+      $sql$CASE json_typeof(%1$s)
+             WHEN 'object' THEN %3$s.hstore(ARRAY(SELECT ARRAY[e.key, e.value]
+                                                    FROM json_each_text(%1$s) e))::text
+             ELSE %1$s #>> '{}' END::%2$s$sql$, insert_value, field_type, base.typnamespace::regnamespace);
+    update_value := insert_value;
+    field_type := 'json';
+  ELSIF base.typcategory IN ('A', 'C') OR type_id = ANY ('{json,jsonb}'::regtype[]) THEN
+    update_value := format('fencecache.choose_value(t.%I, %s)', column_name, insert_value);
+  ELSE
+    update_value := insert_value;
+  END IF;
+END $$;
+
+-- Returns the SQL fragments for writing values with these fields.
+CREATE OR REPLACE FUNCTION fencecache.map_fields(
+  cached fencecache.cached_table, field_names text[], OUT mapping fencecache.field_mapping)
+LANGUAGE plpgsql AS $$
+DECLARE
+  mapped record;
+BEGIN
+  IF cached.value_column IS NOT NULL THEN
+    mapping := ROW(quote_ident(cached.value_column), NULL, 'w.value', 'w.value');
+    RETURN;
+  END IF;
+  SELECT min(field) FILTER (WHERE attname IS NULL) AS unknown_field,
+         ROW(string_agg(quote_ident(attname), ', ') FILTER (WHERE is_writable),
+             ', json_to_record(convert_from(w.value, ''UTF8'')::json) AS f ('
+               || string_agg(quote_ident(attname) || ' ' || field_type, ', ')
+                  FILTER (WHERE is_writable) || ')',
+             string_agg(insert_value, ', ') FILTER (WHERE is_writable),
+             string_agg(update_value, ', ') FILTER (WHERE is_writable))::fencecache.field_mapping AS lists
+    INTO mapped
+    FROM (SELECT DISTINCT unnest(field_names)) fields (field)
+    LEFT JOIN (SELECT attname, m.*,
+                      attname <> ALL (cached.key_columns) AND attgenerated = '' AND attidentity <> 'a'
+                        AS is_writable
+                 FROM pg_attribute, fencecache.map_field(attname, atttypid, atttypmod) m
+                WHERE attrelid = format('%I.%I', cached.schema_name, cached.table_name)::regclass
+                  AND attnum > 0 AND NOT attisdropped AND attname::text = ANY (field_names)
+                  AND (cached.column_names IS NULL OR attname = ANY (cached.column_names))
+              ) columns ON attname::text = field;
+  IF mapped.unknown_field IS NOT NULL THEN
+    RAISE invalid_parameter_value USING MESSAGE =
+      format('field=%s is not a cached column of table=%I',
+             to_json(left(mapped.unknown_field, 64)), cached.table_name);
+  END IF;
+  mapping := mapped.lists;
+END $$;
+
+-- Updates or inserts rows whose order does not matter.
+-- INSERT ON CONFLICT DO UPDATE would reject a value that omits a NOT NULL column of an existing row.
+CREATE OR REPLACE FUNCTION fencecache.upsert_rows(
+  cached fencecache.cached_table, mapping fencecache.field_mapping, primary_keys text[],
+  row_values bytea[], must_insert boolean) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  target CONSTANT text := format('%I.%I AS t', cached.schema_name, cached.table_name);
+  statement text;
+  stored_key text;
+  stored_keys text[];
+  has_other_key boolean;
+BEGIN
+  FOREACH statement IN ARRAY ARRAY[
+    CASE WHEN must_insert THEN NULL
+         WHEN mapping.column_list IS NULL
+           THEN 'SELECT w.primary_key FROM %1$s, %7$s WHERE %3$s FOR NO KEY UPDATE OF t'
+         ELSE 'UPDATE %1$s SET (%4$s) = ROW(%5$s) FROM %7$s WHERE %3$s RETURNING %8$s' END,
+    'INSERT INTO %1$s (%2$s%6$s) SELECT %9$s FROM %7$s ON CONFLICT (%2$s) DO NOTHING RETURNING %8$s'
+  ] LOOP
+    CONTINUE WHEN statement IS NULL;
+    stored_keys := '{}';
+    FOR stored_key IN EXECUTE format(
+      statement, target, fencecache.list_key_columns(cached, ''), fencecache.match_key(cached),
+      mapping.column_list, mapping.update_list, ', ' || mapping.column_list,
+      -- Planning a join takes longer than writing one row.
+      concat(CASE cardinality(primary_keys) WHEN 1 THEN '(SELECT $1[1], $2[1])' ELSE 'unnest($1, $2)' END,
+             ' w (primary_key, value)', mapping.from_item),
+      cached.key_expression, concat_ws(', ', cached.key_values, mapping.insert_list))
+      USING primary_keys, row_values
+    LOOP
+      stored_keys := array_append(stored_keys, stored_key);
+    END LOOP;
+    IF stored_keys = primary_keys THEN
+      RETURN;
+    END IF;
+
+    SELECT array_agg(key ORDER BY w.index) FILTER (WHERE stored.key IS NULL),
+           array_agg(w.value ORDER BY w.index) FILTER (WHERE stored.key IS NULL),
+           bool_or(w.key IS NULL)
+      INTO primary_keys, row_values, has_other_key
+      FROM unnest(primary_keys, row_values) WITH ORDINALITY w (key, value, index)
+      FULL JOIN unnest(stored_keys) stored (key) USING (key);
+    IF has_other_key THEN
+      RAISE invalid_parameter_value USING MESSAGE =
+        format('table=%I stored a row under another primary key', cached.table_name);
+    ELSIF primary_keys IS NULL THEN
+      RETURN;
+    END IF;
+  END LOOP;
+  RAISE serialization_failure USING MESSAGE = 'a row was inserted concurrently';
+END $$;
+
+-- Aborts the transaction if a key has matched several rows, as after a change of the primary key.
+CREATE OR REPLACE FUNCTION fencecache.require_unique_key(cached fencecache.cached_table, row_count bigint)
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF row_count > 1 THEN
+    RAISE serialization_failure USING MESSAGE = format(
+      'table=%I has row_count=%s rows for one key; run "fencecache postgres check"',
+      cached.table_name, row_count);
+  END IF;
+END $$;
+
+-- Locks one row against writers and returns whether it exists.
+CREATE OR REPLACE FUNCTION fencecache.lock_row(cached fencecache.cached_table, primary_key text)
+RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  locked_row_count bigint;
+BEGIN
+  EXECUTE format('SELECT FROM %I.%I t, (SELECT $1) w (primary_key) WHERE %s FOR NO KEY UPDATE OF t',
+                 cached.schema_name, cached.table_name, fencecache.match_key(cached))
+  USING primary_key;
+  GET DIAGNOSTICS locked_row_count = ROW_COUNT;
+  PERFORM fencecache.require_unique_key(cached, locked_row_count);
+  RETURN locked_row_count > 0;
+END $$;
+
+-- Returns the number of this transaction's write to the key after start_number, or NULL.
+CREATE OR REPLACE FUNCTION fencecache.find_write_number(written_key text, start_number bigint)
+RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN (SELECT write_number FROM fencecache.key_version
+           WHERE key = written_key AND write_number > start_number
+             AND transaction_id = pg_current_xact_id());
+END $$;
+
+-- Writes one row with exactly one INSERT, UPDATE or DELETE, which is all that triggers and rules see.
+-- They may replace it by another write to the row, but a write that they discard is an error.
+CREATE OR REPLACE FUNCTION fencecache.write_row(
+  cached fencecache.cached_table, mapping fencecache.field_mapping, primary_key text, row_value bytea,
+  must_insert boolean, start_number bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  target CONSTANT text := format('%I.%I', cached.schema_name, cached.table_name);
+  source CONSTANT text := concat('(SELECT $1, $2) w (primary_key, value)', mapping.from_item);
+  selection CONSTANT text := source || ' WHERE ' || fencecache.match_key(cached);
+  is_present CONSTANT boolean :=
+    CASE WHEN must_insert THEN false ELSE fencecache.lock_row(cached, primary_key) END;
+  -- Rules can forbid RETURNING and ON CONFLICT.
+  has_rules CONSTANT boolean := (SELECT relhasrules FROM pg_class WHERE oid = target::regclass);
+  statement text;
+  stored_key text := primary_key;
+  written_row_count bigint;
+  has_values boolean;
+BEGIN
+  IF row_value IS NULL THEN
+    statement := format('DELETE FROM %s t USING %s', target, selection);
+  ELSIF NOT is_present THEN
+    statement := format(
+      'INSERT INTO %s AS t (%s%s) SELECT %s FROM %s'
+        || CASE WHEN has_rules THEN '' ELSE ' ON CONFLICT (%2$s) DO NOTHING' END,
+      target, fencecache.list_key_columns(cached, ''), ', ' || mapping.column_list,
+      concat_ws(', ', cached.key_values, mapping.insert_list), source);
+  ELSIF mapping.column_list IS NULL THEN
+    RETURN;
+  ELSE
+    statement := format('UPDATE %s t SET (%s) = ROW(%s) FROM %s',
+                        target, mapping.column_list, mapping.update_list, selection);
+  END IF;
+
+  IF NOT has_rules THEN
+    EXECUTE statement || ' RETURNING ' || cached.key_expression
+    INTO stored_key USING primary_key, row_value;
+    GET DIAGNOSTICS written_row_count = ROW_COUNT;
+    PERFORM fencecache.require_unique_key(cached, written_row_count);
+  ELSE
+    BEGIN
+      EXECUTE statement USING primary_key, row_value;
+      GET DIAGNOSTICS written_row_count = ROW_COUNT;
+    EXCEPTION WHEN unique_violation THEN
+      IF is_present OR NOT fencecache.lock_row(cached, primary_key) THEN
+        RAISE;
+      END IF;
+    END;
+  END IF;
+
+  IF stored_key <> primary_key THEN
+    RAISE invalid_parameter_value USING MESSAGE =
+      format('table=%I stored a row under another primary key', cached.table_name);
+  ELSIF written_row_count > 0 OR (row_value IS NULL AND NOT is_present) THEN
+    RETURN;
+  ELSIF fencecache.find_write_number(cached.key_prefix || primary_key, start_number) IS NOT NULL THEN
+    RETURN;
+  ELSIF NOT is_present AND fencecache.lock_row(cached, primary_key) THEN
+    RAISE serialization_failure USING MESSAGE = 'a row was inserted concurrently';
+  ELSIF is_present AND row_value IS NOT NULL THEN
+    EXECUTE format('SELECT (SELECT ROW(%s)::text FROM (SELECT t.*) t) = ROW(%s)::text FROM %s t, %s',
+                   mapping.column_list, mapping.update_list, target, selection)
+    INTO has_values USING primary_key, row_value;
+  END IF;
+  IF has_values IS NOT TRUE THEN
+    RAISE invalid_parameter_value USING MESSAGE =
+      format('a trigger or rule of table=%I suppressed the write', cached.table_name);
+  END IF;
+END $$;
+
+-- Locks the row of a conditional write and returns whether it has the expected version. An absent
+-- row cannot be locked, so its write fails if the row has been inserted by then.
+CREATE OR REPLACE FUNCTION fencecache.meets_condition(write fencecache.api_write) RETURNS boolean
+LANGUAGE plpgsql AS $$
+DECLARE
+  cached fencecache.cached_table;
+BEGIN
+  SELECT * INTO STRICT cached FROM fencecache.cached_table WHERE key_prefix = write.key_prefix;
+  IF NOT fencecache.lock_row(cached, write.primary_key) THEN
+    RETURN write.expected_version = 0;
+  END IF;
+  RETURN write.expected_version = fencecache.compute_version(cached, coalesce(
+    (SELECT write_number FROM fencecache.key_version
+      WHERE key = write.key_prefix || write.primary_key), 0));
+END $$;
+
+-- Records a write that changed nothing, since its receipt needs a version and a position. No trigger
+-- has computed the keys of the views that show the row, or did until its recent deletion.
+CREATE OR REPLACE FUNCTION fencecache.record_unchanged_row(
+  cached fencecache.cached_table, primary_key text, is_delete boolean)
+RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+  write_number CONSTANT bigint :=
+    fencecache.record_write(cached.key_prefix || primary_key, is_delete);
+BEGIN
+  IF is_delete AND fencecache.lock_row(cached, primary_key) THEN
+    RAISE serialization_failure USING MESSAGE = 'a row was inserted concurrently';
+  END IF;
+  PERFORM set_config('fencecache.has_unknown_view_keys', 'on', true) FROM fencecache.source_table s
+    WHERE (s.schema_name, s.table_name) = (cached.schema_name, cached.table_name)
+      AND s.key_prefix <> cached.key_prefix;
+  RETURN write_number;
+END $$;
+
+-- Applies the writes one by one if is_ordered, or else with as few statements as possible. Returns
+-- their write numbers.
+CREATE OR REPLACE FUNCTION fencecache.apply_writes(writes fencecache.api_write[], is_ordered boolean)
+RETURNS bigint[] LANGUAGE plpgsql AS $$
+DECLARE
+  cached fencecache.cached_table;
+  mapping fencecache.field_mapping;
+  mapped_names text[];  -- The key prefix and the fields of mapping.
+  part record;
+  recorded record;
+  start_number bigint;
+  write_numbers bigint[] := array_fill(0::bigint, ARRAY[cardinality(writes)]);
+BEGIN
+  FOR part IN
+    SELECT CASE WHEN is_ordered THEN ordinality ELSE w.step END,
+           key_prefix, w.value IS NULL AS is_delete, w.expected_version = 0 AS is_absent,
+           CASE WHEN t.value_column IS NULL
+                THEN fencecache.list_fields(t.key_columns, t.key_types, w.primary_key, w.value)
+           END AS field_names,
+           array_agg(w.primary_key) AS primary_keys, array_agg(w.value) AS row_values,
+           array_agg(ordinality) AS indexes
+      FROM unnest(writes) WITH ORDINALITY w JOIN fencecache.cached_table t USING (key_prefix)
+     GROUP BY 1, 2, 3, 4, 5 ORDER BY 1, min(ordinality)
+  LOOP
+    IF cached.key_prefix IS DISTINCT FROM part.key_prefix THEN
+      SELECT * INTO STRICT cached FROM fencecache.cached_table WHERE key_prefix = part.key_prefix;
+    END IF;
+    IF mapped_names IS DISTINCT FROM part.key_prefix || part.field_names THEN
+      mapped_names := part.key_prefix || part.field_names;
+      mapping := fencecache.map_fields(cached, part.field_names);
+    END IF;
+    start_number := nextval('fencecache.write_number');
+    IF part.is_delete AND part.is_absent THEN
+      NULL;
+    ELSIF is_ordered THEN
+      PERFORM fencecache.write_row(
+        cached, mapping, part.primary_keys[1], part.row_values[1], part.is_absent, start_number);
+    ELSIF NOT part.is_delete THEN
+      PERFORM fencecache.upsert_rows(cached, mapping, part.primary_keys, part.row_values, part.is_absent);
+    ELSE
+      EXECUTE format('DELETE FROM %I.%I t USING unnest($1) w (primary_key) WHERE %s',
+                     cached.schema_name, cached.table_name, fencecache.match_key(cached))
+      USING part.primary_keys;
+    END IF;
+    FOR recorded IN SELECT * FROM unnest(part.indexes, part.primary_keys) w (index, primary_key) LOOP
+      write_numbers[recorded.index] := coalesce(
+        fencecache.find_write_number(cached.key_prefix || recorded.primary_key, start_number),
+        fencecache.record_unchanged_row(cached, recorded.primary_key, part.is_delete));
+    END LOOP;
+  END LOOP;
+  RETURN write_numbers;
+END $$;

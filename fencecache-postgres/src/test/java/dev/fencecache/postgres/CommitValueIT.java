@@ -1,0 +1,86 @@
+package dev.fencecache.postgres;
+
+import static dev.fencecache.postgres.TestOrigin.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.postgres.jdbc.Sql;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** How a commit converts JSON fields to column values. */
+class CommitValueIT extends PostgresFixture {
+  @AfterEach
+  void resetSettings() throws SQLException {
+    runSql("ALTER ROLE CURRENT_USER RESET ALL; ALTER DATABASE postgres RESET ALL");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          jsonb[]       | ARRAY['[]']
+          jsonb[]       | ARRAY['[1]', '[2, 3]', 'null', NULL, '"a"']
+          jsonb[]       | '{{1,2},{3,4}}'
+          json[]        | ARRAY['[1,  2]', '[3, 4]']
+          steps         | ARRAY['[1]', '[2, 3]']
+          jsonb         | 'null'
+          json          | 'null'
+          jsonb         | NULL
+          integer[]     | '[0:1]={7,8}'
+          timestamptz[] | '[0:0]={2026-01-01}'
+          pair          | ROW('null', '[0:0]={1}')
+          hstore        | 'a=>1,b=>NULL'
+          """)
+  void keepsColumnWhenReadValueIsWrittenBack(String type, String expression) throws SQLException {
+    runSql(
+        """
+        CREATE EXTENSION hstore;
+        CREATE DOMAIN steps AS jsonb[];
+        CREATE TYPE pair AS (a jsonb, b integer[]);
+        CREATE TABLE item (id integer PRIMARY KEY, value %1$s);
+        INSERT INTO item VALUES (1, %2$s::%1$s)
+        """
+            .formatted(type, expression));
+    installTable("item");
+    TestOrigin origin = startPrimaryOrigin();
+    String expectedRow = readRow(1);
+    String json = origin.readText("item:1");
+    String copy = json.replace("\"id\":1", "\"id\":2");
+
+    origin.commit(createWrite("item:1", json));
+    origin.commit(createWrite("item:1", json), createWrite("item:2", copy));
+
+    assertThat(readRow(1)).isEqualTo(expectedRow);
+    assertThat(origin.readText("item:2")).isEqualToIgnoringWhitespace(copy);
+  }
+
+  @Test
+  void parsesTimesWithSettingsOfRoleAndDatabase() throws SQLException {
+    runSql(
+        """
+        CREATE TABLE item (id integer PRIMARY KEY, ends_on date, starts_at timestamptz);
+        ALTER DATABASE postgres SET DateStyle = 'SQL, DMY';
+        ALTER DATABASE postgres SET TimeZone = 'Asia/Tokyo';
+        ALTER ROLE CURRENT_USER SET timezone = 'Asia/Kathmandu';
+        SET TimeZone = 'UTC'
+        """);
+    installTable("item");
+
+    startPrimaryOrigin()
+        .commit(
+            createWrite(
+                "item:1", "{\"ends_on\":\"01/02/2026\",\"starts_at\":\"2026-03-01T09:00\"}"));
+
+    assertThat(readRow(1)).isEqualTo("(1,2026-02-01,\"2026-03-01 03:15:00+00\")");
+  }
+
+  private String readRow(int id) throws SQLException {
+    return Sql.queryRow(connection, "SELECT item::text FROM item WHERE id = ?", id)
+        .getString("item");
+  }
+}
