@@ -126,6 +126,12 @@ final class BatchLog {
   void appendPage(Page page) {
     long position = page.end.position;
     boolean isWholeBatch = cursor.isBetweenBatches() && page.end.isBetweenBatches();
+    // Each prefix but the last has its own position, unless schema format 3 wrote the batch.
+    int earlyPrefixCount =
+        Math.clamp(page.prefixes.size() - 1, 0, Math.toIntExact(position - cursor.position - 1));
+    for (int index = 0; index < earlyPrefixCount; index++) {
+      addPrefixRecords(position - earlyPrefixCount + index, page.prefixes.get(index));
+    }
     var lastNumbers = new HashMap<Key, Long>();
     if (isWholeBatch && page.prefixes.isEmpty()) {
       for (int index = 0; index < page.keys.size(); index++) {
@@ -143,15 +149,19 @@ final class BatchLog {
                 position, slotSequence, lastNumbers.getOrDefault(key, 0L) == writeNumber));
       }
     }
-    for (String prefix : page.prefixes) {
-      lastPrefixPosition = position;
-      PrefixKeys.createKeys(prefix.getBytes(UTF_8))
-          .forEach(key -> outbox.addRecord(position, key, false));
+    for (String prefix : page.prefixes.subList(earlyPrefixCount, page.prefixes.size())) {
+      addPrefixRecords(position, prefix);
     }
     while (writesById.size() > MAX_INDEXED_WRITE_COUNT) {
       writesById.pollFirstEntry();
     }
     cursor = page.end;
     advanceHead(position);
+  }
+
+  private void addPrefixRecords(long position, String prefix) {
+    lastPrefixPosition = position;
+    PrefixKeys.createKeys(prefix.getBytes(UTF_8))
+        .forEach(key -> outbox.addRecord(position, key, false));
   }
 }

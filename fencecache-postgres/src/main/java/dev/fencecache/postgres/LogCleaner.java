@@ -81,11 +81,30 @@ final class LogCleaner {
     do {
       hasMore = Sql.queryRow(connection, TRUNCATE_SQL).isTrue("has_more");
       for (Definition definition : definitions) {
-        hasMore |= Sql.queryRow(connection, COLLECT_SQL, definition.keyPrefix()).isTrue("has_more");
+        hasMore |= collectVersions(connection, definition);
       }
       hasMore |= Sql.queryRow(connection, EXPIRE_SQL).isTrue("has_more");
     } while (hasMore && System.nanoTime() - startNanos < settings.cleanupInterval().toNanos());
     return hasMore;
+  }
+
+  /** Returns whether more remains. A table that cannot be read must not stop the whole cleanup. */
+  private static boolean collectVersions(Connection connection, Definition definition)
+      throws SQLException {
+    try {
+      return Sql.queryRow(connection, COLLECT_SQL, definition.keyPrefix()).isTrue("has_more");
+    } catch (SQLException e) {
+      // Undefined objects and missing privileges.
+      if (!Sql.hasState(e, "3F", "42")) {
+        throw e;
+      }
+      Sql.runStatements(connection, "ROLLBACK");
+      LOGGER.warn(
+          "Cleanup of {} failed and will be retried: {}",
+          definition.describeName(),
+          Sql.describeFailure(e));
+      return false;
+    }
   }
 
   private static String wrapStatement(String statement) {

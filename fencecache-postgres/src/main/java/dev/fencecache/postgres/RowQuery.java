@@ -304,7 +304,7 @@ final class RowQuery {
              CASE WHEN v.is_collectable THEN head.key_prefix || w.primary_key END AS collectable_key,
              fencecache.compute_version(head.cached, coalesce(v.write_number, 0))
                + coalesce(v.write_count, 0) AS version,
-             substr(%s, 1, %d) AS value
+             substr(%s, 1, %s) AS value
         FROM head CROSS JOIN unnest(?::text[]) WITH ORDINALITY w (primary_key, index)
         LEFT JOIN LATERAL (%s) v ON true
       %s

@@ -85,6 +85,24 @@ class CleanupIT extends PostgresFixture {
   }
 
   @Test
+  void collectsVersionsWhoseKeysHaveFormerType() throws SQLException {
+    runSql("CREATE TABLE page (id text PRIMARY KEY)");
+    installTable("page");
+    runSql("INSERT INTO page VALUES ('lamp'), ('1')");
+    waitForRowCounts(2);
+
+    runSql("ALTER TABLE page ALTER id TYPE integer USING length(id)");
+    installTable("page");
+    runSql("DELETE FROM product");
+
+    waitForRowCounts(1);
+    assertThat(
+            queryLong(
+                connection, "SELECT count(*) FROM fencecache.key_version WHERE key = 'page:1'"))
+        .isOne();
+  }
+
+  @Test
   void collectsTombstoneAfterBulkReloadOfDeletedRows() throws SQLException {
     String insertSql = "INSERT INTO product SELECT generate_series(3, 60000)";
     runSql(insertSql);

@@ -21,8 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Migrations that overlap a read or outdate its prepared statement. No origin runs, so only the
- * test starts rounds, and all reads use one connection.
+ * Migrations that overlap a read or a cleanup, or outdate a prepared statement. No origin runs, so
+ * only the test starts rounds, and all reads use one connection.
  */
 class ConcurrentMigrationIT extends ViewFixture {
   private static final String ATTACH = "ALTER TABLE offer ATTACH PARTITION offer_spare DEFAULT";
@@ -160,6 +160,28 @@ class ConcurrentMigrationIT extends ViewFixture {
     runSql("ALTER TABLE " + table + " " + repair);
     runRound();
     assertThat(getAnswer(readKey(key)).version()).isNotEqualTo(oldVersion);
+  }
+
+  @Test
+  void keepsVersionOfRowAttachedDuringCleanup() throws SQLException {
+    runSql("UPDATE offer SET status = 'published'; ALTER TABLE offer DETACH PARTITION offer_high");
+    runRound();
+    runSql(
+        "UPDATE fencecache.history SET checkpoint_position = (SELECT max(position) FROM fencecache.batch)");
+    Connection lock = beginTransaction("LOCK TABLE fencecache.key_version IN EXCLUSIVE MODE");
+    var cleanup =
+        CompletableFuture.runAsync(
+            () -> server.runSql("SELECT fencecache.collect_versions('offer:', 1000)"),
+            Thread::startVirtualThread);
+    waitForBlockedSession();
+    runSql("ALTER TABLE offer ATTACH PARTITION offer_high DEFAULT");
+    runRound();
+    long version = getAnswer(readKey("offer:11")).version();
+
+    lock.commit();
+    cleanup.join();
+
+    assertThat(getAnswer(readKey("offer:11")).version()).isEqualTo(version);
   }
 
   private void runRound() throws SQLException {

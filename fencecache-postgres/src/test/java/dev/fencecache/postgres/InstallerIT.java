@@ -1,5 +1,6 @@
 package dev.fencecache.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,7 @@ import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Installer;
 import dev.fencecache.postgres.schema.TableCatalog;
 import dev.fencecache.postgres.schema.TableOptions;
+import dev.fencecache.postgres.schema.ViewFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.SQLException;
@@ -238,6 +240,66 @@ class InstallerIT extends PostgresFixture {
     assertThat(origin.read("product:1").version()).isGreaterThan(oldVersion);
     assertThatThrownBy(() -> origin.commit(TestOrigin.createWrite("product:1", "{}", oldVersion)))
         .hasMessageContaining("CONFLICT");
+  }
+
+  @Test
+  void raisesVersionsThatAreAheadOfClockAcrossRemovalOfSchema() throws Exception {
+    installTable("product");
+    closeResource(startPrimaryOrigin());
+    runSql("DELETE FROM fencecache.crash_marker");
+    var installer = new Installer(connection);
+    long oldVersion = 0;
+
+    for (int installCount = 0; installCount < 3; installCount++) {
+      TestOrigin origin = startPrimaryOrigin();
+      assertThat(origin.read("product:1").version()).isGreaterThan(oldVersion);
+      runSql("UPDATE product SET price = price + 1");
+      oldVersion = origin.read("product:1").version();
+      closeResource(origin);
+      installer.runScript(installer.planUninstall(List.of("product")));
+      installTable("product");
+    }
+
+    assertThat(
+            queryLong(connection, "SELECT count(*) FROM pg_namespace WHERE nspname ~ 'fencecache'"))
+        .isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void writesAndInstallsCopyFromSchemaOnlyDump(boolean uninstallsFirst) throws Exception {
+    installTable("product");
+    server.runProgram("pg_dump", "--schema-only", "--file=dump.sql");
+    runSql("DROP TABLE product; DROP SCHEMA fencecache CASCADE");
+    server.runProgram("psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file=dump.sql");
+
+    runSql(
+        "INSERT INTO product VALUES (1), (2); UPDATE product SET price = 7; DELETE FROM product WHERE id = 2");
+    if (uninstallsFirst) {
+      var installer = new Installer(connection);
+      installer.runScript(installer.planUninstall(List.of("product")));
+      assertThat(dumpDatabase()).noneMatch(line -> line.contains("fencecache"));
+    }
+    installTable("product");
+
+    assertThat(startPrimaryOrigin().readText("product:1")).contains("7");
+  }
+
+  @Test
+  void generatesValidSqlInLocaleWithOtherDigits() throws SQLException {
+    Locale locale = Locale.getDefault(Locale.Category.FORMAT);
+    registerResource(() -> Locale.setDefault(Locale.Category.FORMAT, locale));
+    Locale.setDefault(Locale.Category.FORMAT, Locale.of("fa", "IR"));
+
+    installTable("product");
+    new Installer(connection)
+        .installViews(
+            ViewFile.parseViews(
+                "{\"views\": {\"rows\": {\"table\": \"product\", \"key\": [\"id\"], \"list\": true}}}"
+                    .getBytes(UTF_8)));
+    runSql("UPDATE product SET price = 77");
+
+    assertThat(startPrimaryOrigin().readText("rows:1")).contains("77");
   }
 
   private static List<String> listFindings(JdbcUrl url, Severity severity) {

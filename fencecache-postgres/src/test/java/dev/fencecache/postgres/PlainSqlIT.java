@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Installer;
 import dev.fencecache.postgres.schema.TableOptions;
@@ -315,6 +316,37 @@ class PlainSqlIT extends PostgresFixture {
     runSql("ALTER TABLE product RENAME price TO cost; UPDATE product SET cost = 2");
     assertThatThrownBy(() -> origin.read("product:1"))
         .hasMessageContainingAll("NOT_SERVED", "column=price");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsOpenSessionWritingAfterColumnTypeIsDropped(boolean isSwapped) throws SQLException {
+    installTable("part", "colors");
+    runSql("UPDATE part SET colors = '{}'");
+    String table = isSwapped ? "old_part" : "part";
+    if (isSwapped) {
+      runSql("ALTER TABLE part RENAME TO old_part; CREATE TABLE part (LIKE old_part)");
+      runSql("UPDATE old_part SET colors = '{red}'");
+    }
+
+    runSql("ALTER TABLE " + table + " ALTER colors TYPE text[]; DROP TYPE color CASCADE");
+    LogPosition retyped = origin.probe();
+    runSql("UPDATE " + table + " SET colors = '{blue}'");
+
+    assertThat(origin.listInvalidations(retyped)).containsExactly("part:1");
+  }
+
+  @Test
+  void invalidatesEachTableOfMigrationAtItsOwnPosition() throws SQLException {
+    runSql("TRUNCATE product, part; INSERT INTO product VALUES (1)");
+
+    assertThat(origin.listInvalidations(start))
+        .containsExactlyInAnyOrder("product:*", "part:*", "product:1");
+    assertThat(origin.readOutbox(start).records())
+        .filteredOn(record -> record.key().getSlot() == 0)
+        .extracting(OutboxRecord::position)
+        .hasSize(2)
+        .doesNotHaveDuplicates();
   }
 
   @Test

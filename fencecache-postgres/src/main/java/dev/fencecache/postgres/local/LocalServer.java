@@ -88,7 +88,7 @@ public final class LocalServer implements AutoCloseable {
   public LocalServer createStandby(int standbyPort) throws IOException {
     // An earlier standby can have had this port.
     runSql(
-        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = 'standby_%d'"
+        "SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = 'standby_%s'"
             .formatted(standbyPort));
     return createStandby(
         starter,
@@ -128,7 +128,7 @@ public final class LocalServer implements AutoCloseable {
 
   /** Returns the JDBC URL of the superuser, password included. */
   public String getUrl() {
-    return "jdbc:postgresql://127.0.0.1:%d/postgres?user=postgres&password=%s"
+    return "jdbc:postgresql://127.0.0.1:%s/postgres?user=postgres&password=%s"
         .formatted(port, password);
   }
 

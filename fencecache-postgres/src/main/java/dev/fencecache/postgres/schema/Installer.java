@@ -77,6 +77,9 @@ public final class Installer {
   /** Returns the script that removes the tables and views, and with the last one the schema. */
   public String planUninstall(List<String> tableNames, List<String> viewNames) throws SQLException {
     TableCatalog catalog = TableCatalog.load(connection);
+    if (!catalog.isInstalled() && TableCatalog.hasSchema(connection)) {
+      return planScript(catalog, List.of(), List.of());
+    }
     var definitions = new ArrayList<>(catalog.definitions());
     for (String name : tableNames) {
       definitions.remove(
@@ -93,7 +96,6 @@ public final class Installer {
                   () -> new IllegalArgumentException("view=" + name + " is not installed")));
     }
     if (definitions.equals(List.of(CachedTable.RESERVED))) {
-      checkNoDependents();
       definitions.clear();
     }
     return planScript(catalog, definitions, List.of());
@@ -147,6 +149,9 @@ public final class Installer {
       TableCatalog catalog, List<Definition> definitions, List<Definition> requested)
       throws SQLException {
     ReferenceCheck.checkReferences(definitions);
+    if (catalog.isInstalled() ? definitions.isEmpty() : TableCatalog.hasSchema(connection)) {
+      checkNoDependents();
+    }
     if (catalog.isOutdated() && !definitions.isEmpty()) {
       PublicationCheck.requireAllowed(connection, allowedPublications);
     }

@@ -90,7 +90,7 @@ public final class KeyScanner {
     List<Row> rows =
         Sql.queryRows(
             connection,
-            "SELECT %1$s AS key, ARRAY[%2$s]::text[] AS cursor FROM (%3$s%4$s ORDER BY %2$s LIMIT %5$d) t ORDER BY %2$s"
+            "SELECT %1$s AS key, ARRAY[%2$s]::text[] AS cursor FROM (%3$s%4$s ORDER BY %2$s LIMIT %5$s) t ORDER BY %2$s"
                 .formatted(
                     key.createKeyExpression("", "t."),
                     columns,

@@ -110,11 +110,14 @@ final class ScriptPlanner {
     if (!locks.isEmpty()) {
       parts.add(Scripts.createLockLoop(locks));
     }
-    if (definitions.isEmpty()) {
-      parts.addAll(triggerStatements);
-      parts.add("SELECT fencecache.lock_log();\nDROP SCHEMA fencecache CASCADE;\n");
-    } else {
+    if (!catalog.isInstalled() && TableCatalog.hasSchema(connection)) {
+      parts.add(readResource("drop-empty-schema.sql"));
+    }
+    if (!definitions.isEmpty()) {
       parts.addAll(planUpgrade());
+      if (!catalog.isInstalled()) {
+        parts.add("SELECT fencecache.restore_version_floor();\n");
+      }
       if (!requested.isEmpty()) {
         parts.add("SELECT fencecache.grant_statistics_access();\n");
       }
@@ -123,6 +126,15 @@ final class ScriptPlanner {
       parts.addAll(columnStatements);
       requested.forEach(
           definition -> parts.add(Scripts.callWithPrefix("require_no_problem", definition)));
+    } else if (catalog.isInstalled()) {
+      parts.addAll(triggerStatements);
+      parts.addAll(planUpgrade());
+      parts.add(
+          """
+          SELECT fencecache.lock_log();
+          SELECT fencecache.save_version_floor();
+          DROP SCHEMA fencecache CASCADE;
+          """);
     }
     return String.join("\n", parts) + "COMMIT;\n";
   }
@@ -178,7 +190,7 @@ final class ScriptPlanner {
               .getStrings("numbers");
       columnStatements.add(Scripts.storeTriggerColumns(table, columnNumbers, columnNames));
       String body = function.createBody(columnNumbers);
-      if (mustDrop || !body.equals(state.findString("body"))) {
+      if (!catalog.isInstalled() || mustDrop || !body.equals(state.findString("body"))) {
         triggerStatements.add(Scripts.createFunction(table, body));
       }
       if (!catalog.isInstalled() || (hasTable && mustDrop) || state.isTrue("lacks_trigger")) {

@@ -37,7 +37,7 @@ final class Scripts {
       BEGIN
         FOR attempt IN 1 .. 10 LOOP
           BEGIN
-            SET LOCAL lock_timeout = %d;
+            SET LOCAL lock_timeout = %s;
             %s;
             EXIT;
           EXCEPTION WHEN lock_not_available THEN
@@ -117,7 +117,7 @@ final class Scripts {
     for (int index = 0; index < sources.size(); index++) {
       Source source = sources.get(index);
       script.append(
-          "INSERT INTO fencecache.source_table VALUES (%s, %d, %s, '%s', %s, %s, %s, DEFAULT, %s::text[], %s);\n"
+          "INSERT INTO fencecache.source_table VALUES (%s, %s, %s, '%s', %s, %s, %s, DEFAULT, %s::text[], %s);\n"
               .formatted(
                   prefix,
                   index,
@@ -145,10 +145,11 @@ final class Scripts {
   }
 
   static String deleteVersions(Definition definition) {
-    return "DELETE FROM fencecache.%s WHERE starts_with(key, %s);\n"
-        .formatted(
-            definition instanceof CachedView ? "view_version" : "key_version",
-            quoteLiteral(definition.keyPrefix()));
+    return callWithPrefix("raise_version_floor", definition)
+        + "DELETE FROM fencecache.%s WHERE starts_with(key, %s);\n"
+            .formatted(
+                definition instanceof CachedView ? "view_version" : "key_version",
+                quoteLiteral(definition.keyPrefix()));
   }
 
   /** Calls one of our SQL functions with the definition's key prefix. */

@@ -29,10 +29,7 @@ public record TableCatalog(long formatVersion, String definitionId, List<Definit
 
   /** Reads the catalog, and fails if the schema has a format that this release does not know. */
   public static TableCatalog load(Connection connection) throws SQLException {
-    if (Sql.queryRow(
-            connection,
-            Sql.wrapInTransaction("SELECT to_regclass('fencecache.installation')::text AS name"))
-        .isNull("name")) {
+    if (!hasSchema(connection)) {
       return EMPTY;
     }
     List<Row> rows =
@@ -40,6 +37,9 @@ public record TableCatalog(long formatVersion, String definitionId, List<Definit
             connection,
             Sql.wrapInTransaction(
                 "SELECT * FROM fencecache.installation, fencecache.cached_table ORDER BY key_prefix"));
+    if (rows.isEmpty()) {
+      return EMPTY;
+    }
     long formatVersion = rows.getFirst().getLong("format_version");
     if (formatVersion > FORMAT_VERSION) {
       throw new SQLException(
@@ -56,6 +56,14 @@ public record TableCatalog(long formatVersion, String definitionId, List<Definit
                         ? decodeOldTable(row)
                         : Definition.parseJson(row.getString("definition")))
             .toList());
+  }
+
+  /** A database from a schema-only dump has the schema although nothing is installed. */
+  static boolean hasSchema(Connection connection) throws SQLException {
+    return !Sql.queryRow(
+            connection,
+            Sql.wrapInTransaction("SELECT to_regclass('fencecache.installation')::text AS name"))
+        .isNull("name");
   }
 
   public boolean isInstalled() {

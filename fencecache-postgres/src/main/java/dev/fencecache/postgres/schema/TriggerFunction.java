@@ -26,7 +26,7 @@ final class TriggerFunction {
         IF keys[1] IS NOT NULL THEN
           PERFORM fencecache.record_write(keys[1], true);
         END IF;
-        IF pg_catalog.octet_length(keys[2]) OPERATOR(pg_catalog.<=) %d THEN
+        IF pg_catalog.octet_length(keys[2]) OPERATOR(pg_catalog.<=) %s THEN
           WITH recorded AS (
             INSERT INTO fencecache.key_version AS v
             VALUES (fencecache.choose_write_number(0, NULL),
@@ -74,8 +74,10 @@ final class TriggerFunction {
   }
 
   /**
-   * PL/pgSQL keeps a field's type in its cached plan, so a session that outlives a migration takes
-   * the exception handler. One row in about 100,000 checks the size of its transaction.
+   * PL/pgSQL keeps a field's type in its cached plan, which the {@code regclass} constant lets
+   * {@code ALTER TABLE} invalidate. If the table was renamed first, the session takes the exception
+   * handler, with an {@code internal_error} if the type was dropped. One row in about 100,000
+   * checks the size of its transaction.
    *
    * @param columnNumbers the {@code attnum} of each of {@link #listColumnNames}
    */
@@ -96,9 +98,9 @@ final class TriggerFunction {
         END IF;
         BEGIN
           matched_id := fencecache.match_columns(%7$s, '{%8$s}', %9$s);
-          keys := ARRAY[
-            %2$s];
-        EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name THEN
+          keys := CASE WHEN %7$s::pg_catalog.regclass IS NOT NULL THEN ARRAY[
+            %2$s] END;
+        EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR internal_error THEN
           keys := fencecache.evaluate_keys(OLD, NEW, %1$s, %3$s);
         END;
         IF (pg_catalog.oideq(matched_id, TG_RELID)
@@ -108,7 +110,7 @@ final class TriggerFunction {
       %4$s%5$s\
         IF pg_catalog.int4eq(pg_catalog.int4mod(pg_catalog.int4(
              pg_catalog.date_part('microseconds', pg_catalog.clock_timestamp())), 100003), 0) THEN
-          PERFORM fencecache.detect_bulk_write(%1$s, %6$d);
+          PERFORM fencecache.detect_bulk_write(%1$s, %6$s);
         END IF;
         RETURN NULL;
       END
@@ -130,7 +132,7 @@ final class TriggerFunction {
   private static String createViewLoop(String keys) {
     return """
         FOREACH view_key IN ARRAY %s LOOP
-          IF pg_catalog.octet_length(view_key) OPERATOR(pg_catalog.<=) %d THEN
+          IF pg_catalog.octet_length(view_key) OPERATOR(pg_catalog.<=) %s THEN
             INSERT INTO fencecache.outbox
             VALUES (pg_catalog.pg_current_xact_id(), fencecache.get_odd_number(), view_key, true)
             ON CONFLICT DO NOTHING;

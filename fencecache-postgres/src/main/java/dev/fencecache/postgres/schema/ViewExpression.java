@@ -40,7 +40,7 @@ final class ViewExpression {
     if (!view.list()) {
       return query + " LIMIT 1)";
     }
-    return "(SELECT '[' || coalesce(string_agg(element, ','), '') || ']' FROM %s LIMIT %d) e (element))"
+    return "(SELECT '[' || coalesce(string_agg(element, ','), '') || ']' FROM %s LIMIT %s) e (element))"
         .formatted(query, Objects.requireNonNullElse(selection.limit(), MAX_ROW_COUNT));
   }
 

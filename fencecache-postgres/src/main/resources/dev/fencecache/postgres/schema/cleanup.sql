@@ -26,7 +26,8 @@ BEGIN
   RETURN outbox_row_count = chunk_size;
 END $$;
 
--- Returns those of the keys for which the table, or a view's root table, has no row.
+-- Returns those of the keys for which the table, or a view's root table, has no row. A key from before
+-- a change of the key's columns may not be a value of their types.
 CREATE OR REPLACE FUNCTION fencecache.list_absent_keys(
   cached fencecache.cached_table, INOUT keys text[]) LANGUAGE plpgsql AS $$
 BEGIN
@@ -36,6 +37,10 @@ BEGIN
                      WHERE NOT EXISTS (SELECT FROM %I.%I t WHERE %s OFFSET 0))',
       cached.schema_name, cached.table_name, fencecache.match_key(cached))
     INTO keys USING keys, length(cached.key_prefix) + 1;
+  END IF;
+EXCEPTION WHEN data_exception THEN
+  IF cardinality(keys) > 1 THEN
+    keys := ARRAY(SELECT unnest(fencecache.list_absent_keys(cached, ARRAY[key])) FROM unnest(keys) key);
   END IF;
 END $$;
 
@@ -131,11 +136,16 @@ BEGIN
      WHERE key = ANY (ARRAY(SELECT unnest(tombstone_keys) EXCEPT SELECT unnest(absent_keys)))
        AND is_deleted AND transaction_id = ANY (old_ids) FOR UPDATE SKIP LOCKED));
   GET DIAGNOSTICS cleared_row_count = ROW_COUNT;
+  -- A row that has returned without a recorded write is served once a round has raised the offset,
+  -- and must then keep its write number. No offset can rise between this lock and the commit.
+  PERFORM pg_advisory_xact_lock_shared('fencecache.cached_table'::regclass::integer, 0);
+  IF cached.version_offset <> (SELECT version_offset FROM fencecache.cached_table WHERE key_prefix = prefix) THEN
+    RAISE serialization_failure;
+  END IF;
   UPDATE fencecache.cached_table SET sweep_after_key = swept_keys[chunk_size]
-   WHERE key_prefix = prefix AND sweep_after_key IS NOT NULL
-     AND version_offset = cached.version_offset;
+   WHERE key_prefix = prefix AND sweep_after_key IS NOT NULL;
   RETURN cardinality(swept_keys) = chunk_size
       OR (cardinality(tombstone_keys) = chunk_size AND deleted_row_count + cleared_row_count > 0);
-EXCEPTION WHEN lock_not_available THEN
+EXCEPTION WHEN lock_not_available OR serialization_failure THEN
   RETURN false;  -- A migration of this table must not stop the cleanup of the others.
 END $$;

@@ -1,5 +1,8 @@
 UPDATE fencecache.installation SET format_version = 4;
 
+-- A copy of the schema without its data must draw even numbers too.
+ALTER SEQUENCE fencecache.write_number START WITH 2;
+
 -- Changes whenever a round stores a fingerprint. Origins prepare new statements for each.
 ALTER TABLE fencecache.cached_table ADD fingerprint_id uuid NOT NULL DEFAULT gen_random_uuid();
 

@@ -76,6 +76,8 @@ BEGIN
                            WHERE open_id >= pg_snapshot_xmax(head.snapshot)) THEN
       RETURN head;
     END IF;
+    -- A prefix is a record in every slot, and a position's records must fit into one message.
+    appended.position := appended.position + cardinality(appended.changed_prefixes[2:]);
   END IF;
   appended.next_write_number := nextval('fencecache.write_number');
   INSERT INTO fencecache.batch VALUES (appended.*);
@@ -84,8 +86,8 @@ END $$;
 
 -- Returns the pages that follow after_position, up to about two pages' worth of writes, or no row
 -- if the log was truncated there. A batch's last page has the batch's position, and its other pages
--- have the positions after the previous batch. next_cursor is NULL on a last page, and otherwise is
--- the after_cursor of the next call.
+-- have the positions after the previous batch, which leaves a position for each changed prefix.
+-- next_cursor is NULL on a last page, and otherwise is the after_cursor of the next call.
 CREATE OR REPLACE FUNCTION fencecache.read_pages(after_position bigint, after_cursor text)
 RETURNS TABLE (page_position bigint, keys text[], write_numbers bigint[], prefixes text[],
                causes text[], next_cursor text)
@@ -115,7 +117,8 @@ BEGIN
     prefixes := '{}';
     causes := '{}';
     next_cursor := last_write;
-    IF cardinality(keys) < fencecache.get_page_size() OR page_position = batch.position THEN
+    IF cardinality(keys) < fencecache.get_page_size()
+       OR page_position >= batch.position - cardinality(batch.changed_prefixes[2:]) THEN
       prefixes := batch.changed_prefixes;
       causes := batch.causes;
       IF batch.is_every_key OR cardinality(keys) = fencecache.get_page_size() THEN

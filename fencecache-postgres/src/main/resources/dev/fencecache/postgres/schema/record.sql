@@ -13,9 +13,9 @@ BEGIN
   RETURN write_number;
 END $$;
 
--- Returns the odd number between the last draw and the next.
+-- Returns the odd number between the last draw and the next. A schema-only copy has had no draw.
 CREATE OR REPLACE FUNCTION fencecache.get_odd_number() RETURNS bigint LANGUAGE sql AS $$
-  SELECT pg_catalog.int8inc(pg_catalog.pg_sequence_last_value('fencecache.write_number'))
+  SELECT pg_catalog.int8inc(coalesce(pg_catalog.pg_sequence_last_value('fencecache.write_number'), 0))
 $$;
 
 -- Returns a number above all that were drawn, and above the key's previous_number unless this
