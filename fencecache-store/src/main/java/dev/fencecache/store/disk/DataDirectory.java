@@ -96,6 +96,9 @@ public final class DataDirectory implements Closeable {
   /** Verifies and repairs the log. */
   public RecoveryPlan planRecovery() throws IOException {
     SnapshotFile snapshot = findLatestSnapshot().orElse(null);
+    if (snapshot != null) {
+      LogVerifier.deleteConflictingSegments(getLogDirectory(), snapshot);
+    }
     return new RecoveryPlan(
         snapshot,
         LogVerifier.verifyLog(getLogDirectory(), snapshot == null ? -1 : snapshot.index()));

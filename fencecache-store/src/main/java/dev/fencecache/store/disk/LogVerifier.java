@@ -1,6 +1,7 @@
 package dev.fencecache.store.disk;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,10 +76,56 @@ final class LogVerifier {
     return verified;
   }
 
+  /**
+   * Deletes the segment whose entry at the index of {@code snapshot} has another term, and the
+   * segments that continue it. All entries of a segment have one term.
+   */
+  static void deleteConflictingSegments(Path logDirectory, SnapshotFile snapshot)
+      throws IOException {
+    List<LogSegment> segments =
+        DataDirectory.listSegments(logDirectory).stream()
+            .filter(segment -> segment.endIndex() >= snapshot.index())
+            .toList();
+    LogSegment first =
+        segments.stream()
+            .filter(segment -> segment.startIndex() <= snapshot.index())
+            .reduce((_, last) -> last)
+            .orElse(null);
+    if (first == null || readTerm(first).orElse(snapshot.term()) == snapshot.term()) {
+      return;
+    }
+    segments = segments.subList(segments.indexOf(first), segments.size());
+    boolean continuesSnapshot =
+        first.endIndex() == snapshot.index()
+            && segments.size() > 1
+            && readTerm(segments.get(1)).orElse(snapshot.term()) >= snapshot.term();
+    for (LogSegment segment : continuesSnapshot ? List.of(first) : segments.reversed()) {
+      LOG.warn("Deleting {}, whose entries {} has overwritten", segment.path(), snapshot.path());
+      Files.delete(segment.path());
+      DataDirectory.syncPath(logDirectory);
+    }
+  }
+
+  private static OptionalLong readTerm(LogSegment segment) throws IOException {
+    var reader = new SegmentReader();
+    reader.openSegment(segment.path(), Math.toIntExact(Files.size(segment.path())));
+    return reader.advanceEntry()
+        ? OptionalLong.of(reader.parseEntry().getTerm())
+        : OptionalLong.empty();
+  }
+
   private static void verifyTermFile(Path file) throws IOException {
-    if (!Files.exists(file)
-        || !TERM_FILE.matcher(Files.readString(file, StandardCharsets.ISO_8859_1)).matches()) {
+    if (!Files.exists(file) || !TERM_FILE.matcher(readTermFile(file)).matches()) {
       throw new DamagedDataException(file, "it is missing or has no term and vote");
+    }
+  }
+
+  private static String readTermFile(Path file) throws IOException {
+    InputStream input = Files.newInputStream(file);
+    try (input) {
+      return new String(input.readAllBytes(), StandardCharsets.ISO_8859_1);
+    } catch (IOException e) {
+      throw DamagedDataException.classifyReadFailure(file, e);
     }
   }
 

@@ -74,6 +74,11 @@ public record StartRecord(Map<String, List<Long>> startIds) {
     return otherIds.isEmpty() || getStarts(memberId).contains(otherIds.getLast());
   }
 
+  /** Returns whether the limit may have dropped earlier starts of {@code memberId}. */
+  public boolean isTruncated(String memberId) {
+    return getStarts(memberId).size() == MAX_START_COUNT;
+  }
+
   /** Returns a copy in which {@code ids} are the latest starts of {@code memberId}. */
   public StartRecord withStarts(String memberId, List<Long> ids) {
     List<Long> allIds =

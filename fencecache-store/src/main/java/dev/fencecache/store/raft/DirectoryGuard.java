@@ -7,6 +7,7 @@ import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.raft.StartReport.Decision;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -70,10 +71,17 @@ final class DirectoryGuard {
         }
         startRecord = StartRecord.EMPTY;
       }
+      // The record is bounded, so the latest start that each peer knows is added last.
+      var latestIds = new LinkedHashSet<Long>();
       for (StartReport other : others) {
-        startRecord = startRecord.withStarts(nodeId, other.startRecord().getStarts(nodeId));
+        List<Long> ids = other.startRecord().getStarts(nodeId);
+        startRecord = startRecord.withStarts(nodeId, ids);
+        if (!ids.isEmpty()) {
+          latestIds.add(ids.getLast());
+        }
       }
-      saveStartRecord(startRecord.withStarts(nodeId, List.of(new SecureRandom().nextLong())));
+      latestIds.add(new SecureRandom().nextLong());
+      saveStartRecord(startRecord.withStarts(nodeId, List.copyOf(latestIds)));
       return true;
     }
   }

@@ -13,12 +13,15 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +36,15 @@ final class GuardedProtocol {
   private static final Duration SYNC_POLL_INTERVAL = Duration.ofMillis(1);
   private static final int MAX_SYNC_POLL_COUNT = 1000;
 
+  private record ChunkId(String transferId, int index) {}
+
   private final RatisMember ratis;
   private final StartupGate gate;
   private final GroupPeers peers;
   private final DataDirectory directory;
   private final Metrics metrics;
   private volatile long leaderCommitIndex = Long.MAX_VALUE;
+  private @Nullable ChunkId nextChunk;
 
   GuardedProtocol(
       RatisMember ratis,
@@ -158,14 +164,37 @@ final class GuardedProtocol {
       throw new CallRefusedException("the previous snapshot is still being loaded");
     }
     leaderCommitIndex = Long.MAX_VALUE;
-    if (request.getSnapshotChunk().getRequestIndex() == 0) {
+    SnapshotChunkProto chunk = request.getSnapshotChunk();
+    if (chunk.getRequestIndex() == 0) {
       directory.deleteReceivedFiles();
+    } else if (!new ChunkId(chunk.getRequestId(), chunk.getRequestIndex()).equals(nextChunk)) {
+      // Ratis would throw an IOException, which is fatal.
+      throw new CallRefusedException(
+          "chunk_index=" + chunk.getRequestIndex() + " continues no snapshot transfer");
+    }
+    if (chunk.getDone()) {
+      truncateConflictingEntries(TermIndex.valueOf(chunk.getTermIndex()));
     }
     InstallSnapshotReplyProto reply = ratis.getProtocol().installSnapshot(request);
+    nextChunk =
+        reply.getResult() == InstallSnapshotResult.SUCCESS
+            ? new ChunkId(chunk.getRequestId(), chunk.getRequestIndex() + 1)
+            : null;
     directory.syncReceivedFiles();
     // The log may be empty now, so the next vote must already see the snapshot as the last entry.
     ratis.getStateMachine().getStateMachineStorage().completeInstall();
     return reply;
+  }
+
+  /**
+   * Ratis keeps a segment that ends after an installed snapshot, even if it conflicts with it. As a
+   * leader, the member would send the overwritten entries below the snapshot as committed ones.
+   */
+  private void truncateConflictingEntries(TermIndex snapshotEntry) throws IOException {
+    TermIndex ownEntry = ratis.getLog().getTermIndex(snapshotEntry.getIndex());
+    if (ownEntry != null && !ownEntry.equals(snapshotEntry)) {
+      IOUtils.getFromFuture(ratis.getLog().truncate(snapshotEntry.getIndex()), () -> "truncation");
+    }
   }
 
   private StartLeaderElectionReplyProto startElection(StartLeaderElectionRequestProto request)

@@ -4,6 +4,7 @@ import dev.fencecache.store.disk.StartRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collections;
 
 /**
  * What a member reports about the starts that its directory has recorded.
@@ -47,7 +48,14 @@ record StartReport(String memberId, StartRecord startRecord, boolean admitted) {
   }
 
   private boolean isOlderThan(StartReport other) {
-    return isOutdatedBy(other) && !other.isOutdatedBy(this);
+    return isOutdatedBy(other) && !other.isOutdatedBy(this) && !mayHaveDroppedStartsOf(other);
+  }
+
+  /** Returns whether {@code other} may be older than every own start that this record retains. */
+  private boolean mayHaveDroppedStartsOf(StartReport other) {
+    return startRecord.isTruncated(memberId)
+        && Collections.disjoint(
+            startRecord.getStarts(memberId), other.startRecord.getStarts(memberId));
   }
 
   private boolean divergesFrom(StartReport other) {

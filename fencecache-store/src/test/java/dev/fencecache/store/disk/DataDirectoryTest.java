@@ -83,6 +83,18 @@ class DataDirectoryTest {
   }
 
   @Test
+  void deletesSegmentsThatConflictWithInstalledSnapshot() throws IOException {
+    Path snapshot = TestFiles.findFile(root, "snapshot-1-5");
+    Files.move(snapshot, snapshot.resolveSibling("snapshot-2-5"));
+
+    try (var directory = new DataDirectory(root, IoMode.BUFFERED)) {
+      directory.planRecovery();
+
+      assertThat(directory.listSegments()).isEmpty();
+    }
+  }
+
+  @Test
   void repeatsTruncationThatPowerLossUndid() throws IOException {
     Path segment = TestFiles.findFile(root, "log_5-5");
     byte[] expectedBytes = Files.readAllBytes(segment);

@@ -4,11 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.Receipt;
+import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.IoMode;
+import dev.fencecache.store.disk.StartRecordFile;
 import dev.fencecache.store.disk.TestFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -18,6 +23,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class ForeignDirectoryIT {
+  /** More than a start record retains. */
+  private static final List<Long> MANY_START_IDS = LongStream.range(0, 300).boxed().toList();
+
   @TempDir Path directory;
   private TestGroup group;
 
@@ -128,6 +136,49 @@ class ForeignDirectoryIT {
     FileUtils.deleteFully(group.getDirectory("primary-3"));
     group.startAll();
     group.assertEveryMemberHas(group.commitValue("other", "value"), "first");
+  }
+
+  @Test
+  void startThatOnePeerRecordedAfterManyStartsKeepsDirectory() throws IOException {
+    group.stopAll();
+    addStarts(TestGroup.IDS, "primary-1", MANY_START_IDS);
+    addStarts(List.of("primary-1", "primary-2"), "primary-1", List.of(-1L));
+
+    group.startAll();
+
+    group.assertEveryMemberHas(group.commitValue("other", "value"), "first");
+    assertThat(group.getDirectory("primary-1").resolve("damaged")).doesNotExist();
+  }
+
+  @Test
+  void directoryFromBeforeManyStartsOfBothPeersDoesNotReplaceTheirs() throws IOException {
+    group.stopAll();
+    List<String> intactIds = TestGroup.listOthers("primary-3");
+    for (String id : intactIds) {
+      addStarts(intactIds, id, MANY_START_IDS);
+    }
+
+    group.startAll();
+
+    assertThat(
+            TestGroup.pollCondition(
+                () -> Files.exists(group.getDirectory("primary-1").resolve("damaged")),
+                Duration.ofSeconds(2)))
+        .isFalse();
+    group.stopMember("primary-3");
+    FileUtils.deleteFully(group.getDirectory("primary-3"));
+    group.startMember("primary-3");
+    group.assertEveryMemberHas(group.commitValue("other", "value"), "first");
+  }
+
+  private void addStarts(List<String> recorderIds, String memberId, List<Long> startIds)
+      throws IOException {
+    for (String id : recorderIds) {
+      try (var data = new DataDirectory(group.getDirectory(id), IoMode.BUFFERED)) {
+        var file = new StartRecordFile(data);
+        file.writeStartRecord(file.readStartRecord(TestGroup.IDS).withStarts(memberId, startIds));
+      }
+    }
   }
 
   /** Holds elections without a restart, which would change the start record. */

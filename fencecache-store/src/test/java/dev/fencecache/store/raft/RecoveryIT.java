@@ -4,9 +4,11 @@ import static dev.fencecache.store.Transactions.createPut;
 import static dev.fencecache.store.Transactions.createTransaction;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.store.disk.TestFiles;
+import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.state.LogEntry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,7 +17,12 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -148,6 +155,60 @@ class RecoveryIT {
     group.assertEveryMemberHas(group.commitValue("other", "value"), "acknowledged");
     assertThat(memberDirectory.resolve("damaged")).doesNotExist();
     assertThat(segment).hasBinaryContent(truncatedBytes);
+  }
+
+  @Test
+  void installedSnapshotRemovesOverwrittenEntriesBelowIt() throws IOException {
+    group.assertEveryMemberHas(group.commitValue("key", "old"), "old");
+    String oldLeaderId = group.waitForLeader();
+    RatisMember oldLeader = group.getRatis(oldLeaderId);
+    long uncommittedIndex = oldLeader.getLog().getNextIndex();
+    var overwrittenEntry = TermIndex.valueOf(getTerm(), uncommittedIndex);
+    LogEntry barrier = LogEntry.encode(1, group.getState(oldLeaderId).historyId(), 0, List.of());
+    group.isolateMember(oldLeaderId);
+    for (int count = 0; count < 200; count++) {
+      var _ = oldLeader.submitEntry(barrier);
+    }
+    group.waitUntil(() -> !group.findPrimaries().contains(oldLeaderId));
+    Receipt receipt = group.commitValue("key", "acknowledged");
+    group.compactThrough(uncommittedIndex + 2, TestGroup.listOthers(oldLeaderId));
+
+    group.healNetwork();
+
+    group.waitUntil(
+        () -> {
+          TermIndex lastEntry = oldLeader.getLog().getLastEntryTermIndex();
+          return lastEntry == null || lastEntry.getTerm() > overwrittenEntry.getTerm();
+        });
+    assertThat(oldLeader.getLog().contains(overwrittenEntry)).isFalse();
+    group.assertEveryMemberHas(receipt, "acknowledged");
+  }
+
+  @Test
+  void snapshotChunkOfUnknownTransferIsRefusedWithoutRestart() {
+    String leaderId = group.waitForLeader();
+    String followerId = TestGroup.listOthers(leaderId).getFirst();
+    byte[] request =
+        InstallSnapshotRequestProto.newBuilder()
+            .setServerRequest(
+                RatisMember.createRequestHeader(
+                    RaftPeerId.valueOf(leaderId), RaftPeerId.valueOf(followerId)))
+            .setLeaderTerm(getTerm())
+            .setSnapshotChunk(
+                SnapshotChunkProto.newBuilder()
+                    .setRequestId("transfer")
+                    .setRequestIndex(3)
+                    .setTermIndex(TermIndex.valueOf(1, 100).toProto()))
+            .build()
+            .toByteArray();
+    PeerChannel channel = group.openChannel(leaderId, followerId);
+
+    assertThatThrownBy(
+            () ->
+                channel
+                    .startCall(Procedure.INSTALL_SNAPSHOT, request, Duration.ofMinutes(1))
+                    .get(30, TimeUnit.SECONDS))
+        .hasMessageContaining("chunk_index=3");
   }
 
   @Test

@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -254,18 +255,21 @@ final class TestGroup implements AutoCloseable {
   /** Commits the value of "key", and then enough for every running member to purge that entry. */
   Receipt commitAndCompact(String value) {
     Receipt receipt = commitValue("key", value);
-    long index = getRatis(waitForLeader()).getLog().getLastCommittedIndex();
+    compactThrough(getRatis(waitForLeader()).getLog().getLastCommittedIndex(), nodes.keySet());
+    return receipt;
+  }
+
+  /** Commits until each of {@code memberIds} has purged the entry at {@code index}. */
+  void compactThrough(long index, Collection<String> memberIds) {
     waitUntil(
         () -> {
           commitValue("padding", "x".repeat(MIN_LOG_BYTES / 8));
           // Purges are paced, so faster commits would only lengthen the log.
           return pollCondition(
               () ->
-                  nodes.keySet().stream()
-                      .allMatch(id -> getRatis(id).getLog().getStartIndex() > index),
+                  memberIds.stream().allMatch(id -> getRatis(id).getLog().getStartIndex() > index),
               Duration.ofMillis(30));
         });
-    return receipt;
   }
 
   /** Checks the value of "key" once each member has applied {@code receipt}. */
