@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -24,6 +25,7 @@ final class EventLoopPool implements ServerContext {
   private final List<NettyRuntime> loops;
   private final NettyRuntime mainLoop;
   private final StateLock lock = new StateLock();
+  private final AtomicLong queuedBytes = new AtomicLong();
   private final RandomGenerator random;
 
   /** Creates a pool whose first loop runs the tasks and timers and accepts connections. */
@@ -40,7 +42,7 @@ final class EventLoopPool implements ServerContext {
         channel -> {
           NettyRuntime loop =
               Collections.min(loops, Comparator.comparingInt(NettyRuntime::getAdoptedCount));
-          loop.adoptChannel(channel, new PooledConnection(loop, lock, handler));
+          loop.adoptChannel(channel, new PooledConnection(loop, lock, queuedBytes, handler));
         });
   }
 
@@ -51,7 +53,7 @@ final class EventLoopPool implements ServerContext {
             .filter(candidate -> candidate.getEventLoop().inEventLoop())
             .findFirst()
             .orElseThrow();
-    var connection = new PooledConnection(loop, lock, handler);
+    var connection = new PooledConnection(loop, lock, queuedBytes, handler);
     connection.setDelegate(loop.connect(member, connection));
     return connection;
   }

@@ -1,5 +1,6 @@
 package dev.fencecache.transport;
 
+import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
@@ -7,6 +8,7 @@ import dev.fencecache.core.runtime.Permission;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,18 +16,27 @@ import org.jspecify.annotations.Nullable;
  * under the lock, and passes calls made on other event loops to the connection's own.
  */
 final class PooledConnection implements Connection, ConnectionHandler {
+  private static final long MAX_QUEUED_BYTES = 1 << 20;
+  private static final long MAX_POOL_QUEUED_BYTES = 32 << 20;
+
   private final NettyRuntime loop;
   private final StateLock lock;
   private final ConnectionHandler handler;
   private final AtomicInteger queuedCallCount = new AtomicInteger();
 
+  // The bytes of values in queued calls, which no send buffer counts yet.
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicLong poolQueuedBytes;
+
   // Written only under the exclusive lock.
   private @Nullable Connection delegate;
   private boolean closed;
 
-  PooledConnection(NettyRuntime loop, StateLock lock, ConnectionHandler handler) {
+  PooledConnection(
+      NettyRuntime loop, StateLock lock, AtomicLong poolQueuedBytes, ConnectionHandler handler) {
     this.loop = loop;
     this.lock = lock;
+    this.poolQueuedBytes = poolQueuedBytes;
     this.handler = handler;
   }
 
@@ -36,7 +47,17 @@ final class PooledConnection implements Connection, ConnectionHandler {
   @Override
   public void send(Message message) {
     Connection target = getDelegate();
-    runInOrder(() -> target.send(message));
+    byte[] value = message instanceof CacheMessage.Hit hit ? hit.answer().value() : null;
+    int byteCount = value == null ? 0 : value.length;
+    addQueuedBytes(byteCount);
+    runInOrder(
+        () -> {
+          try {
+            target.send(message);
+          } finally {
+            addQueuedBytes(-byteCount);
+          }
+        });
   }
 
   @Override
@@ -53,7 +74,10 @@ final class PooledConnection implements Connection, ConnectionHandler {
 
   @Override
   public boolean isWritable() {
-    return !closed && getDelegate().isWritable();
+    return !closed
+        && queuedBytes.get() < MAX_QUEUED_BYTES
+        && poolQueuedBytes.get() < MAX_POOL_QUEUED_BYTES
+        && getDelegate().isWritable();
   }
 
   @Override
@@ -119,6 +143,13 @@ final class PooledConnection implements Connection, ConnectionHandler {
             event.run();
           }
         });
+  }
+
+  private void addQueuedBytes(int byteCount) {
+    if (byteCount != 0) {
+      queuedBytes.addAndGet(byteCount);
+      poolQueuedBytes.addAndGet(byteCount);
+    }
   }
 
   private Connection getDelegate() {

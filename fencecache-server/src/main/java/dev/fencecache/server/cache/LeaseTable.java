@@ -11,7 +11,6 @@ import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,7 +52,9 @@ final class LeaseTable {
   private final long timeoutNanos;
   private final Map<Key, KeyLeases> leasesByKey = new LinkedHashMap<>();
   // How many leases and waiters each connection has on each key. No count is 0.
-  private final Map<Connection, Map<Key, Integer>> missCounts = new HashMap<>();
+  private final Map<Connection, Map<Key, Integer>> missCounts = new LinkedHashMap<>();
+  // The connection with the most keys, as of its last miss or the last sweep.
+  private @Nullable Connection largestHolder;
   private final Counter grantCounter;
   private final Counter bypassGrantCounter;
   private final Counter coalescedCounter;
@@ -111,7 +112,7 @@ final class LeaseTable {
             get.maxValueBytes(),
             state.getFence(get.key()),
             readNanos());
-    if (leaseCount >= maxLeaseCount || waiterCount >= maxLeaseCount) {
+    if (isFull() && !tryDisplaceLargestHolder(connection)) {
       refuseWaiter(waiter, FULL_ERROR);
       return;
     }
@@ -121,6 +122,7 @@ final class LeaseTable {
       waiterCount++;
       countMisses(connection, get.key(), 1);
     }
+    updateLargestHolder(connection);
     scheduleSweep();
   }
 
@@ -172,6 +174,38 @@ final class LeaseTable {
     }
   }
 
+  private boolean isFull() {
+    return leaseCount >= maxLeaseCount || waiterCount >= maxLeaseCount;
+  }
+
+  /**
+   * Ends the oldest misses of a connection with far more keys than {@code requester}, such as a
+   * client that cannot reach the database. Returns whether the table has capacity afterwards.
+   */
+  private boolean tryDisplaceLargestHolder(Connection requester) {
+    Connection holder = largestHolder;
+    while (isFull() && countKeys(holder) > 2 * (countKeys(requester) + 1)) {
+      updateKey(
+          missCounts.getOrDefault(holder, Map.of()).keySet().iterator().next(),
+          keyLeases -> {
+            keyLeases.refuseWaiters(waiter -> waiter.connection().equals(holder), FULL_ERROR);
+            countEndedLeases(
+                "displaced", keyLeases.removeLeases(lease -> lease.holder().equals(holder)));
+          });
+    }
+    return !isFull();
+  }
+
+  private int countKeys(@Nullable Connection connection) {
+    return missCounts.getOrDefault(connection, Map.of()).size();
+  }
+
+  private void updateLargestHolder(Connection candidate) {
+    if (countKeys(candidate) > countKeys(largestHolder)) {
+      largestHolder = candidate;
+    }
+  }
+
   /** Fails every waiter with {@code error} and ends every lease. */
   void close(RequestError error) {
     updateAllKeys(
@@ -196,6 +230,7 @@ final class LeaseTable {
           countEndedLeases(
               "expired", keyLeases.removeLeases(lease -> lease.grantedAtNanos() - expiryNanos < 0));
         });
+    missCounts.keySet().forEach(this::updateLargestHolder);
     sweepScheduled = false;
     scheduleSweep();
   }
@@ -329,9 +364,13 @@ final class LeaseTable {
 
     void refuseWaiters(long minWaitNanos, RequestError error) {
       long nowNanos = readNanos();
+      refuseWaiters(waiter -> nowNanos - waiter.arrivedAtNanos() >= minWaitNanos, error);
+    }
+
+    void refuseWaiters(Predicate<Waiter> condition, RequestError error) {
       removeWaiters(
           waiter -> {
-            boolean refused = nowNanos - waiter.arrivedAtNanos() >= minWaitNanos;
+            boolean refused = condition.test(waiter);
             if (refused) {
               refuseWaiter(waiter, error);
             }

@@ -1,5 +1,6 @@
 package dev.fencecache.server.cache;
 
+import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
@@ -18,6 +19,9 @@ import java.util.function.Consumer;
 final class StreamWaiters {
   private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
   private static final int MAX_WAITER_COUNT = 16_384;
+  private static final long MAX_UNWRITABLE_WAIT_NANOS = Duration.ofSeconds(3).toNanos();
+  private static final RequestError UNWRITABLE_ERROR =
+      RequestError.of(ErrorCode.UNAVAILABLE, "the connection's earlier replies are still unsent");
 
   private record Waiter(Connection connection, CacheMessage.Get get, long arrivedAtNanos) {}
 
@@ -96,7 +100,11 @@ final class StreamWaiters {
       Waiter waiter = waiters.remove();
       CacheMessage.Get get = waiter.get();
       boolean reached = state.getAppliedPosition(get.slot()) >= get.floor();
-      if (reached || nowNanos - waiter.arrivedAtNanos() >= CacheMessage.StreamWait.MAX_NANOS) {
+      long waitNanos = nowNanos - waiter.arrivedAtNanos();
+      if (!reached && waitNanos < CacheMessage.StreamWait.MAX_NANOS) {
+        waiters.add(waiter);
+        floorRequester.accept(get);
+      } else if (waiter.connection().isWritable()) {
         (reached ? reachedCounter : timeoutCounter).increment();
         readHandler.accept(
             waiter.connection(),
@@ -107,9 +115,10 @@ final class StreamWaiters {
                 get.floor(),
                 get.maxValueBytes(),
                 get.hitOnly()));
-      } else {
+      } else if (waitNanos < MAX_UNWRITABLE_WAIT_NANOS) {
         waiters.add(waiter);
-        floorRequester.accept(get);
+      } else {
+        waiter.connection().send(new ControlMessage.Failure(get.callId(), UNWRITABLE_ERROR));
       }
     }
   }

@@ -32,6 +32,33 @@ class LeaseTest {
   }
 
   @Test
+  void grantsLeaseWhileAnotherConnectionHoldsAllTheRest() {
+    var stalled = new RecordingConnection();
+    for (int index = 1; index <= 20; index++) {
+      node.cache.onMessage(
+          stalled, new CacheMessage.Get(index, Key.of("cold:" + index), upstream.historyId, 2));
+    }
+
+    assertThat(node.sendGet(Key.of("other"), 2).getLease().promisedThrough()).isEqualTo(2);
+  }
+
+  @Test
+  void holdsReleasedReadUntilItsConnectionIsWritable() {
+    node.fillLease(holder, KEY, 2);
+    upstream.commitWrite(Key.of("other"), "y");
+    RecordingConnection reader =
+        node.sendMessage(new CacheMessage.Get(1, KEY, upstream.historyId, 3, 1024, false, true));
+    reader.writable = false;
+
+    fixture.deliverStream();
+    assertThat(reader.getReplies()).singleElement().isInstanceOf(CacheMessage.StreamWait.class);
+
+    reader.writable = true;
+    fixture.advanceMillis(5);
+    assertThat(reader.getReplies()).last().isInstanceOf(CacheMessage.Hit.class);
+  }
+
+  @Test
   void answersWaiterOfVoidedLeaseOnlyThroughPromisedPosition() {
     upstream.commitWrite(KEY, "v2");
     fixture.deliverStream();

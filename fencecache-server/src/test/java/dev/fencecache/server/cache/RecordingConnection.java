@@ -16,6 +16,11 @@ import java.util.List;
 /** The connection of a client that sent one request. Each getter asserts the reply's type. */
 final class RecordingConnection implements Connection {
   private final List<Message> replies = new ArrayList<>();
+  boolean writable = true;
+
+  List<Message> getReplies() {
+    return replies;
+  }
 
   boolean isWaiting() {
     return replies.isEmpty();
@@ -50,7 +55,7 @@ final class RecordingConnection implements Connection {
 
   @Override
   public boolean isWritable() {
-    return true;
+    return writable;
   }
 
   @Override
