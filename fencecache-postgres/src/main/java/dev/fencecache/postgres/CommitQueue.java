@@ -324,8 +324,8 @@ final class CommitQueue {
   private void releaseEntry(Entry entry) {
     entry.isRunning = false;
     if (entry.commit.isFinished()) {
-    entries.remove(entry);
-    queuedBytes -= entry.byteCount;
+      entries.remove(entry);
+      queuedBytes -= entry.byteCount;
     }
     scheduleSingleStart();
     scheduleGroupStart();

@@ -103,6 +103,7 @@ public final class FenceCacheAutoConfiguration {
             // The last registration wins, also for a bean of a discovered module's class.
             .disable(MapperFeature.IGNORE_DUPLICATE_MODULE_REGISTRATIONS)
             .findAndAddModules()
+            .addModule(new JdbcTimeModule())
             .addModules(modules.orderedStream().toList())
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
             .disable(

@@ -2,6 +2,7 @@ package dev.fencecache.spring;
 
 import java.lang.reflect.Modifier;
 import java.sql.Connection;
+import java.util.Arrays;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
@@ -46,6 +47,8 @@ final class JdbcWriteRecorder implements BeanPostProcessor, PriorityOrdered {
     SessionLocator locator = sessions.get();
     MethodInterceptor interceptor =
         invocation -> {
+          // A pool recognizes its connections by their identity or class.
+          Arrays.asList(invocation.getArguments()).replaceAll(RecordingConnection::unwrapProxy);
           Object result = invocation.proceed();
           return result instanceof Connection connection
               ? RecordingConnection.wrapConnection(

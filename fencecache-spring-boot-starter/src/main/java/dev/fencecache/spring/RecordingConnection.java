@@ -117,16 +117,32 @@ final class RecordingConnection implements InvocationHandler {
         : defaultSql;
   }
 
-  /** The proxy has the driver's interfaces too, and equals only itself. */
-  @SuppressWarnings("ReferenceEquality")
+  /** Returns the target of a proxy of this class, and any other value unchanged. */
+  static @Nullable Object unwrapProxy(@Nullable Object value) {
+    return value instanceof Proxy && Proxy.getInvocationHandler(value) instanceof ProxyHandler own
+        ? own.target()
+        : value;
+  }
+
+  /** The proxy has the driver's interfaces too. */
   private static Object createProxy(Object target, InvocationHandler handler) {
     ClassLoader loader = target.getClass().getClassLoader();
     return Proxy.newProxyInstance(
         loader,
         ClassUtils.getAllInterfacesForClass(target.getClass(), loader),
-        (proxy, method, arguments) ->
-            ReflectionUtils.isEqualsMethod(method)
-                ? Boolean.valueOf(proxy == arguments[0])
-                : handler.invoke(proxy, method, arguments));
+        new ProxyHandler(target, handler));
+  }
+
+  /** Makes a proxy equal only itself. */
+  private record ProxyHandler(Object target, InvocationHandler handler)
+      implements InvocationHandler {
+    @Override
+    @SuppressWarnings("ReferenceEquality")
+    public @Nullable Object invoke(Object proxy, Method method, Object[] arguments)
+        throws Throwable {
+      return ReflectionUtils.isEqualsMethod(method)
+          ? Boolean.valueOf(proxy == arguments[0])
+          : handler.invoke(proxy, method, arguments);
+    }
   }
 }

@@ -19,12 +19,16 @@ final class RefusalResolver implements HandlerExceptionResolver {
       HttpServletResponse response,
       @Nullable Object handler,
       Exception error) {
-    if (!(error instanceof FenceCacheException refusal && refusal.isRetrySafe())
+    Throwable cause = error;
+    while (!(cause instanceof FenceCacheException) && cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    if (!(cause instanceof FenceCacheException refusal && refusal.isRetrySafe())
         || response.isCommitted()) {
       return null;
     }
     long delaySeconds =
-        error instanceof OverloadedException overload
+        refusal instanceof OverloadedException overload
             ? overload.getRetryAfter().toSeconds() + 1
             : 1;
     response.setHeader(HttpHeaders.RETRY_AFTER, Long.toString(delaySeconds));

@@ -23,17 +23,21 @@ import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringReader;
+import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.sql.Connection;
+import java.sql.Date;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.AbstractCollection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.TimeZone;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -339,6 +343,40 @@ class StarterIT {
   }
 
   @Test
+  void decodesJdbcTimesInDefaultTimeZone() {
+    writer.commitValue("date", "\"2026-03-01\"", Codec.UTF_8);
+    writer.commitValue("local", "\"2026-03-01T09:00:00.000001\"", Codec.UTF_8);
+    writer.commitValue("utc", "\"2026-03-01T14:00:00.000001+00:00\"", Codec.UTF_8);
+    TimeZone previousZone = TimeZone.getDefault();
+    TimeZone.setDefault(TimeZone.getTimeZone("America/New_York"));
+    try {
+      webRunner.run(
+          context -> {
+            FenceCacheTemplate cache = context.getBean(FenceCacheTemplate.class);
+            Timestamp expected = Timestamp.valueOf("2026-03-01 09:00:00.000001");
+
+            assertThat(cache.get("date", Date.class)).contains(Date.valueOf("2026-03-01"));
+            assertThat(cache.get("local", Timestamp.class)).contains(expected);
+            assertThat(cache.get("utc", Timestamp.class)).contains(expected);
+          });
+    } finally {
+      TimeZone.setDefault(previousZone);
+    }
+  }
+
+  @Test
+  void passesPoolItsOwnConnection() {
+    plainRunner
+        .withPropertyValues(seeds)
+        .withBean(SingleConnectionPool.class)
+        .run(
+            context -> {
+              SingleConnectionPool pool = context.getBean(SingleConnectionPool.class);
+              assertThat(pool.ownsConnection(pool.getConnection())).isTrue();
+            });
+  }
+
+  @Test
   void observesCommitWithinTimeoutOfRead() {
     try (var ports = PortReservation.reserve(1)) {
       plainRunner
@@ -411,6 +449,7 @@ class StarterIT {
           assertThat(browser.sendRequest("/edit").getStatus()).isEqualTo(200);
           assertThat(browser.cookies).containsKey("fencecache_commit");
           assertThat(browser.sendRequest("/count").getStatus()).isEqualTo(503);
+          assertThat(browser.sendRequest("/count-in-task").getStatus()).isEqualTo(503);
           assertThat(indicator.health().getStatus()).isEqualTo(Status.DOWN);
         });
   }
@@ -614,6 +653,25 @@ class StarterIT {
     protected void doRollback(DefaultTransactionStatus status) {}
   }
 
+  /** Recognizes its connection by identity, as Spring's and Hikari's data sources do. */
+  static class SingleConnectionPool extends PGSimpleDataSource {
+    private final Object connection =
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {Connection.class},
+            (proxy, method, arguments) -> null);
+
+    @Override
+    public Connection getConnection() {
+      return (Connection) connection;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    public boolean ownsConnection(Connection candidate) {
+      return candidate == connection;
+    }
+  }
+
   @EnableAsync
   @RestController
   static class AsyncController {
@@ -639,6 +697,11 @@ class StarterIT {
     @GetMapping("/count-from-client")
     byte[] readCountFromClient() {
       return client.get("count").getValue();
+    }
+
+    @GetMapping("/count-in-task")
+    int readCountInTask() {
+      return CompletableFuture.supplyAsync(this::readCount, executor).join();
     }
 
     @GetMapping("/other")
