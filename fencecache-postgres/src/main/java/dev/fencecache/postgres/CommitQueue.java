@@ -2,9 +2,9 @@ package dev.fencecache.postgres;
 
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
-import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.CommitStatement.Outcome;
+import dev.fencecache.postgres.CommitStatement.Request;
 import dev.fencecache.postgres.CommitStatement.Result;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
@@ -263,8 +263,7 @@ final class CommitQueue {
   private void startAttempt(List<Entry> group, Pool pool) {
     attemptCounts.merge(pool, 1, Integer::sum);
     group.forEach(entry -> entry.isRunning = true);
-    List<Transaction> transactions =
-        group.stream().map(entry -> entry.commit.startAttempt()).toList();
+    List<Request> requests = group.stream().map(entry -> entry.commit.startAttempt()).toList();
     boolean isRetry = group.getFirst().commit.hasFailedAttempt();
     executor.submitTask(
         CommitFailure.classifyFailures(
@@ -272,7 +271,7 @@ final class CommitQueue {
                 CommitStatement.applyTransactions(
                     connection,
                     isRetry ? catalogCache.reloadCatalog(connection) : catalogCache.getCatalog(),
-                    transactions,
+                    requests,
                     pool.lockTimeout.toMillis(),
                     requestRetention)),
         results -> {

@@ -1,12 +1,15 @@
 package dev.fencecache.postgres;
 
+import dev.fencecache.core.data.CommitAttempt;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.CachedTable;
 import dev.fencecache.postgres.schema.TableCatalog;
 import dev.fencecache.postgres.schema.TableCatalog.RowAddress;
 import java.nio.ByteBuffer;
@@ -23,7 +26,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -33,9 +35,33 @@ final class CommitStatement {
   enum Outcome {
     APPLIED,
     REPEATED,
-    CONFLICT,
+    REFUSED,
     REUSED_ID,
+    FORGOTTEN_ID,
+    EXPIRED,
     NOT_SHAREABLE
+  }
+
+  /**
+   * One attempt of a transaction.
+   *
+   * @param startPosition {@link CommitAttempt#start} in the current history
+   * @param rejection why the writes are invalid; if not null, it is recorded in their place
+   */
+  record Request(Transaction transaction, long startPosition, @Nullable String rejection) {
+    long getWriterId() {
+      return transaction.attempt() == null ? 0 : transaction.attempt().writerId();
+    }
+
+    long getEpoch() {
+      return transaction.attempt() == null ? 0 : transaction.attempt().epoch();
+    }
+
+    long getRepeatedSecond() {
+      return transaction.callerChosenId()
+          ? transaction.requestId().getGeneratedSecond()
+          : RequestId.NO_TIME;
+    }
   }
 
   /**
@@ -43,7 +69,8 @@ final class CommitStatement {
    *
    * @param hasSameValues whether reads return exactly the bytes that were written
    * @param indirectKeyHashes see {@link Receipt}
-   * @param detail for {@code NOT_SHAREABLE}, a key prefix whose commits must run alone
+   * @param detail for {@code REFUSED}, the rejection, or null after a conflict; for {@code
+   *     NOT_SHAREABLE}, a key prefix whose commits must run alone
    */
   record Result(
       Outcome outcome,
@@ -62,32 +89,35 @@ final class CommitStatement {
   private record PlannedWrite(
       int stage,
       int transactionIndex,
-      Transaction transaction,
+      Request request,
       byte[] digest,
       int step,
       RowAddress address,
       Write write) {
     String formatRequestId() {
-      return new UUID(transaction.requestId().high(), transaction.requestId().low()).toString();
+      return request.transaction.requestId().toUuid().toString();
     }
   }
 
-  /** The commit waits for the synchronous standbys, whatever the role's default is. */
+  /** The commit waits for the synchronous standbys, whatever the role or a trigger has set. */
   private static final String SQL =
       Sql.wrapInTransaction(
           """
           SELECT set_config('lock_timeout', ?, true),
                  set_config('fencecache.offset_sum', sum(version_offset)::text, true),
-                 CASE WHEN current_setting('synchronous_commit') <> 'remote_apply'
-                      THEN set_config('synchronous_commit', 'on', true) END
+                 set_config('fencecache.synchronous_commit', current_setting('synchronous_commit'), true)
             FROM fencecache.cached_table;
           SELECT * FROM fencecache.apply_transactions(ARRAY(
             SELECT ROW(w.*)::fencecache.api_write
               FROM unnest(?::integer[], ?::uuid[], ?::bytea[], ?::integer[], ?::text[], ?::text[],
-                          ?::bytea[], ?::bigint[], ?::integer[], ?::interval[]) w))
+                          ?::bytea[], ?::bigint[], ?::integer[], ?::interval[], ?::bigint[],
+                          ?::bigint[], ?::bigint[], ?::bigint[], ?::text[]) w))
            ORDER BY index;
           SELECT fencecache.require_current_tables(?::uuid, ?::text[]),
-                 set_config('client_min_messages', 'warning', true);
+                 set_config('client_min_messages', 'warning', true),
+                 set_config('synchronous_commit',
+                            CASE current_setting('fencecache.synchronous_commit')
+                              WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true);
           SELECT ARRAY(SELECT key FROM fencecache.outbox
                         WHERE transaction_id = pg_current_xact_id_if_assigned() LIMIT ?) AS keys,
                  fencecache.has_unrecorded_keys()
@@ -104,15 +134,15 @@ final class CommitStatement {
   static List<Result> applyTransactions(
       Connection connection,
       TableCatalog catalog,
-      List<Transaction> transactions,
+      List<Request> requests,
       long lockTimeoutMillis,
       Duration requestRetention)
       throws SQLException {
-    if (transactions.stream().map(Transaction::requestId).distinct().count()
-        < transactions.size()) {
+    if (requests.stream().map(request -> request.transaction.requestId()).distinct().count()
+        < requests.size()) {
       throw new SQLTransactionRollbackException("a request id occurs twice in the group", "40001");
     }
-    List<PlannedWrite> writes = planWrites(catalog, transactions);
+    List<PlannedWrite> writes = planWrites(catalog, requests);
     String[] keyPrefixes =
         writes.stream().map(planned -> planned.address.table().keyPrefix()).toArray(String[]::new);
     List<List<Row>> results =
@@ -132,11 +162,16 @@ final class CommitStatement {
             writes.stream()
                 .map(
                     planned ->
-                        planned.transaction.callerChosenId()
+                        planned.request.transaction.callerChosenId()
                             ? Limits.CHOSEN_REQUEST_ID_RETENTION
                             : requestRetention)
                 .map(Duration::toString)
                 .toArray(String[]::new),
+            writes.stream().mapToLong(planned -> planned.request.getRepeatedSecond()).toArray(),
+            writes.stream().mapToLong(planned -> planned.request.startPosition).toArray(),
+            writes.stream().mapToLong(planned -> planned.request.getWriterId()).toArray(),
+            writes.stream().mapToLong(planned -> planned.request.getEpoch()).toArray(),
+            writes.stream().map(planned -> planned.request.rejection).toArray(String[]::new),
             catalog.definitionId(),
             Arrays.stream(keyPrefixes).distinct().toArray(String[]::new),
             writes.size() + Receipt.MAX_INDIRECT_KEY_COUNT + 1);
@@ -170,12 +205,13 @@ final class CommitStatement {
         : indirectKeys.stream().mapToLong(Key::getHash).toArray();
   }
 
-  private static List<PlannedWrite> planWrites(TableCatalog catalog, List<Transaction> transactions)
+  private static List<PlannedWrite> planWrites(TableCatalog catalog, List<Request> requests)
       throws SQLException {
     var plannedWrites = new ArrayList<PlannedWrite>();
     var lastWritesByKey = new HashMap<Key, PlannedWrite>();
-    for (int index = 0; index < transactions.size(); index++) {
-      Transaction transaction = transactions.get(index);
+    for (int index = 0; index < requests.size(); index++) {
+      Request request = requests.get(index);
+      Transaction transaction = request.transaction;
       int stage = 0;
       int step = 0;
       for (Write write : transaction.writes()) {
@@ -188,8 +224,8 @@ final class CommitStatement {
       }
       byte[] digest = computeDigest(transaction);
       for (Write write : transaction.writes()) {
-        RowAddress address = resolveKey(catalog, write);
-        var planned = new PlannedWrite(stage, index, transaction, digest, step, address, write);
+        RowAddress address = resolveKey(catalog, request, write);
+        var planned = new PlannedWrite(stage, index, request, digest, step, address, write);
         plannedWrites.add(planned);
         lastWritesByKey.put(write.key(), planned);
       }
@@ -197,9 +233,13 @@ final class CommitStatement {
     return plannedWrites;
   }
 
-  private static RowAddress resolveKey(TableCatalog catalog, Write write) throws SQLException {
+  private static RowAddress resolveKey(TableCatalog catalog, Request request, Write write)
+      throws SQLException {
     RowAddress address = catalog.resolveKey(write.key());
-    if (address == null) {
+    if (request.rejection != null) {
+      // The key itself can be what is invalid.
+      return new RowAddress(address == null ? CachedTable.RESERVED : address.table(), "");
+    } else if (address == null) {
       throw new SQLDataException(catalog.describeInvalidKey(write.key()), "22023");
     }
     return address;

@@ -1,5 +1,7 @@
 package dev.fencecache.postgres;
 
+import dev.fencecache.core.data.CommitAttempt;
+import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
@@ -12,17 +14,23 @@ import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.ClockReading;
 import dev.fencecache.postgres.BatchLog.SequencedWrite;
+import dev.fencecache.postgres.CommitStatement.Request;
 import dev.fencecache.postgres.CommitStatement.Result;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the results of one transaction's attempts into its reply. Confined to the event loop. */
 final class PendingCommit {
   private static final int MAX_ATTEMPT_COUNT = 4;
 
+  /** PostgreSQL's message can quote a whole value. */
+  private static final int MAX_REJECTION_LENGTH = 1000;
+
   private final Transaction transaction;
+  private final CommitAttempt attempt;
   private final List<Key> keys;
   private final Callback<Receipt> callback;
   private final Sequencer sequencer;
@@ -33,9 +41,16 @@ final class PendingCommit {
   private boolean mayHaveCommitted;
   private boolean isFinished;
 
+  /** Why the writes are invalid. The next attempt records this as the request's outcome. */
+  private @Nullable String rejection;
+
   PendingCommit(
       Transaction transaction, Callback<Receipt> callback, Sequencer sequencer, Clock clock) {
     this.transaction = transaction;
+    this.attempt =
+        transaction.attempt() != null
+            ? transaction.attempt()
+            : new CommitAttempt(0, 0, sequencer.getLog().getHead(), null);
     this.keys = transaction.writes().stream().map(Write::key).toList();
     this.callback = callback;
     this.sequencer = sequencer;
@@ -43,10 +58,11 @@ final class PendingCommit {
     this.receivedAt = ClockReading.of(clock);
   }
 
-  /** Returns the transaction. The attempt gets a receipt only in the history in which it starts. */
-  Transaction startAttempt() {
+  /** The attempt gets a receipt only in the history in which it starts. */
+  Request startAttempt() {
     historyId = sequencer.getLog().getHead().historyId();
-    return transaction;
+    return new Request(
+        transaction, attempt.findStartPosition(sequencer.getLog().getLineage()), rejection);
   }
 
   /** Returns whether the request id of an earlier attempt could expire before another one. */
@@ -86,7 +102,21 @@ final class PendingCommit {
             () -> sendReceipt(result),
             detail -> fail(ErrorCode.INDETERMINATE, detail));
       }
-      case CONFLICT -> fail(ErrorCode.CONFLICT, "a row does not have its expected_version");
+      case REFUSED -> {
+        mayHaveCommitted = false;
+        if (result.detail() == null) {
+          fail(ErrorCode.CONFLICT, "a row does not have its expected_version");
+        } else {
+          fail(ErrorCode.INVALID_REQUEST, result.detail());
+        }
+      }
+      case FORGOTTEN_ID -> fail(CommitRefusals.FORGOTTEN_ID);
+      case EXPIRED ->
+          fail(
+              transaction.attempt() == null
+                  ? ErrorCode.UNAVAILABLE
+                  : CommitRefusals.EXPIRED_ATTEMPT.code(),
+              CommitRefusals.EXPIRED_ATTEMPT.detail());
       case REUSED_ID -> fail(ErrorCode.INVALID_REQUEST, "request_id was used for other writes");
       case NOT_SHAREABLE -> {}
     }
@@ -107,17 +137,25 @@ final class PendingCommit {
             fail(ErrorCode.UNAVAILABLE, detail);
             nextAction.run();
           });
-    } else {
-      fail(
-          kind == CommitFailure.Kind.INVALID ? ErrorCode.INVALID_REQUEST : ErrorCode.UNAVAILABLE,
-          Sql.describeFailure(exception));
-      nextAction.run();
+      return;
     }
+    String detail = Sql.describeFailure(exception);
+    if (kind == CommitFailure.Kind.INVALID && rejection == null) {
+      rejection = detail.substring(0, Math.min(detail.length(), MAX_REJECTION_LENGTH));
+    } else {
+      fail(ErrorCode.UNAVAILABLE, detail);
+    }
+    nextAction.run();
   }
 
   void fail(ErrorCode code, String detail) {
+    fail(RequestError.of(code, detail));
+  }
+
+  private void fail(RequestError error) {
     isFinished = true;
-    callback.onFailure(RequestError.of(mayHaveCommitted ? ErrorCode.INDETERMINATE : code, detail));
+    callback.onFailure(
+        mayHaveCommitted ? RequestError.of(ErrorCode.INDETERMINATE, error.detail()) : error);
   }
 
   private void sendReceipt(Result result) {

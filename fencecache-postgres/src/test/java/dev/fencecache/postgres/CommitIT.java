@@ -15,10 +15,13 @@ import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.SlotCounts;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
+import dev.fencecache.postgres.schema.TableCatalog;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -252,6 +255,37 @@ class CommitIT extends PostgresFixture {
           .hasMessageContaining("postgres check");
     }
     assertThat(queryLong(connection, "SELECT sum(price) FROM product")).isEqualTo(40);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void updatesRowThatWasDeletedAndInsertedWhileCommitWaited(int rowCount) throws Exception {
+    runSql("ALTER TABLE product ALTER stock DROP DEFAULT");
+    Connection session = openSession();
+    Write[] writes =
+        IntStream.rangeClosed(1, rowCount)
+            .mapToObj(id -> createWrite("product:" + id, "{\"price\": 3}"))
+            .toArray(Write[]::new);
+    var request = new CommitStatement.Request(createTransaction(writes), Long.MAX_VALUE, null);
+    Connection replacer =
+        beginTransaction("DELETE FROM product WHERE id = 1; INSERT INTO product VALUES (1, 1, 7)");
+    var attempt =
+        new FutureTask<>(
+            () ->
+                CommitStatement.applyTransactions(
+                    session,
+                    TableCatalog.load(session),
+                    List.of(request),
+                    0,
+                    Duration.ofMinutes(1)));
+    Thread.startVirtualThread(attempt);
+    waitForBlockedSession();
+
+    replacer.commit();
+
+    attempt.get();
+    assertThat(queryLong(connection, "SELECT price * stock FROM product WHERE id = 1"))
+        .isEqualTo(21);
   }
 
   @Test

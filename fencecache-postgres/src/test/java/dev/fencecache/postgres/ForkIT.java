@@ -200,8 +200,9 @@ class ForkIT extends PostgresFixture {
 
   private static void applyWithoutRound(Connection session, Transaction transaction)
       throws SQLException {
+    var request = new CommitStatement.Request(transaction, Long.MAX_VALUE, null);
     CommitStatement.applyTransactions(
-        session, TableCatalog.load(session), List.of(transaction), 1000, Duration.ofMinutes(1));
+        session, TableCatalog.load(session), List.of(request), 1000, Duration.ofMinutes(1));
   }
 
   /** Returns a standby that has the primary's current state and receives nothing more. */

@@ -97,6 +97,22 @@ class SynchronousCommitIT extends PostgresFixture {
   }
 
   @Test
+  void waitsForStandbyAlthoughTriggerDisablesSynchronousCommit() throws SQLException {
+    runSql(
+        """
+        CREATE FUNCTION disable_wait() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN SET LOCAL synchronous_commit = off; RETURN NULL; END';
+        CREATE TRIGGER disable_wait AFTER UPDATE ON product EXECUTE FUNCTION disable_wait()
+        """);
+    disconnectStandby();
+
+    CompletableFuture<Receipt> commit = origin.startCommit(transaction);
+    waitForNewWaiter(commit, 0);
+
+    assertThat(commit).isNotDone();
+  }
+
+  @Test
   void reportsWhetherFailoverCanLoseCommits() throws IOException {
     assertThat(describeDeployment()).contains("a failover loses no acknowledged commit");
 

@@ -40,6 +40,7 @@ final class ScriptPlanner {
           "history.sql",
           "sharing.sql",
           "write.sql",
+          "request.sql",
           "commit.sql",
           "cleanup.sql",
           "install.sql");

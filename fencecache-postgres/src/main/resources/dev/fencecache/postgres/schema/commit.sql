@@ -66,10 +66,11 @@ BEGIN
       JOIN fencecache.cached_table t USING (key_prefix) ORDER BY ordinality);
 END $$;
 
--- Applies API transactions with distinct request ids. Only the outcome APPLIED changes anything, so
+-- Applies API transactions with distinct request ids. Only the outcome APPLIED changes a row, so
 -- they need no savepoints. The results describe the rows as they will commit. has_same_values is
 -- whether reads will yield exactly what the transaction wrote. If some need a transaction of their own,
 -- all have the outcome NOT_SHAREABLE, and the detail of those is the key prefix that is the reason.
+-- The detail of REFUSED is the rejection, or NULL for a conflict.
 -- The SET clause restores the DateStyle on which the driver depends.
 CREATE OR REPLACE FUNCTION fencecache.apply_transactions(writes fencecache.api_write[])
 RETURNS TABLE (index integer, outcome text, write_numbers bigint[], versions bigint[],
@@ -80,11 +81,12 @@ DECLARE
   exclusive_prefixes text[];
   is_ordered boolean := true;
   stage_writes fencecache.api_write[];
-  conflict_indexes integer[];
-  skipped_indexes integer[];
+  refused_indexes integer[];
+  skipped_indexes integer[] := '{}';
   inexact_indexes integer[];
   applied_writes fencecache.api_write[];
   applied_numbers bigint[];
+  refused_writes fencecache.api_write[];
 BEGIN
   -- Until a round has raised the versions, a condition from a lost commit could match a new write.
   IF NOT fencecache.has_current_history() THEN
@@ -110,31 +112,42 @@ BEGIN
               FROM (SELECT unnest(writes), generate_subscripts(writes, 1)) w (write, write_index)) w
      GROUP BY stage ORDER BY stage
   LOOP
-    conflict_indexes := ARRAY(
+    refused_indexes := ARRAY(
       SELECT w.transaction_index FROM unnest(stage_writes) w
-       WHERE CASE WHEN w.expected_version >= 0 THEN NOT fencecache.meets_condition(w) END);
+       WHERE CASE WHEN w.rejection IS NOT NULL THEN true
+                  WHEN w.expected_version >= 0 THEN NOT fencecache.meets_condition(w) END);
     -- After the row locks, so that a retry does not report its own first attempt as a conflict.
     -- That attempt is visible even if its wait for the synchronous standbys was interrupted.
     -- Locking its row writes WAL, so this transaction's commit waits for them instead.
-    FOR index, outcome, write_numbers, versions IN
+    FOR index, outcome, write_numbers, versions, detail IN
       SELECT w.transaction_index,
-             CASE WHEN r.id IS NULL THEN 'CONFLICT'
-                  WHEN r.digest = w.request_digest THEN 'REPEATED' ELSE 'REUSED_ID' END,
-             coalesce(r.write_numbers, '{}'),
-             CASE WHEN r.digest = w.request_digest
-                  THEN fencecache.list_repeated_versions(r, stage_writes) ELSE '{}' END
+             CASE WHEN r.digest <> w.request_digest THEN 'REUSED_ID'
+                  WHEN r.write_numbers <> '{}' THEN 'REPEATED' ELSE 'REFUSED' END,
+             r.write_numbers,
+             CASE WHEN r.digest = w.request_digest AND r.write_numbers <> '{}'
+                  THEN fencecache.list_repeated_versions(r, stage_writes) ELSE '{}' END,
+             r.rejection
         FROM (SELECT DISTINCT transaction_index, request_id, request_digest
-                FROM unnest(stage_writes)) w
-        LEFT JOIN LATERAL (SELECT * FROM fencecache.request WHERE id = w.request_id
-                              FOR KEY SHARE) r ON true
-       WHERE r.id IS NOT NULL OR w.transaction_index = ANY (conflict_indexes)
+                FROM unnest(stage_writes)) w,
+             LATERAL (SELECT * FROM fencecache.request WHERE id = w.request_id FOR KEY SHARE) r
     LOOP
       skipped_indexes := skipped_indexes || index;
       RETURN NEXT;
     END LOOP;
-    IF skipped_indexes IS NOT NULL THEN
+    FOR index, outcome, write_numbers, versions, detail IN
+      SELECT late.*, '{}'::bigint[], '{}'::bigint[], NULL
+        FROM fencecache.list_late_transactions(stage_writes) late
+       WHERE late.index <> ALL (skipped_indexes)
+    LOOP
+      skipped_indexes := skipped_indexes || index;
+      RETURN NEXT;
+    END LOOP;
+    IF skipped_indexes || refused_indexes <> '{}' THEN
+      refused_writes := refused_writes || ARRAY(
+        SELECT w FROM unnest(stage_writes) w
+         WHERE transaction_index = ANY (refused_indexes) AND transaction_index <> ALL (skipped_indexes));
       stage_writes := ARRAY(SELECT w FROM unnest(stage_writes) w
-                             WHERE transaction_index <> ALL (skipped_indexes));
+                             WHERE transaction_index <> ALL (skipped_indexes || refused_indexes));
     END IF;
     applied_writes := applied_writes || stage_writes;
     applied_numbers := applied_numbers || fencecache.apply_writes(stage_writes, is_ordered);
@@ -158,26 +171,34 @@ BEGIN
       SELECT (SELECT write_number FROM fencecache.key_version WHERE key = key_prefix || primary_key)
         FROM unnest(applied_writes));
   END IF;
+  PERFORM fencecache.require_current_epochs(applied_writes);
   inexact_indexes := fencecache.list_inexact_transactions(applied_writes);
 
-  FOR index, outcome, write_numbers, versions IN
-    WITH applied AS (
-      SELECT w.transaction_index, w.request_id, w.request_digest, w.request_retention,
-             array_agg(applied_numbers[ordinality] ORDER BY ordinality) AS write_numbers,
-             array_agg(fencecache.compute_version(t, applied_numbers[ordinality])
-                       ORDER BY ordinality) AS versions
-        FROM unnest(applied_writes) WITH ORDINALITY w
-        JOIN fencecache.cached_table t USING (key_prefix)
-       GROUP BY 1, 2, 3, 4),
+  FOR index, outcome, write_numbers, versions, detail IN
+    WITH decided AS (
+      SELECT w.transaction_index, w.request_id, w.request_digest, w.request_retention, w.rejection,
+             w.writer_id, w.writer_epoch,
+             coalesce(array_agg(applied_numbers[ordinality] ORDER BY ordinality)
+                      FILTER (WHERE ordinality <= cardinality(applied_writes)), '{}') AS write_numbers,
+             coalesce(array_agg(fencecache.compute_version(t, applied_numbers[ordinality])
+                                ORDER BY ordinality)
+                      FILTER (WHERE ordinality <= cardinality(applied_writes)), '{}') AS versions,
+             array_agg(fencecache.hash_key(key_prefix, w.primary_key))
+               FILTER (WHERE w.writer_epoch > 0) AS key_hashes
+        FROM unnest(applied_writes || refused_writes) WITH ORDINALITY w
+        LEFT JOIN fencecache.cached_table t USING (key_prefix)
+       GROUP BY 1, 2, 3, 4, 5, 6, 7),
     inserted AS (
       INSERT INTO fencecache.request
-      SELECT a.request_id, clock_timestamp() + a.request_retention, a.request_digest,
-             a.write_numbers, a.versions FROM applied a
+      SELECT d.request_id, clock_timestamp() + d.request_retention, d.request_digest,
+             d.write_numbers, d.versions, d.rejection, (SELECT fencecache.get_head_position() + 1),
+             d.writer_id, d.writer_epoch, d.key_hashes FROM decided d
       ON CONFLICT DO NOTHING RETURNING id)
-    SELECT a.transaction_index,
-           CASE WHEN (SELECT count(*) FROM inserted) = count(*) OVER () THEN 'APPLIED' END,
-           a.write_numbers, a.versions
-      FROM applied a
+    SELECT d.transaction_index,
+           CASE WHEN (SELECT count(*) FROM inserted) < count(*) OVER () THEN NULL
+                WHEN d.write_numbers <> '{}' THEN 'APPLIED' ELSE 'REFUSED' END,
+           d.write_numbers, d.versions, d.rejection
+      FROM decided d
   LOOP
     IF outcome IS NULL THEN
       RAISE serialization_failure USING MESSAGE = 'a request id was committed concurrently';
@@ -231,13 +252,3 @@ BEGIN
   RETURN EXISTS (SELECT FROM fencecache.cached_table
                   WHERE fingerprint <> fencecache.list_facts(key_prefix));
 END $$;
-
--- Deletes a chunk of the expired request ids. Returns whether more remain.
-CREATE OR REPLACE FUNCTION fencecache.delete_expired_requests(chunk_size integer) RETURNS boolean
-LANGUAGE sql AS $$
-  WITH deleted AS (
-    DELETE FROM fencecache.request WHERE ctid = ANY (ARRAY(
-      SELECT ctid FROM fencecache.request WHERE expires_at < now() LIMIT chunk_size))
-    RETURNING id)
-  SELECT count(*) = chunk_size FROM deleted
-$$;

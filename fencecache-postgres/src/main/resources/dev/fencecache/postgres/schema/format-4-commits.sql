@@ -7,3 +7,28 @@ CREATE TYPE fencecache.field_mapping AS (
   insert_list text,  -- The columns' values in a new row.
   update_list text   -- The columns' values in an existing row.
 );
+
+ALTER TYPE fencecache.api_write
+  ADD ATTRIBUTE generated_second bigint,  -- That of a generated request id that a caller repeats, or -1.
+  ADD ATTRIBUTE start_position bigint,    -- Precedes every attempt of the call that may have an outcome.
+  ADD ATTRIBUTE writer_id bigint,
+  ADD ATTRIBUTE writer_epoch bigint,
+  ADD ATTRIBUTE rejection text;           -- If not NULL, it is recorded and nothing is written.
+
+-- A refusal is an outcome too. It has no write numbers, and is a conflict if rejection is NULL.
+ALTER TABLE fencecache.request
+  ADD rejection text,
+  ADD position bigint,  -- Follows the head of the log as of the outcome. NULL in rows of older formats.
+  ADD writer_id bigint, ADD writer_epoch bigint, ADD key_hashes bigint[];
+CREATE INDEX request_writer ON fencecache.request (writer_id, writer_epoch) WHERE writer_epoch > 0;
+
+-- One row, which summarizes the deleted rows of request.
+CREATE TABLE fencecache.forgotten_request (
+  max_position bigint PRIMARY KEY,
+  generated_seconds int8multirange NOT NULL  -- Includes the epoch second of each generated id.
+);
+INSERT INTO fencecache.forgotten_request
+SELECT coalesce(max(position), 0),
+       int8multirange(int8range(extract(epoch FROM now() - interval '7 days')::bigint,
+                                extract(epoch FROM now() - interval '9 minutes')::bigint))
+  FROM fencecache.batch;

@@ -143,12 +143,15 @@ DECLARE
   stored_key text;
   stored_keys text[];
   has_other_key boolean;
-BEGIN
-  FOREACH statement IN ARRAY ARRAY[
+  update_statement CONSTANT text :=
     CASE WHEN must_insert THEN NULL
          WHEN mapping.column_list IS NULL
            THEN 'SELECT w.primary_key FROM %1$s, %7$s WHERE %3$s FOR NO KEY UPDATE OF t'
-         ELSE 'UPDATE %1$s SET (%4$s) = ROW(%5$s) FROM %7$s WHERE %3$s RETURNING %8$s' END,
+         ELSE 'UPDATE %1$s SET (%4$s) = ROW(%5$s) FROM %7$s WHERE %3$s RETURNING %8$s' END;
+BEGIN
+  -- The second update finds the rows that were deleted and inserted again while the first waited.
+  FOREACH statement IN ARRAY ARRAY[
+    update_statement, update_statement,
     'INSERT INTO %1$s (%2$s%6$s) SELECT %9$s FROM %7$s ON CONFLICT (%2$s) DO NOTHING RETURNING %8$s'
   ] LOOP
     CONTINUE WHEN statement IS NULL;
@@ -200,13 +203,21 @@ CREATE OR REPLACE FUNCTION fencecache.lock_row(cached fencecache.cached_table, p
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   locked_row_count bigint;
+  visible_row_count bigint;
 BEGIN
-  EXECUTE format('SELECT FROM %I.%I t, (SELECT $1) w (primary_key) WHERE %s FOR NO KEY UPDATE OF t',
-                 cached.schema_name, cached.table_name, fencecache.match_key(cached))
-  USING primary_key;
-  GET DIAGNOSTICS locked_row_count = ROW_COUNT;
-  PERFORM fencecache.require_unique_key(cached, locked_row_count);
-  RETURN locked_row_count > 0;
+  FOR attempt IN 1 .. 4 LOOP
+    EXECUTE format(
+      'SELECT (SELECT count(*) FROM (SELECT %1$s FOR NO KEY UPDATE OF t) locked), count(*) %1$s',
+      format('FROM %I.%I t, (SELECT $1) w (primary_key) WHERE %s',
+             cached.schema_name, cached.table_name, fencecache.match_key(cached)))
+    INTO locked_row_count, visible_row_count USING primary_key;
+    -- A transaction that deleted the row meanwhile can also have inserted it again.
+    CONTINUE WHEN locked_row_count < visible_row_count;
+    PERFORM fencecache.require_unique_key(cached, locked_row_count);
+    RETURN locked_row_count > 0;
+  END LOOP;
+  RAISE serialization_failure USING MESSAGE =
+    format('a row of table=%I is visible but cannot be locked', cached.table_name);
 END $$;
 
 -- Returns the number of this transaction's write to the key after start_number, or NULL.

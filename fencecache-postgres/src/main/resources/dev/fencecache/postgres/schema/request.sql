@@ -1,0 +1,74 @@
+-- The functions that give each request id one outcome, and each attempt an end.
+
+CREATE OR REPLACE FUNCTION fencecache.get_head_position() RETURNS bigint LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT position FROM fencecache.batch ORDER BY position DESC LIMIT 1);
+END $$;
+
+-- Returns the transactions that can have had an outcome although their request ids were not found.
+-- It must run after that search, so that it sees a deletion that the search has seen.
+CREATE OR REPLACE FUNCTION fencecache.list_late_transactions(writes fencecache.api_write[])
+RETURNS TABLE (index integer, outcome text) LANGUAGE plpgsql AS $$
+DECLARE
+  forgotten fencecache.forgotten_request;
+BEGIN
+  SELECT least(max_position, fencecache.get_head_position()), generated_seconds
+    INTO STRICT forgotten FROM fencecache.forgotten_request;
+  RETURN QUERY
+    SELECT DISTINCT transaction_index,
+           CASE WHEN generated_second <@ forgotten.generated_seconds THEN 'FORGOTTEN_ID' ELSE 'EXPIRED' END
+      FROM unnest(writes)
+     WHERE generated_second <@ forgotten.generated_seconds OR start_position < forgotten.max_position;
+END $$;
+
+CREATE OR REPLACE FUNCTION fencecache.hash_key(key_prefix text, primary_key text) RETURNS bigint
+LANGUAGE sql IMMUTABLE AS $$ SELECT hashtextextended(key_prefix || primary_key, 0) $$;
+
+-- Aborts the transaction if a writer has abandoned one of these writes and then written its key. The
+-- caller holds the locks of the keys.
+CREATE OR REPLACE FUNCTION fencecache.require_current_epochs(writes fencecache.api_write[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM FROM (SELECT writer_id, writer_epoch,
+                       array_agg(fencecache.hash_key(key_prefix, primary_key)) AS key_hashes
+                  FROM unnest(writes) GROUP BY 1, 2) w
+    WHERE EXISTS (SELECT FROM fencecache.request r
+                   WHERE r.writer_id = w.writer_id AND r.writer_epoch > w.writer_epoch
+                     AND r.writer_epoch > 0 AND r.key_hashes && w.key_hashes OFFSET 0);
+  IF FOUND THEN
+    RAISE serialization_failure USING MESSAGE = 'an attempt with a higher epoch was applied first';
+  END IF;
+END $$;
+
+-- Returns the epoch second in a request id that a client generated, or NULL. See RequestId.
+CREATE OR REPLACE FUNCTION fencecache.get_generated_second(request_id uuid) RETURNS bigint
+LANGUAGE sql STABLE AS $$
+  SELECT CASE WHEN substr(request_id::text, 20, 7) = 'fcca-c4'
+              THEN ('x' || right(request_id::text, 8))::bit(32)::bigint END
+$$;
+
+-- Fills the smallest gaps until at most max_range_count ranges remain.
+CREATE OR REPLACE FUNCTION fencecache.limit_ranges(ranges int8multirange, max_range_count integer)
+RETURNS int8multirange LANGUAGE sql IMMUTABLE AS $$
+  SELECT ranges + coalesce(range_agg(gap), '{}')
+    FROM (SELECT gap FROM unnest(int8multirange(range_merge(ranges)) - ranges) gap
+           ORDER BY upper(gap) - lower(gap) DESC OFFSET max_range_count - 1) gaps
+$$;
+
+-- Deletes a chunk of the expired request ids. Returns whether more remain.
+CREATE OR REPLACE FUNCTION fencecache.delete_expired_requests(chunk_size integer) RETURNS boolean
+LANGUAGE sql AS $$
+  WITH deleted AS (
+    DELETE FROM fencecache.request WHERE ctid = ANY (ARRAY(
+      SELECT ctid FROM fencecache.request WHERE expires_at < now() LIMIT chunk_size))
+    RETURNING coalesce(position, (SELECT fencecache.get_head_position())) AS position,
+              fencecache.get_generated_second(id) AS second),
+  summarized AS (
+    UPDATE fencecache.forgotten_request
+       SET max_position = greatest(max_position, (SELECT max(position) FROM deleted)),
+           generated_seconds = fencecache.limit_ranges(generated_seconds + (
+             SELECT coalesce(range_agg(int8range(second, second + 1)), '{}')
+               FROM deleted WHERE second IS NOT NULL), 32)
+     WHERE EXISTS (TABLE deleted))
+  SELECT count(*) = chunk_size FROM deleted
+$$;

@@ -1,0 +1,126 @@
+package dev.fencecache.postgres;
+
+import static dev.fencecache.postgres.TestOrigin.createTransaction;
+import static dev.fencecache.postgres.TestOrigin.createWrite;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.data.CommitAttempt;
+import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.Write;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Repeated and late attempts to commit. */
+class CommitAttemptIT extends PostgresFixture {
+  private static final long WRITER_ID = 7;
+
+  private TestOrigin origin;
+
+  @BeforeEach
+  void installAndStart() throws SQLException {
+    installTable("product");
+    origin = startPrimaryOrigin();
+  }
+
+  @Test
+  void repeatsConflictAfterConditionHasBecomeTrue() {
+    Transaction insert = createTransaction(createWrite("product:1", "{}", 0));
+    assertThat(runCommit(insert)).isEqualTo("CONFLICT");
+    origin.commit(createWrite("product:1", null));
+
+    assertThat(runCommit(insert)).isEqualTo("CONFLICT");
+    assertThat(origin.readText("product:1")).isNull();
+  }
+
+  @Test
+  void repeatsRejectionAfterConstraintIsGone() throws SQLException {
+    Transaction invalid = createTransaction(createPriceWrite(1, -1));
+    assertThat(runCommit(invalid)).isEqualTo("INVALID_REQUEST");
+    runSql("ALTER TABLE product DROP CONSTRAINT product_price_check");
+
+    assertThat(origin.startCommit(invalid).handle((_, failure) -> failure).join())
+        .hasMessageContainingAll("INVALID_REQUEST", "product_price_check");
+    assertThat(readPrice(1)).isEqualTo(10);
+  }
+
+  @Test
+  void refusesRepeatOfForgottenGeneratedId() throws SQLException {
+    // More separate seconds than the database keeps ranges, and one far from the others.
+    List<Transaction> transactions =
+        LongStream.concat(
+                LongStream.range(0, 40).map(index -> 1000 + 2 * index), LongStream.of(9000))
+            .mapToObj(CommitAttemptIT::createRepeat)
+            .toList();
+    assertThat(transactions).extracting(this::runCommit).containsOnly("OK");
+    origin.commit(createPriceWrite(1, 12));
+    expireRequestIds();
+
+    assertThat(transactions).extracting(this::runCommit).containsOnly("INDETERMINATE");
+    assertThat(readPrice(1)).isEqualTo(12);
+    assertThat(runCommit(createRepeat(2000))).isEqualTo("OK");
+    assertThat(
+            queryLong(
+                connection,
+                "SELECT count(*) FROM fencecache.forgotten_request, unnest(generated_seconds)"))
+        .isEqualTo(32);
+  }
+
+  @Test
+  void refusesAttemptThatOutlivedItsRequestId() throws SQLException {
+    Transaction delayed = createAttempt(WRITER_ID, 0, createPriceWrite(1, 11));
+    assertThat(runCommit(delayed)).isEqualTo("OK");
+    origin.commit(createPriceWrite(1, 12));
+    expireRequestIds();
+
+    assertThat(runCommit(delayed)).isEqualTo("TRUNCATED");
+    assertThat(readPrice(1)).isEqualTo(12);
+    assertThat(runCommit(createAttempt(WRITER_ID, 0, createPriceWrite(1, 13)))).isEqualTo("OK");
+  }
+
+  @Test
+  void refusesAttemptAfterItsWriterHasCommittedKeyWithHigherEpoch() {
+    Transaction abandoned = createAttempt(WRITER_ID, 0, createPriceWrite(1, 11));
+    assertThat(runCommit(createAttempt(WRITER_ID, 1, createPriceWrite(1, 12)))).isEqualTo("OK");
+
+    assertThat(runCommit(abandoned)).isEqualTo("UNAVAILABLE");
+    assertThat(readPrice(1)).isEqualTo(12);
+    assertThat(runCommit(createAttempt(WRITER_ID, 0, createPriceWrite(2, 21)))).isEqualTo("OK");
+    assertThat(runCommit(createAttempt(WRITER_ID + 1, 0, createPriceWrite(1, 13)))).isEqualTo("OK");
+  }
+
+  private static Write createPriceWrite(int id, int price) {
+    return createWrite("product:" + id, "{\"price\":" + price + "}");
+  }
+
+  private static Transaction createRepeat(long generatedSecond) {
+    return new Transaction(
+        RequestId.createTimestamped(1, (byte) 0, 1000 * generatedSecond),
+        List.of(createPriceWrite(1, 11)),
+        /* callerChosenId= */ true);
+  }
+
+  private Transaction createAttempt(long writerId, long epoch, Write write) {
+    return createTransaction(write)
+        .withAttempt(new CommitAttempt(writerId, epoch, origin.probe(), null));
+  }
+
+  private String runCommit(Transaction transaction) {
+    return TestOrigin.getOutcome(origin.startCommit(transaction));
+  }
+
+  private long readPrice(int id) {
+    return queryLong(connection, "SELECT price FROM product WHERE id = " + id);
+  }
+
+  private void expireRequestIds() throws SQLException {
+    runSql(
+        """
+        UPDATE fencecache.request SET expires_at = '-infinity';
+        SELECT fencecache.delete_expired_requests(1000)
+        """);
+  }
+}
