@@ -3,21 +3,34 @@ package dev.fencecache.postgres.jdbc;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.regex.Pattern;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
+import org.postgresql.util.PGPropertyUtil;
 
 /** The address and credentials of one PostgreSQL instance. Its string form has no credentials. */
 public final class JdbcUrl {
   private static final int CONNECT_TIMEOUT_SECONDS = 2;
-  private static final Logger DRIVER_LOGGER = Logger.getLogger(Driver.class.getName());
+  private static final List<Logger> PARSER_LOGGERS =
+      List.of(
+          Logger.getLogger(Driver.class.getName()),
+          Logger.getLogger(PGPropertyUtil.class.getName()));
+
+  /**
+   * Matches credentials before the parameters, and a password after a wrong separator. It would be
+   * part of a name or setting, which errors repeat.
+   */
+  private static final Pattern MISPLACED_PASSWORD =
+      Pattern.compile("(?is)^[^?]*(@|password=)|\\?.*[^&\\w]password=");
 
   static {
-    // The driver logs a malformed URL in full, password included.
-    DRIVER_LOGGER.setLevel(Level.OFF);
+    // The driver logs a malformed URL or its parts, password included.
+    PARSER_LOGGERS.forEach(logger -> logger.setLevel(Level.OFF));
   }
 
   private final String url;
@@ -28,7 +41,7 @@ public final class JdbcUrl {
   /** Throws {@link IllegalArgumentException} unless {@code url} names exactly one instance. */
   public JdbcUrl(String url) {
     Properties properties = Driver.parseURL(url, null);
-    if (properties == null || url.split("\\?", -1)[0].contains("@")) {
+    if (properties == null || MISPLACED_PASSWORD.matcher(url).find()) {
       throw new IllegalArgumentException(
           "a PostgreSQL URL must have the form"
               + " jdbc:postgresql://HOST:PORT/DATABASE?user=USER&password=PASSWORD");
@@ -41,9 +54,6 @@ public final class JdbcUrl {
     }
     this.port = PGProperty.PG_PORT.getIntNoCheck(properties);
     this.databaseName = String.valueOf(PGProperty.PG_DBNAME.getOrDefault(properties));
-    if (databaseName.contains("password=")) {
-      throw new IllegalArgumentException("the parameters of a PostgreSQL URL must follow a \"?\"");
-    }
   }
 
   /**
