@@ -49,7 +49,7 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
 
   private static final long CONNECT_POLL_MILLIS = 50;
 
-  private final NodeContext context;
+  final NodeContext context;
   private final @Nullable NettyRuntime ownedRuntime;
 
   private FenceCacheClient(
@@ -266,7 +266,7 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
 
     /**
      * Sets the cluster's credential for reading, or the one for reading and committing. Unless all
-     * seeds are on loopback, call {@link #transport} first, to choose between TLS and plaintext.
+     * nodes are on loopback, call {@link #transport} first, to choose between TLS and plaintext.
      */
     public Builder credential(String credential) {
       transport = transport.withCredential(credential);
@@ -302,9 +302,15 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
       NettyRuntime ownedRuntime = null;
       NodeContext context = runtime;
       if (context == null) {
-        seeds.forEach(this::checkCredentialProtection);
+        boolean isLoopbackOnly = !transportSet && !transport.credential().isEmpty();
+        if (isLoopbackOnly) {
+          seeds.forEach(Builder::checkLoopbackSeed);
+        }
         String id = clientId == null ? "client-" + UUID.randomUUID() : clientId;
         ownedRuntime = new NettyRuntime(id, transport);
+        if (isLoopbackOnly) {
+          ownedRuntime.setConnectionGuard(member -> describeExposure("member", member));
+        }
         context = ownedRuntime;
       }
       var client =
@@ -335,19 +341,26 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
       return client;
     }
 
-    private void checkCredentialProtection(Member seed) {
-      if (!transportSet
-          && !transport.credential().isEmpty()
-          && !LOOPBACK_HOST.matcher(seed.host()).matches()) {
-        throw new IllegalArgumentException(
-            "the credential would be sent unencrypted to seed="
-                + seed.host()
-                + ":"
-                + seed.port()
-                + "; call transport() before credential(), with TLS settings or, for a cluster"
-                + " without TLS, TransportSettings.createDefault(). In Spring Boot, set"
-                + " fencecache.ca-file or fencecache.plaintext=true");
+    private static void checkLoopbackSeed(Member seed) {
+      String exposure = describeExposure("seed", seed);
+      if (exposure != null) {
+        throw new IllegalArgumentException(exposure);
       }
+    }
+
+    /** Returns null if {@code member} is on loopback. */
+    private static @Nullable String describeExposure(String label, Member member) {
+      return LOOPBACK_HOST.matcher(member.host()).matches()
+          ? null
+          : "the credential would be sent unencrypted to "
+              + label
+              + "="
+              + member.host()
+              + ":"
+              + member.port()
+              + "; call transport() before credential(), with TLS settings or, for a cluster"
+              + " without TLS, TransportSettings.createDefault(). In Spring Boot, set"
+              + " fencecache.ca-file or fencecache.plaintext=true";
     }
 
     private static Member parseSeed(String address) {

@@ -6,6 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.client.exception.UnavailableException;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.Connection;
+import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.transport.TransportSettings;
 import java.io.IOException;
@@ -68,6 +73,28 @@ class FenceCacheClientTest {
         .hasMessageNotContaining("secret");
 
     builder.transport(TransportSettings.createDefault()).credential("secret").build().close();
+  }
+
+  @Test
+  void sendsNoUnencryptedCredentialToALaterMemberBeyondLoopback() {
+    var closeReason = new CompletableFuture<String>();
+    var member = new Member("primary-1", Role.PRIMARY_GROUP, "0.0.0.0", silentSeed.getLocalPort());
+    var handler =
+        new ConnectionHandler() {
+          @Override
+          public void onMessage(Connection connection, Message message) {}
+
+          @Override
+          public void onClose(Connection connection) {
+            closeReason.complete(connection.getCloseReason());
+          }
+        };
+
+    try (FenceCacheClient client = builder.credential("secret").build()) {
+      client.context.execute(() -> client.context.connect(member, handler));
+
+      assertThat(closeReason.join()).contains("unencrypted to member=0.0.0.0");
+    }
   }
 
   @Test

@@ -23,6 +23,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
   private volatile List<NettyRuntime> workers = List.of();
   private volatile @Nullable RequestError lastHandshakeError;
   private volatile InjectedFaults faults = InjectedFaults.NONE;
+  private volatile Function<Member, @Nullable String> connectionGuard = member -> null;
 
   public NettyRuntime(String nodeId, TransportSettings settings) {
     this(nodeId, settings, new Metrics());
@@ -166,8 +168,21 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
   @Override
   public Connection connect(Member member, ConnectionHandler handler) {
     var connection = new NettyConnection(this, /* accepted= */ false, member.id(), handler);
-    connection.awaitChannel(opener.connectChannel(member, settings.tls(), eventLoop));
+    String refusal = connectionGuard.apply(member);
+    if (refusal == null) {
+      connection.awaitChannel(opener.connectChannel(member, settings.tls(), eventLoop));
+    } else {
+      execute(() -> connection.abort("forbidden_peer", refusal));
+    }
     return connection;
+  }
+
+  /**
+   * Makes {@link #connect} fail, without opening a socket, for each member for which {@code guard}
+   * returns a reason. Thread-safe.
+   */
+  public void setConnectionGuard(Function<Member, @Nullable String> guard) {
+    connectionGuard = guard;
   }
 
   @Override
