@@ -37,7 +37,7 @@ record CsvHeader(long lineNumber, char delimiter, boolean padded, List<String> n
               new CsvHeader(
                   reader.getLineNumber(),
                   candidate,
-                  isPadded(line, candidate),
+                  isPadded(line.replaceAll("\"[^\"]*\"", "_"), candidate),
                   splitLine(line, candidate));
           int width = header.listNamedColumns().size();
           // A line below one that is as wide is data, even if a cell equals the key column's name.

@@ -94,6 +94,13 @@ final class CsvSource implements RowSource {
       }
     }
     String key = ColumnMapping.stripSpace(cells.get(keyIndex));
+    if (!key.isEmpty() && !key.equals(cells.get(keyIndex))) {
+      throw new InputException(
+          lineNumber,
+          "key=\""
+              + cells.get(keyIndex)
+              + "\" starts or ends with a space; remove it, or import such a key from JSON Lines");
+    }
     if (SCIENTIFIC_NOTATION.matcher(key).matches()) {
       throw new InputException(
           lineNumber,

@@ -24,11 +24,12 @@ record JsonLinesSource(TextFile file, ColumnMapping mapping) implements RowSourc
   /** A top-level field. Its {@code text} is the contents of a string, or else the value as JSON. */
   private record Field(String name, JsonToken type, String text) {}
 
-  /** Refuses a file whose key is "id", except in records that also have a field named "key". */
-  private static final class KeyFieldCheck {
+  /** Refuses a file in which an optional field changes the default choice of key or value. */
+  private static final class ShapeCheck {
     private @Nullable Boolean isKeyedById;
+    private @Nullable Boolean hasBareValues;
 
-    void checkRecord(long lineNumber, List<String> names, int keyIndex) {
+    void checkKey(long lineNumber, List<String> names, int keyIndex) {
       int idIndex = ColumnMapping.findIndex(names, "id");
       if (idIndex == ColumnMapping.NOT_FOUND) {
         return;
@@ -40,19 +41,32 @@ record JsonLinesSource(TextFile file, ColumnMapping mapping) implements RowSourc
       }
       isKeyedById = idIndex == keyIndex;
     }
+
+    void checkValue(long lineNumber, List<String> names, int valueIndex) {
+      int fieldIndex = ColumnMapping.findIndex(names, "value");
+      if (fieldIndex == ColumnMapping.NOT_FOUND) {
+        return;
+      }
+      if (hasBareValues != null && hasBareValues != (fieldIndex == valueIndex)) {
+        throw new InputException(
+            lineNumber,
+            "only some records have fields other than the key and \"value\"; give all records such a field, or store only --value-column");
+      }
+      hasBareValues = fieldIndex == valueIndex;
+    }
   }
 
   @Override
   public void readRows(Consumer<Row> consumer) throws IOException {
     try (JsonParser parser = FACTORY.createParser(file.openReader())) {
-      var keyFieldCheck = new KeyFieldCheck();
+      var shapeCheck = new ShapeCheck();
       JsonToken token = parser.nextToken();
       if (token == JsonToken.START_ARRAY) {
         token = parser.nextToken();
       }
       for (; token != null; token = parser.nextToken()) {
         if (token != JsonToken.END_ARRAY) {
-          consumer.accept(readRow(parser, keyFieldCheck));
+          consumer.accept(readRow(parser, shapeCheck));
         }
       }
     } catch (JsonProcessingException e) {
@@ -60,7 +74,7 @@ record JsonLinesSource(TextFile file, ColumnMapping mapping) implements RowSourc
     }
   }
 
-  private Row readRow(JsonParser parser, KeyFieldCheck keyFieldCheck) throws IOException {
+  private Row readRow(JsonParser parser, ShapeCheck shapeCheck) throws IOException {
     long lineNumber = parser.currentTokenLocation().getLineNr();
     if (parser.currentToken() != JsonToken.START_OBJECT) {
       throw new InputException(lineNumber, "expected a JSON object");
@@ -82,7 +96,7 @@ record JsonLinesSource(TextFile file, ColumnMapping mapping) implements RowSourc
       throw mapping.createMissingKeyError(lineNumber, names);
     }
     if (mapping.keyColumn() == null) {
-      keyFieldCheck.checkRecord(lineNumber, names, keyIndex);
+      shapeCheck.checkKey(lineNumber, names, keyIndex);
     }
     Field key = fields.get(keyIndex);
     if (key.type() != JsonToken.VALUE_STRING && key.type() != JsonToken.VALUE_NUMBER_INT) {
@@ -90,6 +104,9 @@ record JsonLinesSource(TextFile file, ColumnMapping mapping) implements RowSourc
           lineNumber, "the key field \"" + key.name() + "\" must be a string or an integer");
     }
     int valueIndex = mapping.findValueIndex(lineNumber, names);
+    if (mapping.valueColumn() == null) {
+      shapeCheck.checkValue(lineNumber, names, valueIndex);
+    }
     if (valueIndex == ColumnMapping.NOT_FOUND) {
       return mapping.createRow(lineNumber, key.text(), formatObject(fields));
     }

@@ -3,6 +3,7 @@ package dev.fencecache.cli.importing;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Recognizes where a further export starts in concatenated CSV files. */
 record RepeatedHeaderCheck(CsvHeader header, int keyIndex) {
@@ -57,8 +58,11 @@ record RepeatedHeaderCheck(CsvHeader header, int keyIndex) {
 
   private boolean hasOtherPadding(List<String> cells) {
     char delimiter = header.delimiter();
-    return !header.padded()
-        && CsvHeader.isPadded(String.join(String.valueOf(delimiter), cells), delimiter);
+    String line =
+        cells.stream()
+            .map(cell -> cell.replace(delimiter, '_'))
+            .collect(Collectors.joining(String.valueOf(delimiter)));
+    return !header.padded() && CsvHeader.isPadded(line, delimiter);
   }
 
   private static boolean isName(String cell, String name) {

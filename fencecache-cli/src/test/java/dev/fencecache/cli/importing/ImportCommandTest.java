@@ -76,6 +76,10 @@ class ImportCommandTest {
   static Stream<Arguments> listInvalidFiles() {
     return Stream.of(
         Arguments.of("", "line 1: the file has no header"),
+        Arguments.of("key,value\n\"a \",1\n", "line 2: key=\"a \" starts or ends with a space"),
+        Arguments.of(
+            "{\"id\":1,\"value\":5,\"unit\":\"kg\"}\n{\"id\":2,\"value\":7}\n",
+            "line 2: only some records"),
         Arguments.of("id,name,price\na,Pan,2\nid,price,name\nb,3,Pot\n", "line 3: another export"),
         Arguments.of("id,name\n1,Pan\nname,id\nPot,2\n", "line 3: another export"),
         Arguments.of("id,name\n1,Pan\nid,cost\n2,3\n", "line 3: another export"),
@@ -142,6 +146,12 @@ class ImportCommandTest {
   void keepsSpacesAndSupplementaryCharactersInCells() throws IOException {
     assertThat(parseRows(importText("id,name\n1,  Pan 🍳 \n", UTF_8)))
         .isEqualTo(Map.of("1", "{\"id\":\"1\",\"name\":\"  Pan 🍳 \"}"));
+  }
+
+  @Test
+  void keepsSpacesBelowAQuotedNameWithADelimiter() throws IOException {
+    assertThat(parseRows(importText("id,\"a, b\"\n1,  7\nid,\"a, b\"\n", UTF_8)))
+        .isEqualTo(Map.of("1", "{\"id\":\"1\",\"a, b\":\"  7\"}"));
   }
 
   @Test
