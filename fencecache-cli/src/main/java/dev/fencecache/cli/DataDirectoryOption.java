@@ -36,16 +36,14 @@ public final class DataDirectoryOption {
     }
     var directory = new ClusterDirectory(Path.of(variable));
     for (String nodeId : nodeIds) {
-      Path otherDirectory = configDirectory.getNodeDirectory(nodeId);
-      String[] fileNames = otherDirectory.toFile().list();
-      if (!directory.equals(configDirectory) && fileNames != null && fileNames.length > 0) {
+      if (!directory.equals(configDirectory) && configDirectory.hasNodeFiles(nodeId)) {
         throw new IllegalArgumentException(
             "%s=%s, but node_id=%s has files in %s; move them to %s, or choose with --data-dir"
                 .formatted(
                     VARIABLE,
                     variable,
                     nodeId,
-                    otherDirectory,
+                    configDirectory.getNodeDirectory(nodeId),
                     directory.getNodeDirectory(nodeId)));
       }
     }
@@ -56,6 +54,7 @@ public final class DataDirectoryOption {
   public Path getExistingConfigFile() {
     Path configFile = getDirectory().getConfigFile();
     if (!Files.exists(configFile)) {
+      LocalCluster.checkUnused(getDirectory());
       throw new IllegalArgumentException(
           "--data-dir=" + path + " holds no cluster; create one with `fencecache up`");
     }

@@ -9,6 +9,7 @@ import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.PemFiles;
 import dev.fencecache.server.admin.Json;
 import dev.fencecache.server.admin.KeyStatistics;
+import dev.fencecache.server.admin.NodeState;
 import dev.fencecache.server.admin.NodeStatus;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -16,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +69,29 @@ public final class AdminClient implements AutoCloseable {
     requests.forEach(
         request -> request.join().ifPresent(status -> statuses.put(status.id(), status)));
     return statuses;
+  }
+
+  /**
+   * Returns the node's state, or nothing if it does not answer. A node that has started before the
+   * monitoring credential was replaced answers only on the public path.
+   */
+  public Optional<NodeState> fetchState(MemberConfig member) {
+    return fetchStatus(member)
+        .join()
+        .map(NodeStatus::state)
+        .or(
+            () ->
+                httpClient
+                    .sendAsync(
+                        createRequest(member, "/readyz", monitoringCredential).build(),
+                        HttpResponse.BodyHandlers.ofString())
+                    .thenApply(
+                        response ->
+                            Optional.of(
+                                NodeState.valueOf(
+                                    response.body().strip().toUpperCase(Locale.ROOT))))
+                    .exceptionally(error -> Optional.empty())
+                    .join());
   }
 
   /** Returns the combined key statistics of those members that answer. */

@@ -38,7 +38,16 @@ public record ClusterDirectory(Path root) {
   }
 
   public Path getNodeDirectory(String nodeId) {
-    return root.resolve("nodes").resolve(nodeId);
+    return getNodesDirectory().resolve(nodeId);
+  }
+
+  public Path getNodesDirectory() {
+    return root.resolve("nodes");
+  }
+
+  public boolean hasNodeFiles(String nodeId) {
+    String[] fileNames = getNodeDirectory(nodeId).toFile().list();
+    return fileNames != null && fileNames.length > 0;
   }
 
   public Path getLogFile(String nodeId) {

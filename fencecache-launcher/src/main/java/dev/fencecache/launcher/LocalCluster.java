@@ -210,6 +210,25 @@ public final class LocalCluster implements AutoCloseable {
     return running.size();
   }
 
+  /** Returns whether any node has files in the directory, or runs with it. */
+  public static boolean isInUse(ClusterDirectory directory) {
+    String[] nodeIds = directory.getNodesDirectory().toFile().list();
+    return (nodeIds != null && Stream.of(nodeIds).anyMatch(directory::hasNodeFiles))
+        || RunningNode.listAll().stream().anyMatch(node -> node.belongsTo(directory));
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if {@link #isInUse}. A store member that has run in a
+   * second cluster would outdate the other members of its own.
+   */
+  public static void checkUnused(ClusterDirectory directory) {
+    if (isInUse(directory)) {
+      throw new IllegalArgumentException(
+          "data_directory=%s belongs to nodes of a cluster whose configuration is elsewhere; name that file with --config, or choose another directory"
+              .formatted(directory.root()));
+    }
+  }
+
   /** Rewrites {@code cluster.json} for the current members. */
   public void writeProcessList() {
     ProcessList.recordPids(directory, getConfig().members(), Map.of());

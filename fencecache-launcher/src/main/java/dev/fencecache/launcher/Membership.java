@@ -13,12 +13,10 @@ import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.server.admin.NodeState;
-import dev.fencecache.server.admin.NodeStatus;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Optional;
 
 /** Publishes the member list through its database row, and checks that a change to it is safe. */
 public final class Membership {
@@ -82,35 +80,30 @@ public final class Membership {
   public static void checkServing(
       Deployment deployment, List<MemberConfig> members, String consequence) {
     // An election suspends running members for a moment, which must not abort a rolling restart.
-    var statuses = new HashMap<String, NodeStatus>();
-    Polling.waitUntil(
-        TIMEOUT,
-        () -> {
-          statuses.clear();
-          statuses.putAll(fetchStatuses(deployment, members));
-          return statuses.values().stream().allMatch(status -> status.state() == NodeState.SERVING);
-        });
-    for (MemberConfig member : members) {
-      NodeStatus status = statuses.get(member.id());
-      if (status == null || status.state() != NodeState.SERVING) {
-        throw new IllegalStateException(
-            "node_id=" + member.id() + " is not serving, so " + consequence);
+    try (var adminClient = new AdminClient(deployment)) {
+      for (MemberConfig member : members) {
+        Polling.waitUntil(
+            TIMEOUT,
+            () ->
+                adminClient
+                    .fetchState(member)
+                    .filter(state -> state != NodeState.SERVING)
+                    .isEmpty());
+        if (!adminClient.fetchState(member).equals(Optional.of(NodeState.SERVING))) {
+          throw new IllegalStateException(
+              "node_id=" + member.id() + " is not serving, so " + consequence);
+        }
       }
     }
   }
 
   /** Throws {@link IllegalStateException} if the member answers on its admin port. */
   public static void checkStopped(Deployment deployment, MemberConfig member) {
-    if (!fetchStatuses(deployment, List.of(member)).isEmpty()) {
-      throw new IllegalStateException(
-          "node_id=" + member.id() + " is running on host=" + member.host() + "; stop it first");
-    }
-  }
-
-  private static Map<String, NodeStatus> fetchStatuses(
-      Deployment deployment, List<MemberConfig> members) {
     try (var adminClient = new AdminClient(deployment)) {
-      return adminClient.fetchStatuses(members, TIMEOUT);
+      if (adminClient.fetchState(member).isPresent()) {
+        throw new IllegalStateException(
+            "node_id=" + member.id() + " is running on host=" + member.host() + "; stop it first");
+      }
     }
   }
 

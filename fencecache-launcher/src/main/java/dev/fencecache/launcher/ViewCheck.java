@@ -1,5 +1,6 @@
 package dev.fencecache.launcher;
 
+import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.message.ControlMessage;
@@ -16,11 +17,8 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 
-/**
- * Refuses a member list that does not lead to the primary. No later list could correct it, because
- * each is committed through the primary.
- */
-final class ViewCheck {
+/** Compares the view of a configuration with the running nodes. */
+public final class ViewCheck {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
   private static final int MAX_ATTEMPT_COUNT = 10;
 
@@ -31,7 +29,8 @@ final class ViewCheck {
 
   /**
    * Throws {@link IllegalStateException} unless the primary, and a majority of the built-in store,
-   * answer at their addresses in {@code config}.
+   * answer at their addresses in {@code config}. No later member list could correct one that fails
+   * this, because each is committed through the primary.
    */
   static void checkOrigins(Deployment deployment, ClusterConfig config) {
     config.checkPrimaryGroup();
@@ -45,10 +44,7 @@ final class ViewCheck {
             .toList();
     int requiredCount = isPostgres ? 1 : origins.size() / 2 + 1;
     var check = new ViewCheck();
-    try (var runtime =
-        new NettyRuntime(
-            "view-check-" + UUID.randomUUID(),
-            deployment.createTransportSettings(Permission.ADMIN))) {
+    try (var runtime = createRuntime(deployment)) {
       for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
         runtime.execute(() -> origins.forEach(origin -> check.sendProbe(runtime, origin)));
         if (Polling.waitUntil(
@@ -63,6 +59,40 @@ final class ViewCheck {
             .formatted(
                 check.hasPrimaryAnswered ? "a majority of the primary group" : "the primary",
                 new TreeSet<>(check.answeredIds)));
+  }
+
+  /** Returns whether any of these running nodes reports a view other than the deployment's. */
+  public static boolean hasOtherView(Deployment deployment, List<String> nodeIds) {
+    ClusterView expectedView = deployment.config().toView();
+    List<Member> members =
+        expectedView.members().stream()
+            .filter(member -> member.role() != Role.GATEWAY && nodeIds.contains(member.id()))
+            .toList();
+    if (members.isEmpty()) {
+      return false;
+    }
+    var views = new ConcurrentHashMap<Member, ClusterView>();
+    try (NettyRuntime runtime = createRuntime(deployment)) {
+      for (Member member : members) {
+        ConnectionHandler handler =
+            (_, message) -> {
+              if (message instanceof ControlMessage.ViewUpdate(ClusterView view)) {
+                views.put(member, view);
+              }
+            };
+        runtime.execute(
+            () -> runtime.connect(member, handler).send(new ControlMessage.WatchView(-1)));
+      }
+      // A node that is silent at its configured address has started with another member list.
+      return !Polling.waitUntil(
+              ATTEMPT_TIMEOUT.multipliedBy(MAX_ATTEMPT_COUNT), () -> views.size() == members.size())
+          || !views.values().stream().allMatch(expectedView::equals);
+    }
+  }
+
+  private static NettyRuntime createRuntime(Deployment deployment) {
+    return new NettyRuntime(
+        "view-check-" + UUID.randomUUID(), deployment.createTransportSettings(Permission.ADMIN));
   }
 
   private void sendProbe(NettyRuntime runtime, Member origin) {

@@ -87,15 +87,25 @@ public final class DeploymentCheck {
         .runChecks(primaryUrl, standbys, tableNames);
   }
 
-  /** Throws {@link IllegalArgumentException} unless {@code url} leads to a standby. */
-  public static void requireStandby(JdbcUrl url) {
-    try (Connection connection = url.openConnection(SOCKET_TIMEOUT)) {
+  /**
+   * Throws {@link IllegalArgumentException} unless {@code url} leads to a standby of the database
+   * at {@code primaryUrl}.
+   */
+  public static void requireStandby(JdbcUrl url, JdbcUrl primaryUrl) {
+    try (Connection connection = url.openConnection(SOCKET_TIMEOUT);
+        Connection primary = primaryUrl.openConnection(SOCKET_TIMEOUT)) {
       if (!ServerStatus.fetch(connection).isStandby()) {
         throw new IllegalArgumentException("instance=" + url + " is not a standby");
       }
+      if (!Sql.queryRow(connection, SERVER_QUERY)
+          .getString("database")
+          .equals(Sql.queryRow(primary, SERVER_QUERY).getString("database"))) {
+        throw new IllegalArgumentException(
+            "standby=" + url + " is not a physical copy of primary=" + primaryUrl);
+      }
     } catch (SQLException e) {
       throw new IllegalArgumentException(
-          "standby=" + url + " is unreachable: " + Sql.describeFailure(e), e);
+          "standby=" + url + " or its primary is unreachable: " + Sql.describeFailure(e), e);
     }
   }
 

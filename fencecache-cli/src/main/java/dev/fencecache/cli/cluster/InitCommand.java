@@ -2,6 +2,8 @@ package dev.fencecache.cli.cluster;
 
 import dev.fencecache.cli.Console;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.launcher.ClusterDirectory;
+import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.ConfigLock;
@@ -128,6 +130,7 @@ public final class InitCommand implements Runnable {
       throw new IllegalArgumentException(
           "--output=" + outputDirectory + " already holds " + ConfigFile.DEFAULT_NAME);
     }
+    LocalCluster.checkUnused(new ClusterDirectory(outputDirectory));
     List<MemberConfig> members = config.members();
     clusterOptions.getPostgresOptions().saveUrls(configFile, console);
     Deployment deployment = Deployment.save(configFile, config);

@@ -12,7 +12,6 @@ import dev.fencecache.launcher.config.HostBundle;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.launcher.process.Polling;
-import dev.fencecache.postgres.failover.FailoverCandidates;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -140,10 +139,7 @@ final class MemberChange {
 
   /** The backup origin can serve a promoted replica's server, but only while it has its URL. */
   private void checkNotPromoted(String nodeId) {
-    if (new FailoverCandidates(PostgresConfig.loadInstances(deployment))
-        .getPrimary()
-        .nodeId()
-        .equals(nodeId)) {
+    if (PostgresConfig.findPrimary(deployment).nodeId().equals(nodeId)) {
       throw new IllegalStateException(
           "node_id=" + nodeId + " cannot be removed, because its PostgreSQL server is the primary");
     }

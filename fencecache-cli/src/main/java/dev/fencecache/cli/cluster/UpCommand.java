@@ -8,6 +8,7 @@ import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.Membership;
+import dev.fencecache.launcher.ViewCheck;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.ConfigLock;
@@ -17,9 +18,12 @@ import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.launcher.config.Secrets;
 import dev.fencecache.launcher.config.Topology;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -65,16 +69,34 @@ public final class UpCommand implements Runnable {
 
   private void startCluster(ClusterDirectory directory, Duration timeout) {
     boolean existing = Files.exists(directory.getConfigFile());
+    boolean wasUnused = !existing && !LocalCluster.isInUse(directory);
     try (LocalCluster cluster = prepareCluster(directory)) {
       startAll(cluster, timeout);
       printEndpoints(cluster);
     } catch (RuntimeException e) {
       // A new cluster that never served must not make the next attempt's options an error.
       if (!existing && Files.exists(directory.getConfigFile())) {
-        LocalCluster.stopAll(directory);
+        if (wasUnused) {
+          discardNodes(directory);
+        }
         FileOperations.deleteRecursively(directory.getConfigFile());
       }
       throw e;
+    }
+  }
+
+  /** The files are renamed and not deleted, because the store may have accepted commits. */
+  private static void discardNodes(ClusterDirectory directory) {
+    LocalCluster.stopAll(directory);
+    Path nodesDirectory = directory.getNodesDirectory();
+    try {
+      if (LocalCluster.isInUse(directory)) {
+        FileOperations.moveDurably(
+            nodesDirectory,
+            nodesDirectory.resolveSibling("nodes.failed-" + Instant.now().toEpochMilli()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -106,6 +128,7 @@ public final class UpCommand implements Runnable {
             configFile == null ? ClusterConfig.builder() : ConfigFile.readBuilder(configFile));
     PostgresOptions postgres = clusterOptions.getPostgresOptions();
     if (configFile == null || !settings.hasMembers()) {
+      LocalCluster.checkUnused(directory);
       postgres.saveUrls(directory.getConfigFile(), console);
       return LocalCluster.create(
           directory.root(),
@@ -149,7 +172,7 @@ public final class UpCommand implements Runnable {
       throw new IllegalArgumentException(
           "the options differ from the existing cluster in "
               + directory.getConfigFile()
-              + "; omit them, use `member add`, edit that file, or choose another --data-dir");
+              + "; omit them, use `member add`, edit that file and apply it with `config publish` or `restart`, or choose another --data-dir");
     }
     return dataDirectory.openCluster();
   }
@@ -182,8 +205,11 @@ public final class UpCommand implements Runnable {
       stoppedIds.forEach(cluster::killNode);
       throw e;
     }
-    // A published member list overrides the file, so edits to the file take effect only this way.
-    if (cluster.getConfig().publishedVersion() > 0) {
+    // A published member list overrides the file, and a running node has read an earlier file.
+    List<String> earlierIds =
+        cluster.getNodeIds().stream().filter(id -> !stoppedIds.contains(id)).toList();
+    if (cluster.getConfig().publishedVersion() > 0
+        || ViewCheck.hasOtherView(cluster.getDeployment(), earlierIds)) {
       Membership.publishConfig(cluster.getDeployment(), cluster.getConfig());
     }
   }

@@ -9,7 +9,6 @@ import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.PostgresConfig;
-import dev.fencecache.postgres.failover.FailoverCandidates;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.KeyScanner;
@@ -64,8 +63,7 @@ public final class WarmCommand implements Callable<Integer> {
     int rate =
         Objects.requireNonNullElse(keysPerSecond, Math.ceilDiv(config.primaryReadsPerS(), 4));
     Limits.checkRange("--rate", rate, 1, Integer.MAX_VALUE);
-    JdbcUrl url =
-        new FailoverCandidates(PostgresConfig.loadInstances(deployment)).getPrimary().url();
+    JdbcUrl url = PostgresConfig.findPrimary(deployment).url();
     try (Connection connection = url.openConnection(SOCKET_TIMEOUT)) {
       List<KeyScanner> scanners = KeyScanner.createScanners(connection, tableNames, viewNames);
       try (FenceCacheClient client = deployment.createClientBuilder(Permission.READ).build()) {

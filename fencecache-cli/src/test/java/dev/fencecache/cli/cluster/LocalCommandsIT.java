@@ -11,6 +11,7 @@ import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Topology;
@@ -329,5 +330,38 @@ class LocalCommandsIT {
     } finally {
       LocalCluster.stopAll(new ClusterDirectory(scratchDirectory));
     }
+  }
+
+  @Test
+  void createsNoClusterAroundTheFilesOfAMember() throws IOException {
+    Files.createDirectories(scratchDirectory.resolve("nodes/primary-1/raft"));
+
+    try {
+      CommandResult.runCommand("init", "--output", scratchDirectory)
+          .assertError(2, "configuration is elsewhere");
+      new TestCluster(scratchDirectory)
+          .runCommand("up")
+          .assertError(2, "configuration is elsewhere");
+    } finally {
+      LocalCluster.stopAll(new ClusterDirectory(scratchDirectory));
+    }
+
+    assertThat(scratchDirectory.resolve("nodes/primary-1/raft")).isEmptyDirectory();
+  }
+
+  @Test
+  void appliesAnEditedPrefixToRunningNodes() {
+    Deployment deployment = cluster.loadDeployment();
+    cluster.runCommand("up").assertSuccess();
+    assertThat(cluster.loadDeployment().config().publishedVersion())
+        .isEqualTo(deployment.config().publishedVersion());
+    ConfigFile.write(
+        deployment.configFile(),
+        deployment.config().toBuilder().uncachedPrefixes(List.of("stock:")).build());
+
+    cluster.runCommand("up", "--uncached-prefix=stock:").assertSuccess();
+
+    assertThat(cluster.loadDeployment().config().publishedVersion())
+        .isGreaterThan(deployment.config().publishedVersion());
   }
 }

@@ -195,6 +195,18 @@ class OperationsIT {
   }
 
   @Test
+  void recognizesRunningMembersAfterTheMonitoringCredentialIsReplaced(@TempDir Path directory) {
+    cluster.loadDeployment().copyTo(directory.resolve("fencecache.json"));
+    Deployment deployment = Deployment.load(directory.resolve("fencecache.json"));
+    deployment.secrets().writeSecret("monitoring.credential", "replaced");
+
+    Membership.checkQuorumWithout(deployment, "primary-1");
+    assertThatThrownBy(
+            () -> Membership.checkStopped(deployment, deployment.config().getMember("primary-1")))
+        .hasMessageContaining("stop it first");
+  }
+
+  @Test
   void separatesThePermissionsOfCredentials() {
     Deployment deployment = cluster.loadDeployment();
     try (FenceCacheClient reader = deployment.createClientBuilder(Permission.READ).build();

@@ -99,4 +99,23 @@ class StandbyCommandsIT extends DatabaseFixture {
       LocalCluster.stopAll(new ClusterDirectory(target));
     }
   }
+
+  @Test
+  void refusesToAddAStandbyUrlOfAnotherDatabase() {
+    Path configFile = directory.resolve("fencecache.json");
+    CommandResult.runCommand(
+            "init",
+            "--output",
+            directory,
+            "--postgres-url",
+            server.getUrl(),
+            "--postgres-replica-url",
+            standby.getUrl())
+        .assertSuccess();
+    String url = standby.getUrl().replaceFirst("/\\w+\\?", "/template1?");
+
+    CommandResult.runCommand(
+            "member", "add", "replica", "--postgres-replica-url", url, "--config", configFile)
+        .assertError(2, "is not a physical copy");
+  }
 }

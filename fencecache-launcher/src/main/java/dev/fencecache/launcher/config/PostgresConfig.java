@@ -3,6 +3,7 @@ package dev.fencecache.launcher.config;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.postgres.DeploymentCheck;
+import dev.fencecache.postgres.failover.FailoverCandidates;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import java.util.List;
@@ -41,7 +42,7 @@ public record PostgresConfig(List<String> unpromotableReplicas, Boolean writerEn
 
   /** Stores the URL of a new replica. It must be reachable, since probes will depend on it. */
   public static void addStandby(Deployment deployment, String nodeId, String url) {
-    DeploymentCheck.requireStandby(new JdbcUrl(url));
+    DeploymentCheck.requireStandby(new JdbcUrl(url), findPrimary(deployment).url());
     deployment.secrets().writeSecret(formatSecretName(nodeId), url);
   }
 
@@ -89,6 +90,11 @@ public record PostgresConfig(List<String> unpromotableReplicas, Boolean writerEn
                     new JdbcUrl(readUrl(deployment.secrets(), id)),
                     config.getKind(id, ids.getFirst())))
         .toList();
+  }
+
+  /** Asks the servers of {@link #loadInstances} which of them is the primary. */
+  public static Instance findPrimary(Deployment deployment) {
+    return new FailoverCandidates(loadInstances(deployment)).getPrimary();
   }
 
   PostgresConfig withoutReplica(String nodeId) {
