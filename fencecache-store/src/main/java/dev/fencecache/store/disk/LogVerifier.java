@@ -2,10 +2,12 @@ package dev.fencecache.store.disk;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
@@ -149,11 +151,25 @@ final class LogVerifier {
       try (FileChannel channel = FileChannel.open(segment.path(), StandardOpenOption.WRITE)) {
         channel.truncate(reader.getOffset()).force(true);
       }
-    } else if (segment.endIndex() == LogSegment.OPEN) {
-      // Ratis takes every entry that it finds for durable, but a killed process may not have
-      // synced.
-      DataDirectory.syncPath(segment.path());
+    }
+    if (segment.endIndex() == LogSegment.OPEN) {
+      rewriteSegment(segment.path(), reader);
     }
     return entryCount;
+  }
+
+  /**
+   * Ratis takes every entry that it finds for durable, but the previous run may not have synced.
+   * Another sync is insufficient: after a failed one, Linux marks the unwritten pages as clean.
+   */
+  private static void rewriteSegment(Path segment, SegmentReader reader) throws IOException {
+    Path copy = segment.resolveSibling("segment.partial");
+    Files.deleteIfExists(copy);
+    try (var file = new RandomAccessFile(copy.toFile(), "rw")) {
+      reader.writeReadBytes(file);
+      file.setLength(Files.size(segment));
+      file.getChannel().force(true);
+    }
+    Files.move(copy, segment, StandardCopyOption.ATOMIC_MOVE);
   }
 }

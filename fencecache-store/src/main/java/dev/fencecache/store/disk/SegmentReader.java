@@ -1,6 +1,7 @@
 package dev.fencecache.store.disk;
 
 import java.io.DataInputStream;
+import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -88,6 +89,11 @@ final class SegmentReader {
   /** Returns the end of the current entry, or 0 if the file has no valid header. */
   int getOffset() {
     return offset;
+  }
+
+  /** Writes the segment through the end of the current entry to {@code output}. */
+  void writeReadBytes(DataOutput output) throws IOException {
+    output.write(bytes, 0, offset);
   }
 
   /** Returns whether anything but zeroes follows the current entry. */

@@ -5,6 +5,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,9 @@ public record StartRecord(Map<String, List<Long>> startIds) {
   /** A directory that is older by more starts appears unrelated, and is replaced all the same. */
   private static final int MAX_START_COUNT = 256;
 
+  /** These bits are 0 in the id of a start on a directory without data. */
+  private static final long EMPTY_START_MASK = 0xFFF;
+
   /**
    * Returns the start record in which each of {@code memberIds} has had the one start {@code id}.
    */
@@ -33,6 +37,12 @@ public record StartRecord(Map<String, List<Long>> startIds) {
       startRecord = startRecord.withStarts(memberId, List.of(id));
     }
     return startRecord;
+  }
+
+  /** Returns a random start id, which shows whether the start is on a directory without data. */
+  public static long createStartId(boolean hasData) {
+    long id = new SecureRandom().nextLong();
+    return hasData ? id | 1 : id & ~EMPTY_START_MASK;
   }
 
   public static StartRecord decode(byte[] bytes) throws IOException {
@@ -72,6 +82,19 @@ public record StartRecord(Map<String, List<Long>> startIds) {
   public boolean hasLatestStart(String memberId, StartRecord other) {
     List<Long> otherIds = other.getStarts(memberId);
     return otherIds.isEmpty() || getStarts(memberId).contains(otherIds.getLast());
+  }
+
+  /** Returns whether this is a result of {@link #ofOrigin}, with no start since. */
+  public boolean isOrigin() {
+    return startIds.size() > 1
+        && startIds.values().stream().flatMap(List::stream).distinct().count() == 1;
+  }
+
+  /** Returns whether only {@code other} has a start of {@code memberId} on an empty directory. */
+  public boolean lacksEmptyStart(String memberId, StartRecord other) {
+    return other.getStarts(memberId).reversed().stream()
+        .takeWhile(id -> !getStarts(memberId).contains(id))
+        .anyMatch(id -> (id & EMPTY_START_MASK) == 0);
   }
 
   /** Returns whether the limit may have dropped earlier starts of {@code memberId}. */

@@ -25,10 +25,9 @@ import dev.fencecache.store.state.StoreState.Duplicate;
 import dev.fencecache.store.state.StoreState.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,8 +51,7 @@ public final class GroupMember extends StoreInstance {
   private final RequestRetention chosenIds;
   private final Counter entryCount;
   private final Counter duplicateCount;
-  // The other members that have restarted since the last start entry.
-  private final Set<String> restartedPeerIds = new HashSet<>();
+  private LongPredicate writeLossCheck = _ -> false;
   private long maxRowBytes = Long.MAX_VALUE;
   private Mode role = Mode.UNAVAILABLE;
   private @Nullable String leaderId;
@@ -153,11 +151,12 @@ public final class GroupMember extends StoreInstance {
   }
 
   /**
-   * Records that another member has restarted, possibly on an old or empty disk. Once both have,
-   * writes that only they held may be lost, so this member may not continue the history.
+   * Sets the test of whether committed writes after a log index may have been lost with the disks
+   * of both other members. If that holds for the applied index, this member may not continue the
+   * history.
    */
-  public void recordPeerRestart(String peerId) {
-    restartedPeerIds.add(peerId);
+  public void setWriteLossCheck(LongPredicate check) {
+    writeLossCheck = check;
   }
 
   /**
@@ -206,9 +205,6 @@ public final class GroupMember extends StoreInstance {
     var outcomes = new ArrayList<Outcome>();
     AppliedEntry applied = state.applyEntry(entry, outcomes::add);
     entryCount.increment();
-    if (entry.decodeHeader().startPosition() != 0) {
-      restartedPeerIds.clear();
-    }
     generatedIds.recordPosition(state, applied.through());
     chosenIds.recordPosition(state, applied.through());
     if (proposal != null && !started) {
@@ -281,7 +277,7 @@ public final class GroupMember extends StoreInstance {
         started
             || (confirmedHistoryId != LogPosition.NO_HISTORY
                 && confirmedHistoryId == getHistoryId()
-                && restartedPeerIds.size() < 2);
+                && !writeLossCheck.test(state.getLogIndex()));
     long queuedNanos = context.getClock().readNanos() - proposal.createdAtNanos;
     boolean dropsAncestors = !started && hasAncestor(divergedHistoryId);
     long childHistoryId =

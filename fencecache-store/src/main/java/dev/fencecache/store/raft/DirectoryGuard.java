@@ -6,7 +6,6 @@ import dev.fencecache.store.disk.StartRecordFile;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.raft.StartReport.Decision;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Consumer;
@@ -80,7 +79,7 @@ final class DirectoryGuard {
           latestIds.add(ids.getLast());
         }
       }
-      latestIds.add(new SecureRandom().nextLong());
+      latestIds.add(StartRecord.createStartId(directory.hasData()));
       saveStartRecord(startRecord.withStarts(nodeId, List.copyOf(latestIds)));
       return true;
     }

@@ -99,7 +99,12 @@ final class GuardedProtocol {
       waitUntilSynced(lastEntry.getIndex());
     }
     boolean hasLeader = ratis.getInfo().isLeader() || peers.isReachable(ratis.getLeaderId());
-    return new MemberStatus(ratis.getInfo().getCurrentTerm(), lastEntry, hasLeader, gate.isOpen());
+    return new MemberStatus(
+        ratis.getInfo().getCurrentTerm(),
+        lastEntry,
+        hasLeader,
+        gate.isOpen(),
+        gate.areStartsExchanged());
   }
 
   private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {

@@ -15,6 +15,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.LongConsumer;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
@@ -56,6 +57,7 @@ final class MemberRun implements Closeable {
   private final BlockingQueue<Throwable> failures = new ArrayBlockingQueue<>(1);
   private final BackgroundTasks tasks = new BackgroundTasks(failures::add);
   private final StartupGate gate = new StartupGate();
+  private final PeerRestartTracker restartTracker = new PeerRestartTracker();
   private final DirectoryGuard directoryGuard;
   private final StateVerifier verifier;
   private final AppendForwarder forwarder;
@@ -102,6 +104,7 @@ final class MemberRun implements Closeable {
   /** Starts the member, and blocks until it fails. Returns the cause. */
   Throwable runUntilFailure() throws InterruptedException {
     context.getMetrics().registerGauge("raft_startup_gate_open", () -> gate.isOpen() ? 1 : 0);
+    context.execute(() -> member.setWriteLossCheck(restartTracker::mayHaveLostWrites));
     tasks.startTask(requestHandler::serveExchangeCalls);
     tasks.startTask(() -> startServing(recoverMember()));
     return failures.take();
@@ -182,8 +185,17 @@ final class MemberRun implements Closeable {
   }
 
   private void handlePeerStart(String peerId) {
-    if (gate.isOpen()) {
-      context.execute(() -> member.recordPeerRestart(peerId));
+    RatisMember ratis = getRatis();
+    if (ratis != null && gate.isOpen()) {
+      LongConsumer boundSetter = restartTracker.recordRestart(peerId);
+      PeerChannel third = peers.getOtherChannel(peerId);
+      tasks.startTask(
+          () -> {
+            MemberStatus status =
+                GroupPeers.repeatUntilSuccess(() -> third.fetchStatus(GroupPeers.CALL_TIMEOUT));
+            boundSetter.accept(
+                Math.max(status.lastEntry().getIndex(), ratis.getLastEntry().getIndex()));
+          });
     }
   }
 
@@ -273,7 +285,9 @@ final class MemberRun implements Closeable {
     tasks.startTask(
         () -> {
           directoryGuard.exchangeStarts();
-          gate.open(peers.waitForStatuses(status -> true));
+          gate.markStartsExchanged();
+          // This member must not elect one that has yet to record the third member's restart.
+          gate.open(peers.waitForStatuses(MemberStatus::startsExchanged));
           failoverAgent.electFirstLeader(ratis, protocol);
           failoverAgent.replaceLostLeaders(ratis, protocol);
         });

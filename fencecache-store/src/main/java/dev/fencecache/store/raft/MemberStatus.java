@@ -8,8 +8,10 @@ import org.apache.ratis.server.protocol.TermIndex;
  *
  * @param lastEntry the last entry of its log or snapshot, or {@link #NO_ENTRY}
  * @param hasLeader whether it is the leader, or follows one that it can reach
+ * @param startsExchanged whether both other members have recorded its current start
  */
-record MemberStatus(long term, TermIndex lastEntry, boolean hasLeader, boolean gateOpen) {
+record MemberStatus(
+    long term, TermIndex lastEntry, boolean hasLeader, boolean gateOpen, boolean startsExchanged) {
   /** Precedes every entry, and is what Ratis sends for the empty log of a candidate. */
   static final TermIndex NO_ENTRY = TermIndex.valueOf(0, 0);
 
@@ -19,16 +21,18 @@ record MemberStatus(long term, TermIndex lastEntry, boolean hasLeader, boolean g
         buffer.getLong(),
         TermIndex.valueOf(buffer.getLong(), buffer.getLong()),
         buffer.get() != 0,
-        buffer.get() != 0);
+        buffer.get() != 0,
+        !buffer.hasRemaining() || buffer.get() != 0);
   }
 
   byte[] encode() {
-    return ByteBuffer.allocate(3 * Long.BYTES + 2)
+    return ByteBuffer.allocate(3 * Long.BYTES + 3)
         .putLong(term)
         .putLong(lastEntry.getTerm())
         .putLong(lastEntry.getIndex())
         .put((byte) (hasLeader ? 1 : 0))
         .put((byte) (gateOpen ? 1 : 0))
+        .put((byte) (startsExchanged ? 1 : 0))
         .array();
   }
 }

@@ -38,13 +38,37 @@ record StartReport(String memberId, StartRecord startRecord, boolean admitted) {
 
   /** Compares this member's directory with those of the other two. */
   Decision compareWithPeers(StartReport first, StartReport second) {
-    if (!isOutdatedBy(first) && !isOutdatedBy(second)) {
+    if (hasMissedRestore(first, second)) {
+      return Decision.REPLACE;
+    } else if (!isOutdatedBy(first) && !isOutdatedBy(second)) {
       return Decision.KEEP;
-    } else if (first.divergesFrom(second)) {
+    } else if (first.divergesFrom(second)
+        || first.mayBeForeignTo(this, second)
+        || second.mayBeForeignTo(this, first)) {
       return Decision.WAIT;
     }
     boolean outvoted = isOutdatedBy(first) && isOutdatedBy(second);
     return outvoted || isOlderThan(first) || isOlderThan(second) ? Decision.REPLACE : Decision.WAIT;
+  }
+
+  /** A second restore of one backup yields start records that look older than this one. */
+  private boolean hasMissedRestore(StartReport first, StartReport second) {
+    return first.startRecord.isOrigin()
+        && first.startRecord.equals(second.startRecord)
+        && first.isOutdatedBy(this)
+        && second.isOutdatedBy(this);
+  }
+
+  /** Returns whether this directory outdates both others, and yet may lack their writes. */
+  private boolean mayBeForeignTo(StartReport first, StartReport second) {
+    return hasMissedRestore(first, second)
+        || (hasSeenReplacementOf(first) && hasSeenReplacementOf(second));
+  }
+
+  /** A directory that has run in a new cluster has seen both of its peers start empty. */
+  private boolean hasSeenReplacementOf(StartReport other) {
+    return !other.startRecord.equals(StartRecord.EMPTY)
+        && other.startRecord.lacksEmptyStart(other.memberId, startRecord);
   }
 
   private boolean isOlderThan(StartReport other) {

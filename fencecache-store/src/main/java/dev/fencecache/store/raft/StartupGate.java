@@ -17,6 +17,16 @@ final class StartupGate {
   private record Floor(long term, TermIndex lastEntry) {}
 
   private volatile @Nullable Floor floor;
+  private volatile boolean startsExchanged;
+
+  /** Records that both other members have recorded this member's start. */
+  void markStartsExchanged() {
+    startsExchanged = true;
+  }
+
+  boolean areStartsExchanged() {
+    return startsExchanged;
+  }
 
   /** Opens the gate with the status of every other member, each requested after this start. */
   void open(Collection<MemberStatus> statuses) {

@@ -171,6 +171,56 @@ class ForeignDirectoryIT {
     group.assertEveryMemberHas(group.commitValue("other", "value"), "first");
   }
 
+  /** Like a restored directory, the fixture has one start that all members share. */
+  @Test
+  void secondRestoreOfTwoMembersReplacesDirectoryFromFirstRestore() throws IOException {
+    restoreFixture(TestGroup.IDS);
+    group.assertEveryMemberHas(group.commitValue("key", "abandoned"), "abandoned");
+
+    restoreFixture(TestGroup.listOthers("primary-3"));
+
+    long position = group.commitValue("other", "value").position();
+    assertThat(group.readAt("primary-3", position, "key").value()).isNull();
+    assertThat(group.getDirectory("primary-3").resolve("damaged")).isNotEmptyDirectory();
+  }
+
+  @Test
+  void directoryThatRefilledAnotherClusterReplacesNoDirectory() throws IOException {
+    group.stopMember("primary-1");
+    Receipt receipt = group.commitValue("key", "acknowledged");
+    group.stopAll();
+    List<String> intactIds = TestGroup.listOthers("primary-1");
+    for (String id : intactIds) {
+      saveCopy(id, "intact");
+      FileUtils.deleteFully(group.getDirectory(id));
+    }
+    group.startAll();
+    group.assertEveryMemberHas(group.commitValue("key", "foreign"), "foreign");
+    group.stopAll();
+    for (String id : intactIds) {
+      restoreCopy(id, "intact");
+    }
+
+    group.startAll();
+
+    assertThat(
+            TestGroup.pollCondition(() -> !group.findPrimaries().isEmpty(), Duration.ofSeconds(2)))
+        .isFalse();
+    group.stopAll();
+    FileUtils.deleteFully(group.getDirectory("primary-1"));
+    group.startAll();
+    group.assertEveryMemberHas(receipt, "acknowledged");
+  }
+
+  private void restoreFixture(List<String> ids) throws IOException {
+    group.stopAll();
+    for (String id : ids) {
+      FileUtils.deleteFully(group.getDirectory(id));
+      TestFiles.copyVersion1Fixture(group.getDirectory(id));
+    }
+    group.startAll();
+  }
+
   private void addStarts(List<String> recorderIds, String memberId, List<Long> startIds)
       throws IOException {
     for (String id : recorderIds) {

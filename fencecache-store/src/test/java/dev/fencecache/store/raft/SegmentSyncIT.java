@@ -8,8 +8,11 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.store.RecordingCallback;
+import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.IoMode;
 import dev.fencecache.store.disk.TestFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -67,14 +70,32 @@ class SegmentSyncIT {
               });
 
       // The first sync covers the entries of the previous process.
+      Path segmentCopy = logDirectory.resolve("segment.partial");
       assertThat(syncedPaths)
           .filteredOn(
               path ->
                   path.equals(logDirectory)
+                      || path.equals(segmentCopy)
                       || (path.startsWith(logDirectory) && isOpenSegment(path)))
-          .startsWith(segment, logDirectory)
+          .startsWith(segmentCopy, logDirectory)
           .hasSizeGreaterThan(2);
     }
+  }
+
+  /** After a failed sync, the kernel keeps the pages and never writes them to that file. */
+  @Test
+  void restartedMemberWritesOpenSegmentToNewFile() throws IOException {
+    Path root = directory.resolve("member");
+    TestFiles.copyVersion1Fixture(root);
+    Path segment = TestFiles.findFile(root, "log_inprogress_");
+    Path previousFile = Files.createLink(directory.resolve("previous"), segment);
+
+    try (var data = new DataDirectory(root, IoMode.BUFFERED)) {
+      data.planRecovery();
+    }
+
+    assertThat(Files.isSameFile(segment, previousFile)).isFalse();
+    assertThat(segment).hasSameBinaryContentAs(previousFile);
   }
 
   /** Commits a burst of entries that each fill a segment, so that whole segments are queued. */

@@ -8,7 +8,9 @@ import dev.fencecache.store.disk.TestFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -39,6 +41,38 @@ class TwoLostDisksIT {
       }
       group.healNetwork();
       lostIds.forEach(group::startMember);
+
+      assertOnlyKeptWriteSurvives(group, kept, lost);
+    }
+  }
+
+  @Test
+  void runningMemberIsNotElectedBeforeItKnowsOfBothRestarts() throws IOException {
+    try (var group = new TestGroup(directory)) {
+      group.startAll();
+      Receipt kept = group.commitValue("key", "kept");
+      group.assertEveryMemberHas(kept, "kept");
+      // A starting member exchanges its start with the highest id last.
+      String survivorId = "primary-3";
+      group.moveLeadership("primary-1");
+      List<String> lostIds = TestGroup.listOthers(survivorId);
+      group.isolateMember(survivorId);
+      Receipt lost = group.commitValue("key", "lost");
+      lostIds.forEach(group::stopMember);
+      for (String id : lostIds) {
+        FileUtils.deleteFully(group.getDirectory(id));
+      }
+      // The last member passes its directory check while the first cannot reach the survivor.
+      String firstId = lostIds.getFirst();
+      String lastId = lostIds.getLast();
+      group.blockPeers(survivorId, Set.of(firstId));
+      lostIds.forEach(group::startMember);
+      group.waitUntil(() -> group.getRatis(lastId) != null);
+
+      group.blockPeers(lastId, Set.of(survivorId));
+      group.blockPeers(survivorId, Set.of(lastId));
+      TestGroup.pollCondition(() -> !group.findPrimaries().isEmpty(), Duration.ofSeconds(5));
+      group.healNetwork();
 
       assertOnlyKeptWriteSurvives(group, kept, lost);
     }
