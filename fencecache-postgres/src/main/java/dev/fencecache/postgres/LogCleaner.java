@@ -108,6 +108,7 @@ final class LogCleaner {
   }
 
   private static String wrapStatement(String statement) {
-    return Sql.wrapInTransaction(statement, "lock_timeout=200ms", "synchronous_commit=off");
+    return Sql.wrapInTransaction(
+        statement, "lock_timeout=200ms", "synchronous_commit=off", "fencecache.is_own_write=on");
   }
 }

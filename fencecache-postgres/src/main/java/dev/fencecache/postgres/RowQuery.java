@@ -77,7 +77,10 @@ final class RowQuery {
       """;
   private static final String KEEP_SQL =
       Sql.wrapInTransaction(
-          "SELECT fencecache.keep_view_versions(?)", "lock_timeout=1s", "synchronous_commit=off");
+          "SELECT fencecache.keep_view_versions(?)",
+          "lock_timeout=1s",
+          "synchronous_commit=off",
+          "fencecache.is_own_write=on");
   private static final String FINGERPRINT_QUERY =
       Sql.wrapInTransaction(
           """
@@ -112,8 +115,7 @@ final class RowQuery {
       String primaryKey = definition == null ? null : TableCatalog.findPrimaryKey(definition, key);
       primaryKeysByDefinition
           .computeIfAbsent(
-              definition == null || primaryKey == null ? CachedTable.RESERVED : definition,
-              _ -> new LinkedHashMap<>())
+              definition == null ? CachedTable.RESERVED : definition, _ -> new LinkedHashMap<>())
           .put(key, primaryKey);
     }
     var results = new HashMap<Key, Result>();
@@ -304,7 +306,7 @@ final class RowQuery {
              CASE WHEN v.is_collectable THEN head.key_prefix || w.primary_key END AS collectable_key,
              fencecache.compute_version(head.cached, coalesce(v.write_number, 0))
                + coalesce(v.write_count, 0) AS version,
-             substr(%s, 1, %s) AS value
+             CASE WHEN w.primary_key IS NOT NULL THEN substr(%s, 1, %s) END AS value
         FROM head CROSS JOIN unnest(?::text[]) WITH ORDINALITY w (primary_key, index)
         LEFT JOIN LATERAL (%s) v ON true
       %s

@@ -72,7 +72,8 @@ class BulkWriteIT extends PostgresFixture {
   @Test
   void invalidatesEveryKeyAfterBatchThatExceedsItsPositions() throws Exception {
     LogPosition start = origin.probe();
-    runSql("CREATE OR REPLACE FUNCTION fencecache.get_page_size() RETURNS integer RETURN 2");
+    changeOwnSchema(
+        "CREATE OR REPLACE FUNCTION fencecache.get_page_size() RETURNS integer RETURN 2");
 
     runSql("UPDATE product SET price = 77 WHERE id <= 801");
 

@@ -9,6 +9,7 @@ import dev.fencecache.postgres.RowQuery.Refused;
 import dev.fencecache.postgres.RowQuery.Result;
 import dev.fencecache.postgres.RowQuery.Sequenced;
 import dev.fencecache.postgres.RowQuery.Untracked;
+import dev.fencecache.postgres.schema.TableOptions;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -41,12 +42,15 @@ class ConcurrentMigrationIT extends ViewFixture {
         CREATE TABLE offer_low PARTITION OF offer FOR VALUES FROM (0) TO (10);
         CREATE TABLE offer_high PARTITION OF offer FOR VALUES FROM (10) TO (20);
         CREATE TABLE offer_spare (LIKE offer INCLUDING ALL);
-        INSERT INTO offer VALUES (1, 'published'), (11, 'staged')
+        INSERT INTO offer VALUES (1, 'published'), (11, 'staged');
+        CREATE TABLE file (id integer PRIMARY KEY, body bytea NOT NULL);
+        INSERT INTO file VALUES (1, '')
         """);
-    installTable("offer");
+    installTables(TableOptions.of("offer"), new TableOptions("file", List.of(), "body", null));
     installViews(
         """
         "published": {"table": "offer", "columns": ["id"], "where": {"status": "published"}},
+        "sale": {"table": "price_label", "where": {"label": "Sale"}},
         "slug": {"table": "product", "key": ["slug"], "columns": ["id"]},
         "page": {"table": "product", "reference": {"parent": {"view": "slug", "on": ["title"]}},
                  "embed": {"variants": {"table": "variant", "on": ["product_id"],
@@ -146,6 +150,10 @@ class ConcurrentMigrationIT extends ViewFixture {
           page:42 | column=parent   | product | ADD parent integer         | DROP parent
           page:42 | column=variants | product | RENAME details TO variants | RENAME variants TO notes
           page:42 | column=model    | variant | ADD model integer          | DROP model
+          page:42 | unique index    | variant | DROP CONSTRAINT variant_pkey, ADD PRIMARY KEY (sku, price) | ADD UNIQUE (sku)
+          sale:1  | column=label    | price_label | ALTER label TYPE name  | ALTER label TYPE varchar
+          file:1  | column=body     | file    | ALTER body TYPE text       | ALTER body TYPE bytea USING ''
+          file:1  | column=body     | file    | ALTER body DROP NOT NULL   | ALTER body SET NOT NULL
           offer:1 | unique index    | offer   | DROP CONSTRAINT offer_pkey, ADD PRIMARY KEY (id, status) | ADD UNIQUE (id) INCLUDE (status)
           """)
   void refusesKeyWhileDefinitionDoesNotFitTable(
@@ -163,6 +171,14 @@ class ConcurrentMigrationIT extends ViewFixture {
   }
 
   @Test
+  void refusesKeyThatHasFormOfRetypedKeyColumn() throws SQLException {
+    runSql("ALTER TABLE file ALTER id TYPE text USING 'logo'");
+    runRound();
+
+    assertThat(readKey("file:logo")).isInstanceOf(Refused.class);
+  }
+
+  @Test
   void keepsVersionOfRowAttachedDuringCleanup() throws SQLException {
     runSql("UPDATE offer SET status = 'published'; ALTER TABLE offer DETACH PARTITION offer_high");
     runRound();
@@ -171,7 +187,10 @@ class ConcurrentMigrationIT extends ViewFixture {
     Connection lock = beginTransaction("LOCK TABLE fencecache.key_version IN EXCLUSIVE MODE");
     var cleanup =
         CompletableFuture.runAsync(
-            () -> server.runSql("SELECT fencecache.collect_versions('offer:', 1000)"),
+            () ->
+                server.runSql(
+                    "SET fencecache.is_own_write = 'on'",
+                    "SELECT fencecache.collect_versions('offer:', 1000)"),
             Thread::startVirtualThread);
     waitForBlockedSession();
     runSql("ALTER TABLE offer ATTACH PARTITION offer_high DEFAULT");

@@ -11,6 +11,8 @@ import dev.fencecache.postgres.schema.TableOptions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
@@ -134,12 +136,26 @@ abstract class PostgresFixture {
     Sql.runStatements(connection, statements);
   }
 
+  /** Changes the schema {@code fencecache} as fencecache itself would, so its guards ignore it. */
+  void changeOwnSchema(String statements) throws SQLException {
+    Sql.runStatements(
+        connection,
+        "BEGIN; SET LOCAL fencecache.is_own_write = 'on'; "
+            + statements
+            + "; SELECT fencecache.store_schema_state(); COMMIT");
+  }
+
   void installTables(TableOptions... tables) throws SQLException {
     new Installer(connection).installTables(tables);
   }
 
   void installTable(String name, String... columnNames) throws SQLException {
     installTables(TableOptions.of(name, columnNames));
+  }
+
+  void installOldFormat(int formatVersion) throws IOException, SQLException {
+    Path script = Path.of("src/test/resources/format-" + formatVersion + ".sql");
+    new Installer(connection).runScript(Files.readString(script));
   }
 
   LocalServer startStandby() throws IOException {

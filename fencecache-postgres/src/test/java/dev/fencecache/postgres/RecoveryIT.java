@@ -85,7 +85,7 @@ class RecoveryIT extends PostgresFixture {
   void servesDumpRestoredWithForeignTransactionIds() throws Exception {
     origin.commit(TestOrigin.createWrite("product:1", "{\"price\": 11}"));
     closeResource(origin);
-    runSql("UPDATE fencecache.key_version SET transaction_id = '999999999'");
+    changeOwnSchema("UPDATE fencecache.key_version SET transaction_id = '999999999'");
     server.runProgram("pg_dump", "--file=dump.sql");
     runSql("DROP TABLE product; DROP SCHEMA fencecache CASCADE");
     server.runProgram("psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file=dump.sql");

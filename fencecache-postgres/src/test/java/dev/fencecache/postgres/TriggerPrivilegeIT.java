@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.postgres.jdbc.Sql;
-import dev.fencecache.postgres.schema.Installer;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.BeforeEach;
@@ -41,9 +38,7 @@ class TriggerPrivilegeIT extends PostgresFixture {
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void removesOtherRolesTriggerInUpgrade(int formatVersion) throws SQLException, IOException {
-    new Installer(connection)
-        .runScript(
-            Files.readString(Path.of("src/test/resources/format-" + formatVersion + ".sql")));
+    installOldFormat(formatVersion);
     attachTrigger();
 
     installTables();

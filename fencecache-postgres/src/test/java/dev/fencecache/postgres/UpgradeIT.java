@@ -9,8 +9,6 @@ import dev.fencecache.core.data.Transaction;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.schema.Installer;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -145,11 +143,6 @@ class UpgradeIT extends PostgresFixture {
     runSql(update);
     assertThat(origin.listInvalidations(upgraded))
         .containsExactlyInAnyOrder("product:1", "price:1");
-  }
-
-  private void installOldFormat(int formatVersion) throws IOException, SQLException {
-    Path script = Path.of("src/test/resources/format-" + formatVersion + ".sql");
-    new Installer(connection).runScript(Files.readString(script));
   }
 
   private static String describeDeployment() {

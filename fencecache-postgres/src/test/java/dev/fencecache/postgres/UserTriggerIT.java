@@ -127,7 +127,7 @@ class UserTriggerIT extends PostgresFixture {
 
   @Test
   void coversTruncationThatCommitsBetweenCatalogCheckAndSnapshotOfRound() throws SQLException {
-    runSql(
+    changeOwnSchema(
         """
         CREATE FUNCTION truncate_pages() RETURNS trigger LANGUAGE plpgsql
         AS $$ BEGIN TRUNCATE page; RETURN NULL; END $$;

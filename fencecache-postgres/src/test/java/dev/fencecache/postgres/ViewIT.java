@@ -145,7 +145,7 @@ class ViewIT extends ViewFixture {
 
     waitForRowCount("outbox", 0);
     for (int pass = 0; pass < 5; pass++) {
-      runSql("SELECT fencecache.collect_versions('seller:', 1000)");
+      changeOwnSchema("SELECT fencecache.collect_versions('seller:', 1000)");
     }
     insert.commit();
 

@@ -84,7 +84,7 @@ class WriteNumberIT extends ViewFixture {
     waitForBlockedSession();
 
     queryLong(connection, ROUND);
-    runSql("DELETE FROM fencecache.key_version WHERE is_deleted");
+    changeOwnSchema("DELETE FROM fencecache.key_version WHERE is_deleted");
     lock.commit();
     insert.join();
 

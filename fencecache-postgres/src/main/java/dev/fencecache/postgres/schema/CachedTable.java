@@ -3,6 +3,7 @@ package dev.fencecache.postgres.schema;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,15 @@ public record CachedTable(
     boolean allColumns = columnNames.isEmpty();
     return List.of(
         new Source(
-            table, key, allColumns ? key.names() : columnNames, allColumns, List.of(), List.of()));
+            table,
+            key,
+            allColumns ? key.names() : columnNames,
+            allColumns,
+            List.of(),
+            List.of(),
+            valueColumn == null ? Map.of() : Map.of(valueColumn, List.of("bytea NOT NULL")),
+            key.names(),
+            List.of()));
   }
 
   @Override

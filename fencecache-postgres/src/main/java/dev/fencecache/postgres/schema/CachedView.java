@@ -6,6 +6,7 @@ import dev.fencecache.postgres.schema.ViewOptions.ReferenceOptions;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -85,6 +86,8 @@ public record CachedView(
     selection.filters().stream().map(Filter::column).forEach(columnNames::add);
     selection.sortKeys().stream().map(SortKey::column).forEach(columnNames::add);
     references.forEach(reference -> columnNames.addAll(reference.key.names()));
+    List<Filter> comparisons =
+        selection.filters().stream().filter(filter -> filter.value() != null).toList();
     return new Source(
         table,
         key,
@@ -93,6 +96,9 @@ public record CachedView(
         references.stream().map(Reference::key).toList(),
         Stream.concat(
                 references.stream().map(Reference::name), embeds.stream().map(CachedView::name))
-            .toList());
+            .toList(),
+        comparisons.stream().collect(Collectors.toMap(Filter::column, Filter::listAllowedTypes)),
+        Stream.concat(key.names().stream(), comparisons.stream().map(Filter::column)).toList(),
+        selection.sortKeys().stream().map(SortKey::column).toList());
   }
 }

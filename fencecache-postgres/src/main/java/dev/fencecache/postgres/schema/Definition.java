@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 
 /**
  * How the keys with one prefix map to rows and values. It is stored as JSON, so the names of its
@@ -27,6 +28,9 @@ public sealed interface Definition permits CachedTable, CachedView {
    * @param allColumns whether values also hold all others, including those added later
    * @param referenceKeys the columns from which each reference takes its key
    * @param fieldNames the references and embeds that are in one object with the columns
+   * @param allowedTypes the types that a column which is no key may have, if they are restricted
+   * @param fixedColumns the columns that are equal and not NULL in all rows of one key
+   * @param sortColumns the columns that order those rows
    */
   record Source(
       TableName table,
@@ -34,7 +38,10 @@ public sealed interface Definition permits CachedTable, CachedView {
       List<String> columnNames,
       boolean allColumns,
       List<KeyColumns> referenceKeys,
-      List<String> fieldNames) {}
+      List<String> fieldNames,
+      Map<String, List<String>> allowedTypes,
+      List<String> fixedColumns,
+      List<String> sortColumns) {}
 
   static Definition parseJson(String json) {
     try {

@@ -5,15 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.Definition.Source;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -22,29 +18,6 @@ import java.util.stream.Stream;
  * leaves alone what is already right, because touching a trigger invalidates its table's keys.
  */
 final class ScriptPlanner {
-  /** Element {@code n} converts the tables and types of format {@code n} to the next format. */
-  private static final List<List<String>> MIGRATION_FILES =
-      List.of(
-          List.of("tables.sql"),
-          List.of("format-2.sql"),
-          List.of("format-3.sql", "format-3-commits.sql"),
-          List.of("format-4.sql", "format-4-commits.sql"));
-
-  /** The functions of the current format. An upgrade drops all older ones. */
-  private static final List<String> FUNCTION_FILES =
-      List.of(
-          "versions.sql",
-          "fingerprint.sql",
-          "record.sql",
-          "log.sql",
-          "history.sql",
-          "sharing.sql",
-          "write.sql",
-          "request.sql",
-          "commit.sql",
-          "cleanup.sql",
-          "install.sql");
-
   /** Requires of the trigger what {@code fencecache.describe_source} does. */
   private static final String TRIGGER_QUERY =
       """
@@ -67,19 +40,24 @@ final class ScriptPlanner {
         LEFT JOIN pg_attribute ON attrelid = to_regclass(?) AND attname = name
       """;
 
+  private static final String UNDEFINED_FUNCTION_STATE = "42883";
+
   private final Connection connection;
   private final TableCatalog catalog;
   private final List<Definition> definitions;
+  private final boolean isSchemaAltered;
   private final List<String> locks = new ArrayList<>();
   private final List<String> triggerStatements = new ArrayList<>();
   private final List<String> columnStatements = new ArrayList<>();
 
   /** Without {@code definitions}, the script drops the schema. */
-  ScriptPlanner(Connection connection, TableCatalog catalog, List<Definition> definitions) {
+  ScriptPlanner(Connection connection, TableCatalog catalog, List<Definition> definitions)
+      throws SQLException {
     this.connection = connection;
     this.catalog = catalog;
     this.definitions =
         definitions.stream().sorted(Comparator.comparing(Definition::keyPrefix)).toList();
+    isSchemaAltered = !catalog.isOutdated() && isSchemaAltered(connection);
   }
 
   /** Returns the script, which also repairs and verifies the recording of {@code requested}. */
@@ -94,7 +72,9 @@ final class ScriptPlanner {
             .filter(definition -> !definitions.contains(definition))
             .toList();
     for (TableName table :
-        listTables(Stream.of(requested, stored, replaced).flatMap(List::stream))) {
+        listTables(
+            Stream.of(isSchemaAltered ? definitions : requested, stored, replaced)
+                .flatMap(List::stream))) {
       // A round reads the reserved rows under the log's lock, so they are dropped after taking it.
       if (!definitions.isEmpty() || !table.equals(CachedTable.RESERVED.table())) {
         planTrigger(table);
@@ -103,7 +83,9 @@ final class ScriptPlanner {
     // The lock timeout bounds how long the user's statements queue behind the script.
     var parts =
         new ArrayList<>(
-            List.of("BEGIN ISOLATION LEVEL READ COMMITTED;\nSET LOCAL lock_timeout = '2s';\n"));
+            List.of(
+                "BEGIN ISOLATION LEVEL READ COMMITTED;\nSET LOCAL lock_timeout = '2s';\n",
+                "SET LOCAL fencecache.is_own_write = 'on';\n"));
     if (catalog.isInstalled()) {
       parts.add(Scripts.createDefinitionCheck(catalog.definitionId()));
     }
@@ -112,12 +94,14 @@ final class ScriptPlanner {
       parts.add(Scripts.createLockLoop(locks));
     }
     if (!catalog.isInstalled() && TableCatalog.hasSchema(connection)) {
-      parts.add(readResource("drop-empty-schema.sql"));
+      parts.add(SchemaFiles.readFile("require-own-objects.sql"));
+      parts.add(SchemaFiles.readFile("drop-empty-schema.sql"));
     }
     if (!definitions.isEmpty()) {
       parts.addAll(planUpgrade());
       if (!catalog.isInstalled()) {
-        parts.add("SELECT fencecache.restore_version_floor();\n");
+        parts.add(
+            "SELECT fencecache.require_no_shadowed_table(), fencecache.restore_version_floor();\n");
       }
       if (!requested.isEmpty()) {
         parts.add("SELECT fencecache.grant_statistics_access();\n");
@@ -125,11 +109,13 @@ final class ScriptPlanner {
       parts.addAll(triggerStatements);
       parts.addAll(planDefinitions(stored, replaced));
       parts.addAll(columnStatements);
+      parts.add("SELECT fencecache.register_objects();\n");
       requested.forEach(
           definition -> parts.add(Scripts.callWithPrefix("require_no_problem", definition)));
     } else if (catalog.isInstalled()) {
-      parts.addAll(triggerStatements);
       parts.addAll(planUpgrade());
+      parts.addAll(triggerStatements);
+      parts.add(SchemaFiles.readFile("require-own-objects.sql"));
       parts.add(
           """
           SELECT fencecache.lock_log();
@@ -140,16 +126,32 @@ final class ScriptPlanner {
     return String.join("\n", parts) + "COMMIT;\n";
   }
 
+  /** Brings the schema's own objects to the current format, or repairs them. */
   private List<String> planUpgrade() {
-    var fileNames = new ArrayList<String>();
-    if (catalog.isOutdated()) {
-      if (catalog.isInstalled()) {
-        fileNames.add("drop-functions.sql");
-      }
-      MIGRATION_FILES.stream().skip(catalog.formatVersion()).forEach(fileNames::addAll);
-      fileNames.addAll(FUNCTION_FILES);
+    var parts = new ArrayList<String>();
+    if (catalog.isInstalled() && catalog.isOutdated()) {
+      parts.add(SchemaFiles.readFile("drop-functions.sql"));
     }
-    return fileNames.stream().map(ScriptPlanner::readResource).toList();
+    if (catalog.isOutdated() || isSchemaAltered) {
+      parts.addAll(SchemaFiles.readMigrations(catalog.formatVersion()));
+      parts.addAll(SchemaFiles.readFunctions());
+    } else {
+      parts.add("SELECT fencecache.require_unaltered_schema();\n");
+    }
+    parts.add("SELECT fencecache.detect_schema_change();\n");
+    return parts;
+  }
+
+  private static boolean isSchemaAltered(Connection connection) throws SQLException {
+    try {
+      return Sql.queryRow(connection, "SELECT fencecache.is_schema_altered()")
+          .isTrue("is_schema_altered");
+    } catch (SQLException e) {
+      if (!Sql.hasState(e, UNDEFINED_FUNCTION_STATE)) {
+        throw e;
+      }
+      return true;
+    }
   }
 
   private List<String> planDefinitions(List<Definition> stored, List<Definition> replaced) {
@@ -191,7 +193,10 @@ final class ScriptPlanner {
               .getStrings("numbers");
       columnStatements.add(Scripts.storeTriggerColumns(table, columnNumbers, columnNames));
       String body = function.createBody(columnNumbers);
-      if (!catalog.isInstalled() || mustDrop || !body.equals(state.findString("body"))) {
+      if (catalog.isOutdated()
+          || isSchemaAltered
+          || mustDrop
+          || !body.equals(state.findString("body"))) {
         triggerStatements.add(Scripts.createFunction(table, body));
       }
       if (!catalog.isInstalled() || (hasTable && mustDrop) || state.isTrue("lacks_trigger")) {
@@ -215,14 +220,5 @@ final class ScriptPlanner {
         .map(Source::table)
         .distinct()
         .toList();
-  }
-
-  private static String readResource(String fileName) {
-    try (InputStream input =
-        Objects.requireNonNull(ScriptPlanner.class.getResourceAsStream(fileName))) {
-      return new String(input.readAllBytes(), UTF_8);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -117,7 +117,11 @@ final class Scripts {
     for (int index = 0; index < sources.size(); index++) {
       Source source = sources.get(index);
       script.append(
-          "INSERT INTO fencecache.source_table VALUES (%s, %s, %s, '%s', %s, %s, %s, DEFAULT, %s::text[], %s);\n"
+          """
+          INSERT INTO fencecache.source_table VALUES (%s, %s, %s, '%s', %s, %s, %s, DEFAULT,
+            %s::text[], %s, %s, %s::name[], %s,
+            EXISTS (SELECT FROM pg_index WHERE indrelid = to_regclass(%s) AND indisprimary));
+          """
               .formatted(
                   prefix,
                   index,
@@ -129,7 +133,11 @@ final class Scripts {
                   quoteArray(source.columnNames()),
                   source.allColumns(),
                   quoteArray(source.fieldNames()),
-                  definition instanceof CachedTable));
+                  quoteLiteral(Definition.MAPPER.valueToTree(source.allowedTypes()).toString()),
+                  quoteArray(source.fixedColumns()),
+                  quoteArray(source.sortColumns()),
+                  definition instanceof CachedTable,
+                  quoteLiteral(source.table().toSql())));
     }
     return script.toString();
   }

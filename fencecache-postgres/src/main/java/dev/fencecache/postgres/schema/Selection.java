@@ -1,6 +1,7 @@
 package dev.fencecache.postgres.schema;
 
 import dev.fencecache.postgres.jdbc.Sql;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,30 @@ public record Selection(
     String toSql() {
       return Sql.quoteIdentifier(column)
           + (value == null ? " IS NULL" : " = " + Sql.quoteLiteral(value));
+    }
+
+    /** Returns the types in which {@code value} always means the same, unlike a date's "today". */
+    List<String> listAllowedTypes() {
+      var types =
+          new ArrayList<>(
+              List.of(
+                  "boolean",
+                  "smallint",
+                  "integer",
+                  "bigint",
+                  "numeric",
+                  "text",
+                  "character varying",
+                  "bpchar",
+                  "uuid",
+                  "anyenum"));
+      if (value != null && KeyType.DATE.isCanonical(value)) {
+        types.add("date");
+      }
+      if (value != null && KeyType.TIMESTAMPTZ.isCanonical(value)) {
+        types.add("timestamp with time zone");
+      }
+      return types;
     }
   }
 

@@ -17,19 +17,6 @@ import java.util.stream.Stream;
 
 /** Resolves a view's declaration, and refuses one that cannot be kept fresh or read by an index. */
 final class ViewInspector {
-  /** Their constants mean the same in every session and at any time, unlike a date's "today". */
-  private static final Set<String> FILTER_TYPES =
-      Set.of(
-          "boolean",
-          "smallint",
-          "integer",
-          "bigint",
-          "numeric",
-          "text",
-          "character varying",
-          "bpchar",
-          "uuid");
-
   private final Connection connection;
   private final ViewOptions options;
   private final TableInspector table;
@@ -149,11 +136,7 @@ final class ViewInspector {
     Row column = table.getColumn(filter.column());
     String type = column.getString("base_type");
     String value = filter.value();
-    if (value != null
-        && !column.isTrue("is_enum")
-        && !FILTER_TYPES.contains(type)
-        && !(type.equals("date") && KeyType.DATE.isCanonical(value))
-        && !(type.equals("timestamp with time zone") && KeyType.TIMESTAMPTZ.isCanonical(value))) {
+    if (value != null && !column.isTrue("is_enum") && !filter.listAllowedTypes().contains(type)) {
       throw new IllegalArgumentException(
           ("where cannot compare column=%s of type=%s with value=%s; it takes null, booleans, integers,"
                   + " numerics, text, UUIDs, enums, and dates and times as they are spelled in keys")

@@ -6,6 +6,7 @@ BEGIN
   PERFORM fencecache.lock_log();
   FOR signature IN SELECT oid::regprocedure FROM pg_proc
                     WHERE pronamespace = 'fencecache'::regnamespace AND prorettype <> 'trigger'::regtype
+                      AND 'fencecache.' || proname ~ 'OWN_IDENTITY_PATTERN'
   LOOP
     EXECUTE 'DROP FUNCTION ' || signature;
   END LOOP;

@@ -55,8 +55,11 @@ DECLARE
   key_numbers int2[] := '{}';
   item record;
 BEGIN
+  IF source.is_schema_altered THEN
+    RETURN ARRAY['!an object of schema fencecache was altered'];
+  END IF;
   FOR item IN
-    SELECT attrelid, attname, attnum, atttypid, attcollation, attgenerated, xmin AS row_version,
+    SELECT attrelid, attname, attnum, atttypid, attcollation, attgenerated, attnotnull, xmin AS row_version,
            source.key_types[array_position(source.key_columns, attname)] AS key_type
       FROM pg_attribute
      WHERE attrelid = (SELECT oid FROM pg_class WHERE relname = source.table_name AND relnamespace =
@@ -90,7 +93,17 @@ BEGIN
                     ELSE format('column=%I of %s#%s', item.attname, subject, oid) END
           FROM pg_attrdef WHERE adrelid = item.attrelid AND adnum = item.attnum);
     END IF;
-    IF item.key_type IS NOT NULL THEN
+    IF source.allowed_types ? item.attname THEN
+      facts := facts || ARRAY(
+        SELECT format('!column=%I of %s must have one of types=%s',
+                      item.attname, subject, source.allowed_types -> item.attname)
+          FROM pg_type t JOIN pg_type base ON base.oid = coalesce(nullif(t.typbasetype, 0), t.oid),
+               concat(CASE base.typtype WHEN 'e' THEN 'anyenum' ELSE format_type(base.oid, -1) END) type_name
+         WHERE t.oid = item.atttypid AND NOT source.allowed_types -> item.attname
+                 ?| ARRAY[type_name, CASE WHEN item.attnotnull THEN type_name || ' NOT NULL' END]);
+    END IF;
+    IF item.attname = ANY (source.fixed_columns)
+       OR (item.attnotnull AND item.attname = ANY (source.sort_columns)) THEN
       key_numbers := key_numbers || item.attnum;
     END IF;
     IF item.key_type <> (CASE WHEN item.atttypid = ANY ('{int2,int4,int8}'::regtype[]) THEN 'bigint'
@@ -107,10 +120,13 @@ BEGIN
   IF missing_columns <> '{}' THEN
     RETURN ARRAY[format('!%s or its column=%I does not exist', subject, missing_columns[1])];
   END IF;
-  IF source.needs_unique_key AND NOT EXISTS (
-    SELECT FROM pg_index WHERE indrelid = table_ids[1] AND indisunique AND indimmediate AND indisvalid
-       AND indpred IS NULL AND (indkey::int2[])[:indnkeyatts - 1] <@ key_numbers) THEN
-    facts := facts || format('!%s has no unique index on key_columns=%s', subject, source.key_columns);
+  -- A key must have one row, or else rows in a total order.
+  IF NOT EXISTS (
+    SELECT FROM pg_index WHERE indrelid = table_ids[1] AND indisunique AND indisvalid
+       AND (indimmediate OR NOT source.is_writable) AND (indpred IS NULL OR NOT source.had_primary_key)
+       AND (indkey::int2[])[:indnkeyatts - 1] <@ key_numbers) THEN
+    facts := facts || format('!%s has no unique index on columns=%s', subject,
+                             source.fixed_columns || source.sort_columns);
   END IF;
 
   -- One iteration per level of partitioning.
@@ -154,7 +170,7 @@ LANGUAGE plpgsql STABLE AS $$
 BEGIN
   RETURN fencecache.find_problem(cached.fingerprint) IS NULL
      AND cached.fingerprint = fencecache.list_facts(cached.key_prefix)
-     AND NOT EXISTS (SELECT FROM fencecache.bulk_write WHERE key_prefix = cached.key_prefix
+     AND NOT EXISTS (SELECT FROM fencecache.bulk_write WHERE key_prefix IN (cached.key_prefix, '')
                         AND transaction_id IS DISTINCT FROM pg_current_xact_id_if_assigned());
 END $$;
 
@@ -215,7 +231,7 @@ DECLARE
 BEGIN
   FOR prefix IN SELECT key_prefix FROM fencecache.cached_table
                  WHERE fingerprint <> fencecache.list_facts(key_prefix)
-                UNION SELECT key_prefix FROM fencecache.bulk_write
+                UNION SELECT key_prefix FROM fencecache.bulk_write WHERE key_prefix <> ''
                 UNION SELECT key_prefix FROM fencecache.renumbered_write
   LOOP
     -- One snapshot shows both the facts and the writes that preceded them.

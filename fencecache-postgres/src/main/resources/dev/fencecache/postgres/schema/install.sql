@@ -89,6 +89,58 @@ BEGIN
   END IF;
 END $$;
 
+-- For a role named fencecache, "$user" in the default search_path puts this schema before its own.
+CREATE OR REPLACE FUNCTION fencecache.require_no_shadowed_table() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  role_id CONSTANT oid := to_regrole('fencecache');
+  role_search_path CONSTANT text := (
+    SELECT setting FROM pg_db_role_setting, unnest(setconfig) setting
+     WHERE starts_with(setting, 'search_path=') AND setrole IN (0, role_id)
+       AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+     ORDER BY setrole DESC, setdatabase DESC LIMIT 1);
+  shadowed_name CONSTANT text := (
+    SELECT min(format('%s.%I', other.relnamespace::regnamespace, relname))
+      FROM pg_class own JOIN pg_class other USING (relname)
+     WHERE own.relnamespace = 'fencecache'::regnamespace AND other.relnamespace <> own.relnamespace
+       AND other.relkind <> 'i');
+BEGIN
+  IF role_id IS NOT NULL AND shadowed_name IS NOT NULL AND coalesce(role_search_path, '$user') LIKE '%$user%' THEN
+    RAISE 'schema fencecache would hide table=% from role=fencecache; run "ALTER ROLE fencecache SET search_path = public" and reconnect its sessions',
+          shadowed_name;
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION fencecache.require_unaltered_schema() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF fencecache.is_schema_altered() THEN
+    RAISE 'schema fencecache has been altered since this script was planned; run the command again';
+  END IF;
+END $$;
+
+-- Gives our objects to the schema's owner, whichever role runs the script, and stores their state.
+CREATE OR REPLACE FUNCTION fencecache.register_objects() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  own_pattern CONSTANT text := 'OWN_IDENTITY_PATTERN';
+  owner_name CONSTANT name := (SELECT pg_get_userbyid(nspowner) FROM pg_namespace WHERE nspname = 'fencecache');
+  statement text;
+BEGIN
+  FOR statement IN
+    SELECT format('ALTER %s %s OWNER TO %I', o.type, o.identity, owner_name)
+      FROM (SELECT tableoid, oid, relnamespace, relowner FROM pg_class WHERE relkind IN ('r', 'S', 'v')
+            UNION ALL SELECT tableoid, oid, pronamespace, proowner FROM pg_proc
+            UNION ALL SELECT 'pg_type'::regclass, reltype, relnamespace, relowner FROM pg_class WHERE relkind = 'c'
+           ) objects (class_id, object_id, schema_id, owner_id), pg_identify_object(class_id, object_id, 0) o
+     WHERE schema_id = 'fencecache'::regnamespace AND pg_get_userbyid(owner_id) <> owner_name
+       AND pg_get_userbyid(owner_id) = current_user AND replace(o.identity, '"', '') ~ own_pattern
+  LOOP
+    EXECUTE statement;
+  END LOOP;
+  UPDATE fencecache.schema_state SET function_names = ARRAY(
+    SELECT proname FROM pg_proc
+     WHERE pronamespace = 'fencecache'::regnamespace AND 'fencecache.' || proname ~ own_pattern ORDER BY 1);
+  PERFORM fencecache.store_schema_state();
+END $$;
+
 -- Origins need this role to see the acknowledgements of an unlisted standby.
 CREATE OR REPLACE FUNCTION fencecache.grant_statistics_access() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN

@@ -52,6 +52,7 @@ DECLARE
 BEGIN
   PERFORM fencecache.lock_log(), set_config('synchronous_commit', 'local', true);
   SELECT * INTO head FROM fencecache.batch ORDER BY position DESC LIMIT 1;
+  PERFORM fencecache.record_schema_changes(head);
   SELECT coalesce(head.position, 0) + 1, head.history_id, false,
          coalesce(array_agg(prefix), '{}'), coalesce(array_agg(cause), '{}')
     INTO appended.position, appended.history_id, appended.is_every_key,

@@ -1,0 +1,86 @@
+package dev.fencecache.postgres.schema;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Reads the SQL files that define the schema {@code fencecache}. */
+final class SchemaFiles {
+  /** Element {@code n} converts the tables and types of format {@code n} to the next format. */
+  private static final List<List<String>> MIGRATION_FILES =
+      List.of(
+          List.of("tables.sql"),
+          List.of("format-2.sql"),
+          List.of("format-3.sql", "format-3-commits.sql"),
+          List.of("format-4.sql", "format-4-commits.sql"));
+
+  /** The functions of the current format. An upgrade drops all older ones. */
+  private static final List<String> FUNCTION_FILES =
+      List.of(
+          "versions.sql",
+          "fingerprint.sql",
+          "record.sql",
+          "log.sql",
+          "history.sql",
+          "sharing.sql",
+          "write.sql",
+          "request.sql",
+          "commit.sql",
+          "cleanup.sql",
+          "guard.sql",
+          "install.sql");
+
+  /** The functions that only older formats have. */
+  private static final List<String> FORMER_FUNCTIONS =
+      List.of("compute_fingerprint", "get_max_write_count", "read_batches");
+
+  private static final Pattern CREATE_STATEMENT =
+      Pattern.compile("CREATE [A-Z ]+ fencecache\\.(\\w+)");
+
+  /** Matches what {@code pg_identify_object} prints for our objects. Users can add others. */
+  private static final String OWN_IDENTITY_PATTERN = createOwnIdentityPattern();
+
+  private SchemaFiles() {}
+
+  static List<String> readMigrations(long fromFormatVersion) {
+    return MIGRATION_FILES.stream()
+        .skip(fromFormatVersion)
+        .flatMap(List::stream)
+        .map(SchemaFiles::readFile)
+        .toList();
+  }
+
+  static List<String> readFunctions() {
+    return FUNCTION_FILES.stream().map(SchemaFiles::readFile).toList();
+  }
+
+  /** Returns the file with the value of its placeholder {@code OWN_IDENTITY_PATTERN}. */
+  static String readFile(String fileName) {
+    return readResource(fileName).replace("OWN_IDENTITY_PATTERN", OWN_IDENTITY_PATTERN);
+  }
+
+  private static String createOwnIdentityPattern() {
+    Stream<String> names =
+        Stream.concat(MIGRATION_FILES.stream().flatMap(List::stream), FUNCTION_FILES.stream())
+            .flatMap(fileName -> CREATE_STATEMENT.matcher(readResource(fileName)).results())
+            .map(match -> match.group(1));
+    return Stream.concat(names, FORMER_FUNCTIONS.stream())
+        .collect(Collectors.joining("|", "^fencecache[.](record_[0-9a-f]{32}|", ")([(]|$)"));
+  }
+
+  private static String readResource(String fileName) {
+    try (InputStream input =
+        Objects.requireNonNull(ScriptPlanner.class.getResourceAsStream(fileName))) {
+      return new String(input.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

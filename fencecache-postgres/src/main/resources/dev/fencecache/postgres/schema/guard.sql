@@ -1,0 +1,122 @@
+-- Guards this schema against other programs. A change that can have lost a write's record or a
+-- version is a row of bulk_write with the empty prefix. While one is visible nothing is served, and
+-- the next round starts a history that shares nothing with the previous one.
+
+-- Our own transactions set fencecache.is_own_write, and API commits fencecache.offset_sum.
+CREATE OR REPLACE FUNCTION fencecache.guard_table() RETURNS trigger
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  IF current_setting('fencecache.is_own_write', true) = 'on'
+     OR (TG_NAME = 'guard_update' AND current_setting('fencecache.offset_sum', true) <> '') THEN
+    RETURN NULL;
+  ELSIF TG_ARGV[0] = 'refuse' THEN
+    RAISE insufficient_privilege USING MESSAGE = format(
+      'only fencecache may %s table=fencecache.%I; "fencecache postgres uninstall" removes it',
+      TG_OP, TG_TABLE_NAME);
+  END IF;
+  PERFORM fencecache.record_bulk_write('{""}');
+  RETURN NULL;
+END $$;
+
+-- Returns what recording depends on. A definition survives a dump; row_version also shows a change
+-- that was undone.
+CREATE OR REPLACE FUNCTION fencecache.list_schema_objects(function_names name[])
+RETURNS TABLE (row_version text, definition text) LANGUAGE sql STABLE AS $$
+  SELECT xmin::text, ROW(proname, prosrc, prosecdef, proconfig, provolatile, proisstrict)::text
+    FROM pg_proc WHERE proname = ANY (function_names) AND pronamespace = 'fencecache'::regnamespace
+  UNION ALL
+  SELECT t.xmin || c.relpersistence::text || c.relrowsecurity,
+         ROW(c.relname, c.relpersistence, c.relrowsecurity, t.tgname, t.tgtype, t.tgenabled)::text
+    FROM pg_depend d, LATERAL (SELECT xmin, * FROM pg_trigger WHERE oid = d.objid OFFSET 0) t,
+         LATERAL (SELECT * FROM pg_class WHERE oid = t.tgrelid OFFSET 0) c
+   WHERE d.refclassid = 'pg_proc'::regclass AND d.refobjid = to_regproc('fencecache.guard_table')
+  UNION ALL
+  SELECT xmin::text, ROW(seqincrement, seqcache, seqcycle)::text
+    FROM pg_sequence WHERE seqrelid = 'fencecache.write_number'::regclass
+$$;
+
+CREATE OR REPLACE FUNCTION fencecache.hash_row_versions(function_names name[]) RETURNS numeric
+LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT sum(hashtextextended(row_version, 0)) FROM fencecache.list_schema_objects(function_names));
+END $$;
+
+CREATE OR REPLACE FUNCTION fencecache.hash_definitions(function_names name[]) RETURNS bytea
+LANGUAGE sql STABLE AS $$
+  SELECT sha256(convert_to(string_agg(definition, '' ORDER BY definition COLLATE "C"), 'UTF8'))
+    FROM fencecache.list_schema_objects(function_names)
+$$;
+
+-- Accepts the current objects as those of the installer.
+CREATE OR REPLACE FUNCTION fencecache.store_schema_state() RETURNS void LANGUAGE sql AS $$
+  UPDATE fencecache.schema_state
+     SET row_version_hash = fencecache.hash_row_versions(function_names),
+         definition_hash = fencecache.hash_definitions(function_names);
+  UPDATE fencecache.source_table SET is_schema_altered = false WHERE is_schema_altered;
+$$;
+
+CREATE OR REPLACE FUNCTION fencecache.is_schema_altered() RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT definition_hash <> fencecache.hash_definitions(function_names) FROM fencecache.schema_state
+$$;
+
+CREATE OR REPLACE FUNCTION fencecache.detect_schema_change() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE fencecache.schema_state SET row_version_hash = fencecache.hash_row_versions(function_names)
+   WHERE row_version_hash <> fencecache.hash_row_versions(function_names);
+  IF FOUND THEN
+    UPDATE fencecache.source_table SET is_schema_altered = (SELECT fencecache.is_schema_altered());
+    PERFORM fencecache.record_bulk_write('{""}');
+  END IF;
+END $$;
+
+-- Makes assign_history reset the history if the schema was changed. The caller holds the log's lock.
+CREATE OR REPLACE FUNCTION fencecache.record_schema_changes(head fencecache.batch) RETURNS void
+LANGUAGE plpgsql AS $$
+DECLARE
+  last_number CONSTANT bigint := fencecache.get_odd_number() - 1;
+BEGIN
+  PERFORM set_config('fencecache.is_own_write', 'on', true);
+  PERFORM fencecache.detect_schema_change();
+  DELETE FROM fencecache.bulk_write WHERE key_prefix = '';
+  IF FOUND OR last_number < head.next_write_number OR last_number % 2 <> 0 THEN
+    -- As in record_changes.
+    PERFORM pg_advisory_xact_lock('fencecache.cached_table'::regclass::integer, 0);
+    PERFORM setval('fencecache.write_number', (highest + 1) & ~1)
+       FROM greatest(head.next_write_number, last_number,
+                     (SELECT max(write_number) FROM fencecache.outbox)) highest
+      WHERE highest + 1 >= fencecache.get_odd_number();
+    UPDATE fencecache.history SET database_identity = NULL
+     WHERE database_identity = fencecache.get_database_identity();
+  END IF;
+END $$;
+
+DO $$
+DECLARE
+  guard record;
+BEGIN
+  PERFORM fencecache.lock_log();
+  ALTER SEQUENCE fencecache.write_number INCREMENT BY 2 CACHE 1 NO CYCLE;
+  FOR guard IN
+    SELECT trigger_name, events, firing, action, c.oid::regclass AS table_id,
+           c.relpersistence <> 'p' OR c.relrowsecurity AS is_altered
+      FROM (VALUES
+        ('{outbox,batch,view_version,bulk_write,renumbered_write}'::text[],
+         'guard', 'UPDATE OR DELETE OR TRUNCATE', '', 'record'),
+        ('{key_version}', 'guard', 'DELETE OR TRUNCATE', '', 'record'),
+        ('{key_version}', 'guard_update', 'UPDATE', 'WHEN (pg_trigger_depth() = 0)', 'record'),
+        ('{cached_table,source_table,schema_state}', 'guard', 'UPDATE OR DELETE OR TRUNCATE', '', 'refuse'),
+        ('{installation,history,forgotten_request}', 'guard', 'DELETE OR TRUNCATE', '', 'refuse'),
+        ('{request}', 'guard', 'TRUNCATE', '', 'refuse'),
+        ('{request}', 'guard_delete', 'DELETE',
+         'FOR EACH ROW WHEN (OLD.expires_at > greatest(now(), clock_timestamp()))', 'refuse')
+      ) guards (table_names, trigger_name, events, firing, action), unnest(table_names) table_name
+      JOIN pg_class c ON c.oid = ('fencecache.' || table_name)::regclass
+  LOOP
+    EXECUTE format('CREATE OR REPLACE TRIGGER %1$s AFTER %2$s ON %3$s %4$s EXECUTE FUNCTION fencecache.guard_table(%5$L);
+                    ALTER TABLE %3$s ENABLE ALWAYS TRIGGER %1$s',
+                   guard.trigger_name, guard.events, guard.table_id, guard.firing, guard.action);
+    IF guard.is_altered THEN
+      EXECUTE format('ALTER TABLE %s SET LOGGED, DISABLE ROW LEVEL SECURITY', guard.table_id);
+    END IF;
+  END LOOP;
+END $$;

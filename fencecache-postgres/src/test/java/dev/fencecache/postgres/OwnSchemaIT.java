@@ -1,0 +1,132 @@
+package dev.fencecache.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.postgres.jdbc.Sql;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Changes that other programs make to the schema {@code fencecache}. */
+class OwnSchemaIT extends ViewFixture {
+  private static final String REPLACE_RECORDER =
+      "CREATE OR REPLACE FUNCTION RECORDER() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'";
+  private static final String UPDATE = "UPDATE product SET title = 'Chair' WHERE id = 42";
+
+  private TestOrigin origin;
+  private LogPosition start;
+  private long rowVersion;
+  private long viewVersion;
+
+  @BeforeEach
+  void installAndWrite() throws SQLException {
+    installTable("product");
+    installViews("\"row\": {\"table\": \"product\"}");
+    origin = startPrimaryOrigin();
+    for (int index = 0; index < 50; index++) {
+      runSql("UPDATE product SET rank = rank + 1");
+    }
+    start = origin.probe();
+    rowVersion = origin.read("product:42").version();
+    viewVersion = origin.read("row:42").version();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE fencecache.key_version",
+        "UPDATE fencecache.key_version SET write_number = 1",
+        "TRUNCATE fencecache.view_version",
+        "SET session_replication_role = replica; DELETE FROM fencecache.outbox",
+        "TRUNCATE fencecache.bulk_write",
+        "SELECT setval('fencecache.write_number', 2)",
+        "ALTER SEQUENCE fencecache.write_number RESTART",
+        "ALTER FUNCTION RECORDER SECURITY INVOKER; ALTER FUNCTION RECORDER SECURITY DEFINER"
+      })
+  void startsUnrelatedHistoryAfterChange(String statements) throws SQLException {
+    changeSchema(statements);
+
+    assertUnrelatedHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        REPLACE_RECORDER,
+        "DROP FUNCTION fencecache.evaluate_keys",
+        "ALTER TABLE fencecache.outbox DISABLE TRIGGER ALL",
+        "ALTER TABLE fencecache.key_version SET UNLOGGED",
+        "ALTER SEQUENCE fencecache.write_number CACHE 10"
+      })
+  void refusesReadsUntilDefinitionIsRepaired(String statement) throws SQLException {
+    changeSchema(statement);
+    runSql(UPDATE);
+    TestOrigin.waitUntil(origin::canProbe);
+
+    assertThatThrownBy(() -> origin.read("product:42"))
+        .hasMessageContainingAll("NOT_SERVED", "schema fencecache");
+    installTables();
+
+    assertUnrelatedHistory();
+  }
+
+  @Test
+  void detectsChangeThatIsRepairedWhileNoOriginRuns() throws Exception {
+    closeResource(origin);
+    changeSchema(REPLACE_RECORDER);
+    runSql(UPDATE);
+
+    installTable("seller");
+    origin = startPrimaryOrigin();
+
+    assertUnrelatedHistory();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE fencecache.cached_table SET version_offset = 0",
+        "DELETE FROM fencecache.source_table",
+        "TRUNCATE fencecache.history",
+        "TRUNCATE fencecache.request"
+      })
+  void refusesChangeThatNewHistoryCannotMakeUpFor(String statement) {
+    assertThatThrownBy(() -> runSql(statement)).hasMessageContaining("only fencecache may");
+  }
+
+  @Test
+  void keepsHistoryAcrossMaintenanceAndInstall() throws Exception {
+    closeResource(origin);
+    runSql("GRANT SELECT ON ALL TABLES IN SCHEMA fencecache TO PUBLIC");
+    runSql("VACUUM (FULL, FREEZE) pg_proc, pg_trigger, pg_sequence, fencecache.key_version");
+    installViews("\"title\": {\"table\": \"product\", \"columns\": [\"title\"]}");
+
+    origin = startPrimaryOrigin();
+
+    assertThat(origin.probe().historyId()).isEqualTo(start.historyId());
+    assertThat(origin.listInvalidations(start)).containsExactly("title:*");
+  }
+
+  private void changeSchema(String statements) throws SQLException {
+    String recorder =
+        Sql.queryRow(
+                connection,
+                "SELECT trigger_function FROM fencecache.source_table WHERE table_name = 'product'")
+            .getString("trigger_function");
+    runSql(statements.replace("RECORDER", "fencecache." + recorder));
+  }
+
+  private void assertUnrelatedHistory() throws SQLException {
+    TestOrigin.waitUntil(origin::canProbe);
+    LogPosition head = origin.probe();
+    assertThat(origin.getLineage().containsPosition(start)).isFalse();
+    assertThat(origin.read("product:42").version()).isGreaterThan(rowVersion);
+    assertThat(origin.read("row:42").version()).isGreaterThan(viewVersion);
+    runSql("DELETE FROM product WHERE id = 43");
+    assertThat(origin.listInvalidations(head)).containsExactlyInAnyOrder("product:43", "row:43");
+  }
+}
