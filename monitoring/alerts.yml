@@ -23,7 +23,7 @@ groups:
           summary: "No node is the primary."
 
       - alert: FenceCachePrimaryGroupDegraded
-        expr: count(fencecache_ready{role="primary_group"} == 1) < 3 and on() count(fencecache_raft_term) > 0
+        expr: count(fencecache_ready{role="primary_group"} == 1) < 3 and on() count(fencecache_raft_term) > 0 or count(fencecache_raft_peer_disconnected == 1)
         for: 1m
         labels: {severity: critical}
         annotations:

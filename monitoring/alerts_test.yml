@@ -68,6 +68,18 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The primary group cannot tolerate another failure."}
 
+  - name: PrimaryGroupDegraded by a member that is cut off
+    interval: 10s
+    input_series:
+      - {series: 'fencecache_raft_peer_disconnected{node="primary-1",peer="primary-3"}', values: 0x60 1x60}
+    alert_rule_test:
+      - {alertname: FenceCachePrimaryGroupDegraded, eval_time: 10m}
+      - alertname: FenceCachePrimaryGroupDegraded
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The primary group cannot tolerate another failure."}
+
   - name: PrimaryGroupDegraded does not apply to PostgreSQL
     interval: 10s
     input_series:

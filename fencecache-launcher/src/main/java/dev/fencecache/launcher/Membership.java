@@ -13,8 +13,10 @@ import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.server.admin.NodeState;
+import dev.fencecache.server.admin.NodeStatus;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -70,7 +72,27 @@ public final class Membership {
           deployment.config().getMembers(Role.PRIMARY_GROUP).stream()
               .filter(member -> !member.id().equals(nodeId))
               .toList();
-      checkServing(deployment, others, "the primary group has no majority without " + nodeId);
+      String consequence = "the primary group has no majority without " + nodeId;
+      checkServing(deployment, others, consequence);
+      checkConnected(deployment, others, consequence);
+    }
+  }
+
+  /** A member that is cut off from the others still reports that it serves. */
+  private static void checkConnected(
+      Deployment deployment, List<MemberConfig> members, String consequence) {
+    List<String> ids = members.stream().map(MemberConfig::id).toList();
+    try (var adminClient = new AdminClient(deployment)) {
+      if (!Polling.waitUntil(
+          TIMEOUT,
+          () ->
+              Collections.disjoint(
+                  ids,
+                  NodeStatus.listDisconnectedPeers(
+                      adminClient.fetchStatuses(members, TIMEOUT).values())))) {
+        throw new IllegalStateException(
+            String.join(" and ", ids) + " are not connected, so " + consequence);
+      }
     }
   }
 

@@ -74,6 +74,12 @@ public record ClusterStatus(
         "Waiting to rejoin the primary group",
         nodes,
         node -> node.state().equals(NodeSummary.SERVING) && isRejoining(current.get(node.id())));
+    List<String> disconnectedIds = NodeStatus.listDisconnectedPeers(current.values());
+    addWarning(
+        warnings,
+        "Not reachable from another primary group member",
+        nodes,
+        node -> node.state().equals(NodeSummary.SERVING) && disconnectedIds.contains(node.id()));
     return new ClusterStatus(primary == null ? null : primary.id(), warnings, nodes, keys);
   }
 

@@ -92,6 +92,21 @@ class ClusterStatusTest {
         .anyMatch(warning -> warning.matches("The store is full.*: primary-1"));
   }
 
+  @Test
+  void warnsOfServingNodeThatMemberCannotReach() {
+    Map<String, NodeStatus> statuses =
+        Map.of(
+            "primary-1",
+            createStatus(1, 1000, Map.of()),
+            "primary-2",
+            createStatus(2, 1000, Map.of("raft_peer_disconnected{peer=primary-1}", 1.0)));
+
+    ClusterStatus status = ClusterStatus.of(MEMBERS, statuses, statuses, KeyStatistics.EMPTY);
+
+    assertThat(status.warnings())
+        .contains("Not reachable from another primary group member: primary-1");
+  }
+
   private static NodeStatus createStatus(long pid, long uptimeMillis, Map<String, Double> metrics) {
     return new NodeStatus(
         "primary-1",

@@ -68,6 +68,15 @@ public record NodeStatus(
         .max(Comparator.comparingDouble(status -> status.getMetric("applied_position")));
   }
 
+  /** Returns the ids of the store members that any of {@code statuses} cannot reach. */
+  public static List<String> listDisconnectedPeers(Collection<NodeStatus> statuses) {
+    return statuses.stream()
+        .flatMap(status -> status.listLabelValues("raft_peer_disconnected", "peer").stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /** Returns the metric that has exactly these alternating label names and values, or 0. */
   public double getMetric(String name, String... labels) {
     return metrics.getOrDefault(formatKey(new MetricId(name, List.of(labels))), 0.0);

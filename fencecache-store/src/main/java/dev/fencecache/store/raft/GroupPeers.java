@@ -3,6 +3,7 @@ package dev.fencecache.store.raft;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.NodeContext;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -51,6 +52,16 @@ record GroupPeers(long processId, List<PeerChannel> channels) {
         peers.stream()
             .map(peer -> new PeerChannel(context, processId, peer, disconnectListener))
             .toList());
+  }
+
+  void registerGauges(Metrics metrics) {
+    for (PeerChannel channel : channels) {
+      metrics.registerGauge(
+          "raft_peer_disconnected",
+          () -> channel.isDisconnected() ? 1 : 0,
+          "peer",
+          channel.getPeerId());
+    }
   }
 
   Optional<PeerChannel> findChannel(@Nullable String peerId) {

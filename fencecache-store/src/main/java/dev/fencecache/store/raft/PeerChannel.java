@@ -50,6 +50,7 @@ final class PeerChannel {
   private volatile PeerLink link;
   private long silentHeartbeatCount;
   private volatile boolean reachable;
+  private final AtomicLong unansweredHeartbeatCount = new AtomicLong();
 
   // The last process that has answered a heartbeat at the peer's published address.
   private volatile OptionalLong peerProcessId = OptionalLong.empty();
@@ -60,6 +61,14 @@ final class PeerChannel {
     this.peerId = peer.id();
     this.disconnectListener = disconnectListener;
     this.link = new PeerLink(context, peer, new LinkHandler());
+  }
+
+  /**
+   * Returns whether the peer has left this channel's heartbeats unanswered for several failure
+   * timeouts. Its own connection to this member does not count. Thread-safe.
+   */
+  boolean isDisconnected() {
+    return unansweredHeartbeatCount.get() > HEARTBEATS_PER_RECONNECT;
   }
 
   /** Thread-safe. */
@@ -162,6 +171,7 @@ final class PeerChannel {
 
   void sendHeartbeat() {
     failExpiredCalls();
+    unansweredHeartbeatCount.incrementAndGet();
     if (link.isWritable()) {
       link.send(new Heartbeat(processId));
     }
@@ -208,6 +218,7 @@ final class PeerChannel {
     @Override
     public void onMessage(Connection connection, Message message) {
       recordActivity();
+      unansweredHeartbeatCount.set(0);
       PendingCall call = pendingCalls.get(message.callId());
       if (message instanceof Heartbeat heartbeat) {
         peerProcessId = OptionalLong.of(heartbeat.processId());

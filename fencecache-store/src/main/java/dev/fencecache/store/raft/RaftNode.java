@@ -74,6 +74,7 @@ public final class RaftNode implements AutoCloseable {
             commitLog,
             pacer,
             stallLog);
+    services.peers().registerGauges(context.getMetrics());
     run = new MemberRun(services);
     heartbeatDueAtNanos = context.getClock().readNanos() + getHeartbeatIntervalNanos();
     heartbeatTimer = context.scheduleRepeating(getHeartbeatIntervalNanos(), this::sendHeartbeats);
