@@ -2,6 +2,7 @@ package dev.fencecache.client;
 
 import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.view.ViewOutcome;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -28,14 +29,18 @@ public final class KeyResult {
    */
   public ReadResult getResult() {
     if (result == null) {
-      Objects.requireNonNull(error).fillInStackTrace();
-      throw error;
+      FenceCacheException failure = Objects.requireNonNull(getError());
+      failure.fillInStackTrace();
+      throw failure;
     }
     return result;
   }
 
   /** Returns why the key has no result, or null if it has one. */
   public @Nullable FenceCacheException getError() {
+    if (error instanceof HistoryChangedException historyError) {
+      historyError.acknowledgeReceipt();
+    }
     return error;
   }
 

@@ -42,6 +42,7 @@ public sealed class Session permits FenceCacheClient {
     this.engine = engine;
     this.guard = guard;
     this.state = state;
+    state.requireAcknowledgement();
     this.reader = new SessionReader(engine, state);
   }
 
@@ -219,7 +220,7 @@ public sealed class Session permits FenceCacheClient {
 
   /** The asynchronous form of {@link #observeDatabaseCommits()}. */
   public CompletableFuture<Void> observeDatabaseCommitsAsync() {
-    return startObservation(/* timeoutNanos= */ 0).thenAccept(position -> {});
+    return startObservation(/* timeoutNanos= */ 0);
   }
 
   /**
@@ -267,8 +268,8 @@ public sealed class Session permits FenceCacheClient {
     return guard.enforceTimeout(future, requirement.timeoutNanos(), null);
   }
 
-  private ClientFuture<LogPosition> startObservation(long timeoutNanos) {
-    var future = new ResultFuture<LogPosition, LogPosition>(guard, Function.identity());
+  private ClientFuture<Void> startObservation(long timeoutNanos) {
+    var future = new ResultFuture<LogPosition, Void>(guard, position -> null);
     engine.observeCommits(state, timeoutNanos, future);
     return guard.enforceTimeout(future, timeoutNanos, null);
   }
@@ -301,7 +302,7 @@ public sealed class Session permits FenceCacheClient {
 
     @Override
     public void onFailure(FenceCacheException error) {
-      completeExceptionally(error);
+      failCall(error);
     }
   }
 
@@ -316,12 +317,12 @@ public sealed class Session permits FenceCacheClient {
 
     @Override
     public void onResult(R result) {
-      complete(converter.apply(result));
+      completeCall(converter.apply(result));
     }
 
     @Override
     public void onFailure(FenceCacheException error) {
-      completeExceptionally(error);
+      failCall(error);
     }
   }
 }

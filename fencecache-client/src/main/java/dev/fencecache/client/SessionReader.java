@@ -12,18 +12,15 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Turns a session's answers into results, expanding those that are views with references. */
 record SessionReader(ClientEngine engine, SessionState state) implements PartSource {
   void completeRead(
-      Key key,
-      ReadRequirement requirement,
-      FreshAnswer answer,
-      CompletableFuture<ReadResult> future) {
+      Key key, ReadRequirement requirement, FreshAnswer answer, ClientFuture<ReadResult> future) {
     if (!ViewExpansion.needsExpansion(answer.getAnswer())) {
-      future.complete(new ReadResult(answer));
+      future.completeCall(new ReadResult(answer));
       return;
     }
     ViewExpansion.expandViews(
@@ -34,9 +31,9 @@ record SessionReader(ClientEngine engine, SessionState state) implements PartSou
         outcomes -> {
           ExpandedView view = outcomes.get(0).view();
           if (view == null) {
-            future.completeExceptionally(outcomes.get(0).error());
+            future.failCall(Objects.requireNonNull(outcomes.get(0).error()));
           } else {
-            future.complete(new ReadResult(view));
+            future.completeCall(new ReadResult(view));
           }
         });
   }
@@ -45,7 +42,7 @@ record SessionReader(ClientEngine engine, SessionState state) implements PartSou
       List<Key> keys,
       ReadRequirement requirement,
       List<ReadOutcome> outcomes,
-      CompletableFuture<List<KeyResult>> future) {
+      ClientFuture<List<KeyResult>> future) {
     var results = new ArrayList<KeyResult>(outcomes.size());
     for (ReadOutcome outcome : outcomes) {
       if (ViewExpansion.needsExpansion(outcome.answer())) {
@@ -57,13 +54,13 @@ record SessionReader(ClientEngine engine, SessionState state) implements PartSou
             views -> {
               results.clear();
               views.forEach(view -> results.add(new KeyResult(view)));
-              future.complete(results);
+              future.completeCall(results);
             });
         return;
       }
       results.add(new KeyResult(outcome));
     }
-    future.complete(results);
+    future.completeCall(results);
   }
 
   @Override

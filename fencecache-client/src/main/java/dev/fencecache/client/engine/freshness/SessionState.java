@@ -8,14 +8,15 @@ import java.util.concurrent.locks.StampedLock;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The floors of one session. Any thread may check an answer against them; only the event loop moves
- * the session to another history or marks its token verified.
+ * The floors of one session. Any thread may check an answer against them or acknowledge their loss;
+ * only the event loop detects a new history or marks the session's token verified.
  */
 public final class SessionState {
   private final StampedLock lock = new StampedLock();
   private final int maxKeyCount;
 
-  private long historyId;
+  private volatile long historyId;
+  private boolean acknowledgementRequired;
   // Volatile, so that an optimistic reader never sees a partly constructed object.
   private volatile KeyFloors floors;
 
@@ -137,22 +138,38 @@ public final class SessionState {
     }
   }
 
+  /** Keeps lost floors, which fail every call, until their loss is acknowledged. */
+  public void requireAcknowledgement() {
+    acknowledgementRequired = true;
+  }
+
   /**
-   * Moves the session to the history of {@code window}. Returns true once after each change that
-   * discarded floors; the caller must report it.
+   * Moves the session to the history of {@code window} and returns null, if that has all its
+   * floors. Otherwise the caller must report the loss, and the result is the action that discards
+   * the floors. Without {@link #requireAcknowledgement}, it has already run.
    */
-  public boolean takeHistoryChange(ProbeWindow window) {
+  public @Nullable Runnable detectHistoryChange(ProbeWindow window) {
+    long endedHistoryId = historyId;
     if (tryEnterHistory(window)) {
-      return false;
+      return null;
     }
+    Runnable acknowledgement = () -> discardFloors(endedHistoryId, window);
+    if (!acknowledgementRequired) {
+      acknowledgement.run();
+    }
+    return acknowledgement;
+  }
+
+  private void discardFloors(long endedHistoryId, ProbeWindow window) {
     long stamp = lock.writeLock();
     try {
-      historyId = window.historyId;
-      floors = new KeyFloors(window.adoptionPosition, maxKeyCount);
+      if (historyId == endedHistoryId) {
+        floors = new KeyFloors(window.adoptionPosition, maxKeyCount);
+        historyId = window.historyId;
+      }
     } finally {
       lock.unlockWrite(stamp);
     }
-    return true;
   }
 
   /** Moves the session to the history of {@code window}, unless that lacks one of its floors. */

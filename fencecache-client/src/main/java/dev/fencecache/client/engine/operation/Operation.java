@@ -34,6 +34,7 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
   private final long timeoutNanos;
   private String waitReason = "no reply arrived";
   private @Nullable FenceCacheException delayedFailure;
+  private @Nullable Runnable historyAcknowledgement;
   private int probeCount;
   private boolean finished;
 
@@ -55,7 +56,8 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
 
   /** Returns whether the operation must fail because a floor of its session was lost. */
   protected boolean detectHistoryChange(ProbeWindow window) {
-    return session.takeHistoryChange(window);
+    historyAcknowledgement = session.detectHistoryChange(window);
+    return historyAcknowledgement != null;
   }
 
   /** Resumes the operation when the delay of {@link #resumeAfter} has passed. */
@@ -165,7 +167,8 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
         new HistoryChangedException(
             "the database moved to history_id="
                 + window.historyId
-                + "; versions that this session wrote or read may have been lost"));
+                + "; versions that this session wrote or read may have been lost",
+            historyAcknowledgement));
   }
 
   @Override

@@ -1,0 +1,125 @@
+package dev.fencecache.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Named.named;
+
+import dev.fencecache.client.exception.HistoryChangedException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class HistoryErrorTest {
+  private final FakeCluster cluster = new FakeCluster();
+  private final FenceCacheClient client = cluster.startClient();
+  private final Session session = client.openSession();
+
+  @BeforeEach
+  void loseCommit() {
+    cluster.commitText(session, "a", "lost");
+    cluster.database.restoreEmptyBackup();
+    cluster.advanceMillis(500);
+  }
+
+  static List<Named<Consumer<CompletableFuture<?>>>> listAbandonments() {
+    return List.of(
+        named("never used", future -> {}),
+        named("cancelled", future -> future.cancel(false)),
+        named("timed out", future -> future.completeExceptionally(new TimeoutException())),
+        named("completed with a default", future -> future.complete(null)),
+        named("wait timed out", HistoryErrorTest::expireWait),
+        named("dependent stage cancelled", future -> future.copy().copy().cancel(false)),
+        named("wait for dependent stage timed out", future -> expireWait(future.copy())));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listAbandonments")
+  void keepsErrorOfAbandonedCallPending(Consumer<CompletableFuture<?>> abandonment) {
+    abandonment.accept(session.getAsync("b"));
+    abandonment.accept(session.commitDeleteAsync("b"));
+    abandonment.accept(session.observeDatabaseCommitsAsync());
+    abandonment.accept(session.getAllAsync(List.of("b")));
+    cluster.advanceMillis(100);
+
+    assertErrorIsPending();
+  }
+
+  static List<Named<Function<CompletableFuture<?>, Throwable>>> listReceivers() {
+    return List.of(
+        named("join", future -> catchThrowable(future::join).getCause()),
+        named("get", future -> catchThrowable(future::get).getCause()),
+        named("getNow", future -> catchThrowable(() -> future.getNow(null)).getCause()),
+        named("handle", future -> future.handle((result, error) -> error).join()),
+        named("allOf", future -> catchThrowable(CompletableFuture.allOf(future)::join).getCause()));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listReceivers")
+  void continuesOnceErrorIsReceived(Function<CompletableFuture<?>, Throwable> receiver) {
+    CompletableFuture<?> future = session.getAsync("a");
+    cluster.advanceMillis(100);
+
+    assertThat(receiver.apply(future)).isInstanceOf(HistoryChangedException.class);
+
+    assertThat(cluster.readText(client.resumeSession(session.exportToken()), "a")).isNull();
+    assertThat(cluster.readText(session, "a")).isNull();
+  }
+
+  @Test
+  void continuesOnceErrorIsReceivedBySecondWait() {
+    CompletableFuture<?> future = session.getAsync("a");
+    expireWait(future);
+
+    assertThatThrownBy(() -> cluster.awaitResult(future))
+        .hasCauseInstanceOf(HistoryChangedException.class);
+
+    assertThat(cluster.readText(session, "a")).isNull();
+  }
+
+  @Test
+  void failsEveryKeyOfBatch() {
+    assertThat(cluster.awaitResult(session.getAllAsync(List.of("a", "b", "a"))))
+        .extracting(KeyResult::getError)
+        .allMatch(HistoryChangedException.class::isInstance);
+
+    assertThat(cluster.readText(session, "a")).isNull();
+  }
+
+  @Test
+  void keepsErrorPendingWhenErrorOfEarlierLossIsReceived() {
+    CompletableFuture<?> earlier = session.getAsync("a");
+    assertErrorIsPending();
+    loseCommit();
+
+    assertThat(cluster.awaitFailure(earlier)).isInstanceOf(HistoryChangedException.class);
+
+    assertErrorIsPending();
+  }
+
+  private void assertErrorIsPending() {
+    for (Session affected : List.of(client.resumeSession(session.exportToken()), session)) {
+      assertThat(cluster.awaitFailure(affected.getAsync("a")))
+          .isInstanceOf(HistoryChangedException.class);
+      assertThat(cluster.readText(affected, "a")).isNull();
+    }
+  }
+
+  /** Waits on another thread, because the test's thread is the simulated event loop. */
+  private static void expireWait(CompletableFuture<?> future) {
+    CompletableFuture.runAsync(
+            () ->
+                assertThatThrownBy(() -> future.get(1, TimeUnit.NANOSECONDS))
+                    .isInstanceOf(TimeoutException.class),
+            task -> new Thread(task).start())
+        .join();
+  }
+}
