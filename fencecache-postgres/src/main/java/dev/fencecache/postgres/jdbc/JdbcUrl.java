@@ -10,6 +10,7 @@ import java.util.logging.Level;
 import java.util.logging.Logger;
 import java.util.regex.Pattern;
 import org.postgresql.Driver;
+import org.postgresql.PGConnection;
 import org.postgresql.PGProperty;
 import org.postgresql.util.PGPropertyUtil;
 
@@ -37,6 +38,7 @@ public final class JdbcUrl {
   private final String host;
   private final int port;
   private final String databaseName;
+  private final boolean hasPrepareThreshold;
 
   /** Throws {@link IllegalArgumentException} unless {@code url} names exactly one instance. */
   public JdbcUrl(String url) {
@@ -47,6 +49,7 @@ public final class JdbcUrl {
               + " jdbc:postgresql://HOST:PORT/DATABASE?user=USER&password=PASSWORD");
     }
     this.url = url;
+    this.hasPrepareThreshold = PGProperty.PREPARE_THRESHOLD.isPresent(properties);
     this.host = Objects.requireNonNull(PGProperty.PG_HOST.getOrDefault(properties));
     if (host.contains(",")) {
       throw new IllegalArgumentException(
@@ -68,11 +71,33 @@ public final class JdbcUrl {
     PGProperty.CONNECT_TIMEOUT.set(defaults, CONNECT_TIMEOUT_SECONDS);
     PGProperty.SOCKET_TIMEOUT.set(defaults, (int) socketTimeout.toSeconds());
     PGProperty.TCP_KEEP_ALIVE.set(defaults, true);
-    PGProperty.PREPARE_THRESHOLD.set(defaults, 1);
+    PGProperty.PREPARE_THRESHOLD.set(defaults, 0);
     // The detail of a constraint violation shows the whole row, uncached columns included.
     PGProperty.LOG_SERVER_ERROR_DETAIL.set(defaults, false);
     PGProperty.PASSWORD.set(defaults, System.getenv("PGPASSWORD"));
-    return Objects.requireNonNull(new Driver().connect(url, defaults));
+    Connection connection = Objects.requireNonNull(new Driver().connect(url, defaults));
+    if (!hasPrepareThreshold) {
+      enableNamedStatementsUnlessPooled(connection);
+    }
+    return connection;
+  }
+
+  /**
+   * Behind a transaction pooler, a statement's name can denote another connection's statement. A
+   * pooler announces a process id of its own. Closes {@code connection} after a failure.
+   */
+  private static void enableNamedStatementsUnlessPooled(Connection connection) throws SQLException {
+    try {
+      PGConnection driverConnection = connection.unwrap(PGConnection.class);
+      Row server =
+          Sql.queryRow(connection, Sql.wrapInTransaction("SELECT pg_backend_pid() AS pid"));
+      if (server.getLong("pid") == driverConnection.getBackendPID()) {
+        driverConnection.setPrepareThreshold(1);
+      }
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
   }
 
   public int getPort() {
