@@ -68,7 +68,8 @@ public final class Origin implements ConnectionHandler {
     this.gaps = new GapReader(context.getClock(), database, gate, admission);
     this.viewPublisher = new ViewPublisher(context, database, gate, admission, control);
     this.commits =
-        new CommitService(context, database, signer, gate, viewPublisher::loadView, settings);
+        new CommitService(
+            context, database, signer, gate, viewPublisher::loadCommittedView, settings);
     this.subscriptions = new SubscriptionTable(context);
     this.feed =
         new OutboxFeed(

@@ -21,7 +21,9 @@ import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.server.control.ControlService;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +51,7 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
   private long duePosition;
   private boolean loading;
   private boolean loadRequired;
+  private boolean hasCommittedView;
 
   ViewPublisher(
       NodeContext context,
@@ -99,6 +102,12 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
   private void checkOverdueRecords() {
     checkOutboxThrough(duePosition);
     duePosition = database.getState().position();
+  }
+
+  /** Loads a member list that was committed through this origin. */
+  void loadCommittedView() {
+    hasCommittedView = true;
+    loadView();
   }
 
   void loadView() {
@@ -176,10 +185,28 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
       return;
     }
     try {
-      adoptView(ClusterViewCodec.decodeView(answer.value()));
+      adoptView(replaceForeignMembers(ClusterViewCodec.decodeView(answer.value())));
     } catch (MalformedMessageException | IllegalArgumentException e) {
       // Commits are validated, so the row was edited directly. The current view stays in use.
       context.getMetrics().getCounter("invalid_views_total").increment();
     }
+  }
+
+  /**
+   * Copied or moved data comes with a row that has none of this primary group's addresses. Its
+   * members would lead this cluster's clients to another cluster. The uncached prefixes of both
+   * apply.
+   */
+  private ClusterView replaceForeignMembers(ClusterView stored) {
+    ClusterView current = control.getView();
+    if (hasCommittedView
+        || !Collections.disjoint(stored.members(), current.getMembers(Role.PRIMARY_GROUP))) {
+      return stored;
+    }
+    List<String> prefixes =
+        Stream.concat(stored.uncachedPrefixes().stream(), current.uncachedPrefixes().stream())
+            .distinct()
+            .toList();
+    return new ClusterView(stored.version(), current.members(), current.copyCount(), prefixes);
   }
 }

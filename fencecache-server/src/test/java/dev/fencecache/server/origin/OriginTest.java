@@ -3,6 +3,7 @@ package dev.fencecache.server.origin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
@@ -105,6 +106,25 @@ class OriginTest {
 
     assertThat(primary.getMessages(ControlMessage.ViewUpdate.class).getLast().view())
         .isEqualTo(next);
+  }
+
+  @Test
+  void keepsOwnMembersIfTheDataHasTheMemberListOfAnotherCluster() {
+    List<Member> otherMembers =
+        cluster.view.members().stream()
+            .map(member -> new Member(member.id(), member.role(), "other", member.port()))
+            .toList();
+    byte[] row =
+        ClusterViewCodec.encodeView(new ClusterView(3, otherMembers, 2, List.of("stock:")));
+
+    cluster.group.commitWrites(List.of(new Write(ClusterView.ROW_KEY, row, Write.ANY_VERSION)));
+    cluster.runMillis(5000);
+
+    assertThat(cluster.origins.values())
+        .extracting(Origin::getView)
+        .containsOnly(
+            new ClusterView(
+                3, cluster.view.members(), cluster.view.copyCount(), List.of("stock:")));
   }
 
   @Test
