@@ -185,8 +185,21 @@ public final class MemberCommand {
           MemberConfig replacement =
               address.host == null && address.firstPort == null
                   ? member
-                  : address.createMember(config, nodeId, member.role());
+                  : address.createMember(config, nodeId, member.role()).inheritBindHost(member);
+          if (!config.isLoopbackOnly()
+              && countStoreHosts(config.withMember(replacement)) < countStoreHosts(config)) {
+            throw new IllegalArgumentException(
+                "--host=%s has another primary group member, so its loss would lose acknowledged writes; choose another host"
+                    .formatted(replacement.host()));
+          }
           new MemberChange(deployment, console).replaceMember(replacement, timeout);
         });
+  }
+
+  private static long countStoreHosts(ClusterConfig config) {
+    return config.getMembers(Role.PRIMARY_GROUP).stream()
+        .map(MemberConfig::host)
+        .distinct()
+        .count();
   }
 }

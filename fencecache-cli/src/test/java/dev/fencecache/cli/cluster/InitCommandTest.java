@@ -170,4 +170,16 @@ class InitCommandTest {
     CommandResult.runCommand("member", "add", "cache", "--host=d.example", "--config", configFile)
         .assertError(2, "unencrypted");
   }
+
+  @Test
+  void refusesToMoveAMemberToTheHostOfAnother() {
+    CommandResult.runCommand(
+            "member",
+            "replace",
+            "primary-2",
+            "--host=a.example",
+            "--config",
+            directory.resolve("fencecache.json"))
+        .assertError(2, "has another primary group member");
+  }
 }

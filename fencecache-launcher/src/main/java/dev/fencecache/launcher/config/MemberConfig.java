@@ -101,6 +101,17 @@ public record MemberConfig(
     return new MemberConfig(id, role, host, bindHost, port, adminPort, value, respPort, httpPort);
   }
 
+  /**
+   * Returns this member with the {@code bindHost} of {@code previous}, if that applies to its host.
+   */
+  public MemberConfig inheritBindHost(MemberConfig previous) {
+    boolean isWildcard = "0.0.0.0".equals(previous.bindHost) || "::".equals(previous.bindHost);
+    return isWildcard || host.equals(previous.host)
+        ? new MemberConfig(
+            id, role, host, previous.bindHost, port, adminPort, drained, respPort, httpPort)
+        : this;
+  }
+
   /** Returns {@code host:listenerPort}, with brackets around an IPv6 address. */
   public String formatAddress(int listenerPort) {
     return NetUtil.toSocketAddressString(host, listenerPort);
