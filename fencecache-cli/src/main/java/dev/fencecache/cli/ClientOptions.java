@@ -3,6 +3,7 @@ package dev.fencecache.cli;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.launcher.config.Deployment;
 import java.time.Duration;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -17,11 +18,14 @@ public final class ClientOptions {
       description = "The time limit for connecting and for each request.")
   private int timeoutSeconds = 10;
 
+  public Deployment loadDeployment() {
+    return configOptions.loadDeployment();
+  }
+
   public FenceCacheClient connect(Permission permission) {
     Limits.checkRange("--timeout", timeoutSeconds, 1, 3600);
     Duration timeout = Duration.ofSeconds(timeoutSeconds);
-    return configOptions
-        .loadDeployment()
+    return loadDeployment()
         .createClientBuilder(permission)
         .timeout(timeout)
         .connectTimeout(timeout)

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.QuoteMode;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,8 +62,9 @@ record CsvHeader(long lineNumber, char delimiter, boolean padded, List<String> n
     return line.contains(delimiter + " ") || line.contains(" " + delimiter);
   }
 
+  /** Returns the format of the records, which reads an empty cell without quotes as null. */
   CSVFormat getFormat() {
-    return createFormat(delimiter, padded);
+    return createFormat(delimiter, padded).builder().setQuoteMode(QuoteMode.ALL_NON_NULL).get();
   }
 
   List<String> listNamedColumns() {

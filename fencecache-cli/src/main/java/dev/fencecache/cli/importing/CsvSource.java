@@ -6,9 +6,9 @@ import dev.fencecache.server.admin.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVException;
@@ -27,12 +27,15 @@ final class CsvSource implements RowSource {
   private final TextFile file;
   private final ColumnMapping mapping;
   private final CsvHeader header;
+  private final @Nullable PostgresTarget target;
   private final RepeatedHeaderCheck repeatedHeaders;
   private final int keyIndex;
   private final int requiredCellCount;
   private final @Nullable String valueColumn;
 
-  CsvSource(TextFile file, ColumnMapping mapping, CsvHeader header) {
+  CsvSource(
+      TextFile file, ColumnMapping mapping, CsvHeader header, @Nullable PostgresTarget target) {
+    this.target = target;
     this.file = file;
     this.mapping = mapping;
     this.header = header;
@@ -54,10 +57,11 @@ final class CsvSource implements RowSource {
       CSVParser parser = header.getFormat().parse(reader);
       List<String> previousCells = List.of();
       for (CSVRecord record : parser) {
-        List<String> cells = Arrays.asList(record.values());
+        List<String> cells =
+            record.stream().map(cell -> Objects.requireNonNullElse(cell, "")).toList();
         if (!cells.stream().map(ColumnMapping::stripSpace).allMatch(String::isBlank)) {
           if (!repeatedHeaders.isRepeatedHeader(lineNumber, cells, previousCells)) {
-            consumer.accept(convertRecord(lineNumber, cells));
+            consumer.accept(convertRecord(lineNumber, record, cells));
           }
           previousCells = cells;
         }
@@ -74,7 +78,7 @@ final class CsvSource implements RowSource {
     }
   }
 
-  private Row convertRecord(long lineNumber, List<String> cells) {
+  private Row convertRecord(long lineNumber, CSVRecord record, List<String> cells) {
     if (cells.size() < requiredCellCount) {
       throw new InputException(
           lineNumber,
@@ -115,10 +119,17 @@ final class CsvSource implements RowSource {
               + key
               + " with empty cells looks like a summary row; delete the row, or fill its cells");
     }
-    String value =
-        valueColumn == null
-            ? new String(Json.formatCompact(cellsByName), UTF_8)
-            : cellsByName.getOrDefault(valueColumn, "");
-    return mapping.createRow(lineNumber, key, value);
+    if (valueColumn != null) {
+      return mapping.createRow(lineNumber, key, cellsByName.getOrDefault(valueColumn, ""));
+    }
+    var fields = new LinkedHashMap<String, Object>(cellsByName);
+    if (target != null) {
+      String fullKey = mapping.createRow(lineNumber, key, "").key();
+      fields.replaceAll(
+          (name, _) ->
+              target.convertCell(
+                  lineNumber, fullKey, name, record.get(header.names().indexOf(name))));
+    }
+    return mapping.createRow(lineNumber, key, new String(Json.formatCompact(fields), UTF_8));
   }
 }

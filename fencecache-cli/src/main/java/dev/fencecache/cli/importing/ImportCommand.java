@@ -7,6 +7,7 @@ import dev.fencecache.cli.Console;
 import dev.fencecache.cli.FenceCacheCommand;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.launcher.config.Deployment;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -31,6 +32,8 @@ import picocli.CommandLine.Parameters;
     description =
         "Commit the rows of a CSV or JSON Lines file. Nothing is committed unless the whole file is valid.")
 public final class ImportCommand implements Callable<Integer> {
+  private static final int MAX_PENDING_BATCH_COUNT = 4;
+
   private enum Format {
     CSV,
     JSONL
@@ -119,8 +122,8 @@ public final class ImportCommand implements Callable<Integer> {
   }
 
   private void importFile(Path path) throws IOException {
-    try {
-      RowSource source = openSource(new TextFile(path, encoding));
+    try (PostgresTarget target = dryRun ? null : openTarget()) {
+      RowSource source = openSource(new TextFile(path, encoding), target);
       var importer = new Importer(source, console.getErr());
       int rowCount = importer.validateRows(keepLast);
       if (dryRun) {
@@ -131,8 +134,13 @@ public final class ImportCommand implements Callable<Integer> {
                         Map.of("key", row.key(), "value", new String(row.value(), UTF_8)))));
         return;
       }
+      if (target != null) {
+        importer.readBatches(target::validateBatch);
+        target.endValidation();
+      }
       try (FenceCacheClient client = clientOptions.connect(Permission.COMMIT)) {
-        importer.commitRows(client::commitAsync);
+        // The constraints of a table can make a row depend on earlier ones.
+        importer.commitRows(client::commitAsync, target == null ? MAX_PENDING_BATCH_COUNT : 1);
       }
       console.printLine("Imported %,d %s", rowCount, rowCount == 1 ? "row" : "rows");
     } catch (InputException e) {
@@ -141,7 +149,13 @@ public final class ImportCommand implements Callable<Integer> {
     }
   }
 
-  private RowSource openSource(TextFile file) throws IOException {
+  /** Returns null for the built-in store. */
+  private @Nullable PostgresTarget openTarget() {
+    Deployment deployment = clientOptions.loadDeployment();
+    return deployment.config().postgres() == null ? null : new PostgresTarget(deployment);
+  }
+
+  private RowSource openSource(TextFile file, @Nullable PostgresTarget target) throws IOException {
     file.checkEncoding();
     var mapping =
         new ColumnMapping(keyColumn, Objects.requireNonNullElse(keyPrefix, ""), valueColumn);
@@ -155,7 +169,7 @@ public final class ImportCommand implements Callable<Integer> {
           .printf(
               "The header is on line %d; the lines above it are skipped%n", header.lineNumber());
     }
-    return new CsvSource(file, mapping, header);
+    return new CsvSource(file, mapping, header, target);
   }
 
   private Format inferFormat(TextFile file) throws IOException {

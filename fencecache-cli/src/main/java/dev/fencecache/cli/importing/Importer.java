@@ -1,6 +1,7 @@
 package dev.fencecache.cli.importing;
 
 import dev.fencecache.client.Transaction;
+import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Duration;
@@ -16,18 +17,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Validates a whole file and then commits its rows in batches. Not thread-safe. */
 final class Importer {
   // Small transactions keep the latency of other writers low during an import.
   private static final int BATCH_ROW_COUNT = 1000;
   private static final int BATCH_BYTES = 512 * 1024;
-  private static final int MAX_PENDING_BATCH_COUNT = 4;
+
   private static final long PROGRESS_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
   private record Occurrence(long rowIndex, long lineNumber) {}
 
-  private record Batch(long firstLineNumber, int rowCount, CompletableFuture<?> commit) {}
+  private record Batch(
+      long firstLineNumber, long lastLineNumber, int rowCount, CompletableFuture<?> commit) {}
 
   private final RowSource source;
   private final PrintWriter progressOutput;
@@ -77,33 +81,74 @@ final class Importer {
         });
   }
 
-  /** Commits the rows of {@link #readLastRows}. */
-  void commitRows(Function<Transaction, CompletableFuture<?>> committer) throws IOException {
+  /** Passes the rows of {@link #readLastRows} to {@code consumer}, one transaction at a time. */
+  void readBatches(Consumer<List<Row>> consumer) throws IOException {
     readLastRows(
         row -> {
           bufferedRows.add(row);
           bufferedBytes += row.value().length;
           if (bufferedRows.size() == BATCH_ROW_COUNT || bufferedBytes >= BATCH_BYTES) {
-            sendBatch(committer);
+            consumer.accept(takeBufferedRows());
           }
         });
     if (!bufferedRows.isEmpty()) {
-      sendBatch(committer);
+      consumer.accept(takeBufferedRows());
     }
+  }
+
+  /** Commits the batches of {@link #readBatches}, up to {@code maxPendingCount} at once. */
+  void commitRows(Function<Transaction, CompletableFuture<?>> committer, int maxPendingCount)
+      throws IOException {
+    readBatches(
+        rows -> {
+          Transaction.Builder transaction = Transaction.builder();
+          rows.forEach(row -> transaction.put(row.key(), row.value()));
+          waitForBatches(maxPendingCount - 1);
+          pendingBatches.add(
+              new Batch(
+                  rows.getFirst().lineNumber(),
+                  rows.getLast().lineNumber(),
+                  rows.size(),
+                  committer.apply(transaction.build())));
+        });
     waitForBatches(0);
   }
 
-  private void sendBatch(Function<Transaction, CompletableFuture<?>> committer) {
-    waitForBatches(MAX_PENDING_BATCH_COUNT - 1);
-    Transaction.Builder transaction = Transaction.builder();
-    bufferedRows.forEach(row -> transaction.put(row.key(), row.value()));
-    pendingBatches.add(
-        new Batch(
-            bufferedRows.getFirst().lineNumber(),
-            bufferedRows.size(),
-            committer.apply(transaction.build())));
+  private List<Row> takeBufferedRows() {
+    List<Row> rows = List.copyOf(bufferedRows);
     bufferedRows.clear();
     bufferedBytes = 0;
+    return rows;
+  }
+
+  /** Waits for the batches that were sent after {@code failedBatch}, and reports each outcome. */
+  private IllegalStateException createFailure(Batch failedBatch, CompletionException error) {
+    String outcomes =
+        Stream.concat(Stream.of(failedBatch), pendingBatches.stream())
+            .map(Importer::describeOutcome)
+            .collect(Collectors.joining("; "));
+    return new IllegalStateException(
+        String.format(
+            Locale.ROOT,
+            "the import stopped, and can be run again: %s. The %d rows before line %d are committed; %s; no later row was sent",
+            Objects.requireNonNullElse(error.getCause(), error).getMessage(),
+            committedRowCount,
+            failedBatch.firstLineNumber(),
+            outcomes),
+        error);
+  }
+
+  private static String describeOutcome(Batch batch) {
+    String lines = "lines " + batch.firstLineNumber() + " to " + batch.lastLineNumber();
+    try {
+      batch.commit().join();
+      return lines + " are committed";
+    } catch (CompletionException e) {
+      return lines
+          + (e.getCause() instanceof CommitOutcomeUnknownException
+              ? " may be committed"
+              : " are not committed");
+    }
   }
 
   private void waitForBatches(int maxPendingCount) {
@@ -112,13 +157,7 @@ final class Importer {
       try {
         batch.commit().join();
       } catch (CompletionException e) {
-        throw new IllegalStateException(
-            "the import stopped at line %d, after %d committed rows, and can be run again: %s"
-                .formatted(
-                    batch.firstLineNumber(),
-                    committedRowCount,
-                    Objects.requireNonNullElse(e.getCause(), e).getMessage()),
-            e);
+        throw createFailure(batch, e);
       }
       committedRowCount += batch.rowCount();
       if (isProgressDue()) {

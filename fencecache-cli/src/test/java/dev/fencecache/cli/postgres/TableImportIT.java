@@ -1,0 +1,75 @@
+package dev.fencecache.cli.postgres;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.cli.CommandResult;
+import dev.fencecache.cli.TestCluster;
+import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.core.runtime.Permission;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TableImportIT extends DatabaseFixture {
+  private static final int ROW_COUNT = 11_500;
+
+  @AutoClose private TestCluster cluster;
+
+  @BeforeEach
+  void installTable() throws IOException {
+    server.runSql(
+        "CREATE TABLE product (id int PRIMARY KEY, sku int UNIQUE, parent_id int REFERENCES product, attributes jsonb, note text, title text NOT NULL DEFAULT '')");
+    CommandResult.runCommand("postgres", "install", "--url", server.getUrl(), "--table=product")
+        .assertSuccess();
+    cluster = startCluster("--table=product");
+  }
+
+  @Test
+  void commitsNoRowOfAFileThatTheTableRefuses() throws IOException {
+    // Each row refers to the one before it, also beyond the first transaction of the validation.
+    String rows =
+        IntStream.rangeClosed(1, ROW_COUNT)
+            .mapToObj(id -> id + "," + id + "," + Math.max(1, id - 1) + "\n")
+            .collect(Collectors.joining("", "id,sku,parent_id\n", ""));
+
+    importText(rows.replace("\n1500,1500,", "\n1500,7,")).assertError(2, "line 1501", "unique");
+    importText(rows.replace("\n1500,", "\nx,")).assertError(2, "line 1501");
+    importText(rows.replace("\n10001,10001,", "\n10001,n/a,")).assertError(2, "line 10002", "n/a");
+    cluster.runCommand("get", "product:1", "--fail-if-absent").assertError(1, "no such row");
+
+    assertThat(importText(rows).assertSuccess()).contains("Imported 11,500 rows");
+  }
+
+  @Test
+  void readsJsonAndNullCellsAsCopyDoes() throws IOException {
+    importText("id,sku,attributes,note,title\n1,,\"{\"\"a\"\": 1}\",\"\",\n2,5,,,x\n")
+        .assertSuccess();
+    importText("id,attributes\n1,\"1,\"\"sku\"\":9\"\n").assertError(2, "line 2", "not valid JSON");
+
+    try (FenceCacheClient client =
+        cluster
+            .loadDeployment()
+            .createClientBuilder(Permission.READ)
+            .timeout(Duration.ofMinutes(1))
+            .build()) {
+      assertThat(new String(client.get("product:1").getValue(), UTF_8))
+          .isEqualTo(
+              "{\"id\":1,\"sku\":null,\"parent_id\":null,\"attributes\":{\"a\": 1},\"note\":\"\",\"title\":\"\"}");
+      assertThat(new String(client.get("product:2").getValue(), UTF_8))
+          .isEqualTo(
+              "{\"id\":2,\"sku\":5,\"parent_id\":null,\"attributes\":null,\"note\":null,\"title\":\"x\"}");
+    }
+  }
+
+  private CommandResult importText(String text) throws IOException {
+    Path file = Files.writeString(directory.resolve("rows.csv"), text);
+    return cluster.runCommand("import", file, "--key-prefix=product:", "--timeout=60");
+  }
+}
