@@ -3,8 +3,12 @@ package dev.fencecache.postgres;
 import static dev.fencecache.postgres.TestOrigin.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -15,6 +19,7 @@ class CommitValueIT extends PostgresFixture {
   @AfterEach
   void resetSettings() throws SQLException {
     runSql("ALTER ROLE CURRENT_USER RESET ALL; ALTER DATABASE postgres RESET ALL");
+    server.runSql("ALTER SYSTEM RESET ALL", "SELECT pg_reload_conf()");
   }
 
   @ParameterizedTest
@@ -77,6 +82,37 @@ class CommitValueIT extends PostgresFixture {
                 "item:1", "{\"ends_on\":\"01/02/2026\",\"starts_at\":\"2026-03-01T09:00\"}"));
 
     assertThat(readRow(1)).isEqualTo("(1,2026-02-01,\"2026-03-01 03:15:00+00\")");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "sslmode=disable",
+    "sslmode=verify-full&channelBinding=require",
+    "sslmode=require&sslfactory=org.postgresql.ssl.NonValidatingFactory"
+  })
+  void parsesTimesInZoneOfServerConfiguration(String urlParameters) throws SQLException {
+    runSql(
+        "CREATE TABLE item (id integer PRIMARY KEY, starts_at timestamptz); SET TimeZone = 'UTC'");
+    installTable("item");
+    runShell(
+        """
+        cd data && [ -f server.key ] || openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=test \
+        -addext subjectAltName=IP:127.0.0.1 -keyout server.key -out server.crt \
+        && chown --reference=. server.key server.crt
+        """);
+    server.changeSetting("TimeZone", "Asia/Kathmandu");
+    server.changeSetting("ssl", "on");
+    TestOrigin.waitUntil(
+        () -> queryLong(connection, "SELECT current_setting('ssl')::bool::int") == 1);
+    var url =
+        new JdbcUrl(
+            "%s&%s&sslrootcert=%s/data/server.crt"
+                .formatted(server.getUrl(), urlParameters, server.getDirectory()));
+
+    startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(new Instance(PRIMARY_ID, url, true)))
+        .commit(createWrite("item:1", "{\"starts_at\":\"2026-03-01T09:00\"}"));
+
+    assertThat(readRow(1)).isEqualTo("(1,\"2026-03-01 03:15:00+00\")");
   }
 
   private String readRow(int id) throws SQLException {

@@ -75,7 +75,7 @@ public final class JdbcUrl {
     // The detail of a constraint violation shows the whole row, uncached columns included.
     PGProperty.LOG_SERVER_ERROR_DETAIL.set(defaults, false);
     PGProperty.PASSWORD.set(defaults, System.getenv("PGPASSWORD"));
-    Connection connection = Objects.requireNonNull(new Driver().connect(url, defaults));
+    Connection connection = DriverSocketFactory.openConnection(url, defaults);
     if (!hasPrepareThreshold) {
       enableNamedStatementsUnlessPooled(connection);
     }
