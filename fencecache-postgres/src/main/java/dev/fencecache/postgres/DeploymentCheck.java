@@ -24,6 +24,8 @@ import java.util.stream.Stream;
 public final class DeploymentCheck {
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration MAX_CHECKPOINT_AGE = Duration.ofSeconds(30);
+  private static final String FSYNC_PROBLEM =
+      " has fsync=off: a failover to it can lose acknowledged commits";
   private static final String SERVER_QUERY =
       Sql.wrapInTransaction(
           """
@@ -89,7 +91,7 @@ public final class DeploymentCheck {
 
   /**
    * Throws {@link IllegalArgumentException} unless {@code url} leads to a standby of the database
-   * at {@code primaryUrl}.
+   * at {@code primaryUrl} that has {@code fsync} on.
    */
   public static void requireStandby(JdbcUrl url, JdbcUrl primaryUrl) {
     try (Connection connection = url.openConnection(SOCKET_TIMEOUT);
@@ -97,11 +99,15 @@ public final class DeploymentCheck {
       if (!ServerStatus.fetch(connection).isStandby()) {
         throw new IllegalArgumentException("instance=" + url + " is not a standby");
       }
-      if (!Sql.queryRow(connection, SERVER_QUERY)
+      Row server = Sql.queryRow(connection, SERVER_QUERY);
+      if (!server
           .getString("database")
           .equals(Sql.queryRow(primary, SERVER_QUERY).getString("database"))) {
         throw new IllegalArgumentException(
             "standby=" + url + " is not a physical copy of primary=" + primaryUrl);
+      }
+      if (!server.isTrue("has_fsync")) {
+        throw new IllegalArgumentException("standby=" + url + FSYNC_PROBLEM);
       }
     } catch (SQLException e) {
       throw new IllegalArgumentException(
@@ -258,6 +264,9 @@ public final class DeploymentCheck {
             label
                 + " is streaming"
                 + (standby.isPromotable() ? " and is watched for promotion" : ""));
+      }
+      if (standby.isPromotable() && !server.isTrue("has_fsync")) {
+        addFinding(Severity.ERROR, label + FSYNC_PROBLEM);
       }
       if (standby.isPromotable() && DataDirectory.find(connection) == null) {
         addFinding(

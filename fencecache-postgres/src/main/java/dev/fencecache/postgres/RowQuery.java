@@ -243,7 +243,8 @@ final class RowQuery {
   }
 
   private static Result decodeResult(Definition definition, boolean isTemplate, Row row) {
-    if (hasReturnedKey(row)) {
+    // A write that follows the end of a history gets its version from the next one.
+    if (hasReturnedKey(row) || row.isTrue("follows_history")) {
       return new Untracked(definition);
     }
     byte[] value = row.findBytes("value");
@@ -303,6 +304,8 @@ final class RowQuery {
            AND (SELECT definition_id FROM fencecache.installation) = ?::uuid)
       SELECT w.index, head.history_id, head.position, v.write_number,
              CASE WHEN v.is_unsequenced THEN head.key_prefix || w.primary_key END AS unsequenced_key,
+             CASE WHEN v.is_unsequenced AND NOT pg_is_in_recovery()
+                  THEN NOT (SELECT fencecache.has_current_history()) ELSE false END AS follows_history,
              CASE WHEN v.is_collectable THEN head.key_prefix || w.primary_key END AS collectable_key,
              fencecache.compute_version(head.cached, coalesce(v.write_number, 0))
                + coalesce(v.write_count, 0) AS version,

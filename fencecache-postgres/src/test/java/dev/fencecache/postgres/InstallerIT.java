@@ -316,4 +316,25 @@ class InstallerIT extends PostgresFixture {
         .filter(line -> !line.startsWith("\\"))
         .toList();
   }
+
+  @Test
+  void rejectsFailoverCandidateWithoutFsync() throws Exception {
+    installTable("product");
+    var standby = startStandby();
+    standby.runSql("ALTER SYSTEM SET fsync = off");
+    standby.stop();
+    standby.start();
+    var primaryUrl = new JdbcUrl(server.getUrl());
+    var standbyUrl = new JdbcUrl(standby.getUrl());
+
+    for (boolean isPromotable : List.of(true, false)) {
+      List<Instance> standbys = List.of(new Instance("replica-1", standbyUrl, isPromotable));
+      assertThat(DeploymentCheck.checkDeployment(primaryUrl, standbys, List.of()))
+          .filteredOn(finding -> finding.severity() == Severity.ERROR)
+          .filteredOn(finding -> finding.message().contains("fsync=off"))
+          .hasSize(isPromotable ? 1 : 0);
+    }
+    assertThatThrownBy(() -> DeploymentCheck.requireStandby(standbyUrl, primaryUrl))
+        .hasMessageContaining("fsync=off");
+  }
 }

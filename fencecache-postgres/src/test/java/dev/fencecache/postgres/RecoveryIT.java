@@ -3,10 +3,15 @@ package dev.fencecache.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.database.DatabaseState.Mode;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,5 +97,50 @@ class RecoveryIT extends PostgresFixture {
 
     assertThat(startPrimaryOrigin().getLineage().containsPosition(start)).isFalse();
     assertThat(startStandbyOrigin(startStandby()).readText("product:1")).contains("11");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TABLE DATA fencecache key_version", "SEQUENCE SET", "TRIGGER"})
+  void servesNothingUntilDumpIsRestoredAndThenRaisesVersions(String firstDelayedEntry)
+      throws Exception {
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      server.stop();
+      server.start();
+      TestOrigin.waitUntil(origin::canProbe);
+    }
+    long version = origin.commit(TestOrigin.createWrite("product:1", "{}")).versions()[0];
+    server.runProgram("pg_dump", "--format=custom", "--file=dump");
+    server.runProgram("pg_restore", "--list", "--file=entries", "dump");
+    runShell(
+        "sed '/%1$s/,$d' entries > first; sed -n '/%1$s/,$p' entries > delayed"
+            .formatted(firstDelayedEntry));
+    closeResource(origin);
+    server.runSql("DROP TABLE product; DROP SCHEMA fencecache CASCADE");
+    server.runProgram("pg_restore", "--dbname=postgres", "--use-list=first", "dump");
+
+    assertThatThrownBy(() -> server.runSql("SELECT fencecache.append_batch('primary-1', 0, 0)"))
+        .hasMessageContaining("partly restored");
+    origin = startOrigin(PRIMARY_ID, Mode.UNAVAILABLE, List.of(createInstance(PRIMARY_ID, server)));
+    server.runProgram("pg_restore", "--dbname=postgres", "--use-list=delayed", "dump");
+
+    TestOrigin.waitUntil(origin::canProbe);
+    assertThat(origin.read("product:1").version()).isGreaterThan(version);
+  }
+
+  /** A pooler can hide a failover, so that a read precedes the new history's first round. */
+  @Test
+  void givesNoVersionToWriteThatFollowsEndOfHistory() throws Exception {
+    closeResource(origin);
+    server.crash();
+    server.start();
+    server.runSql("UPDATE product SET price = 11");
+    var catalogCache = new CatalogCache();
+    Connection session = openSession();
+    catalogCache.reloadCatalog(session);
+    var query = new RowQuery(catalogCache, Duration.ZERO, Duration.ZERO);
+
+    assertThat(query.readRows(session, List.of(Key.of("product:1"))).values())
+        .singleElement()
+        .isInstanceOf(RowQuery.Untracked.class);
   }
 }

@@ -69,13 +69,28 @@ BEGIN
   END IF;
 END $$;
 
+-- A copy's first history needs all of its data. A restore sets the sequence after it has loaded the
+-- tables, or with several jobs at least creates each table's triggers after loading it.
+CREATE OR REPLACE FUNCTION fencecache.require_complete_restore() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF EXISTS (SELECT FROM fencecache.history WHERE database_identity = fencecache.get_database_identity()) THEN
+    RETURN;
+  ELSIF fencecache.is_schema_altered() IS NOT FALSE THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE =
+      'schema fencecache is partly restored or was altered; if no restore is running, run "fencecache postgres install"';
+  ELSIF pg_sequence_last_value('fencecache.write_number') IS NULL THEN
+    RAISE object_not_in_prerequisite_state USING MESSAGE =
+      'schema fencecache is partly restored; if no restore is running, run "SELECT nextval(''fencecache.write_number'')"';
+  END IF;
+END $$;
+
 -- Makes assign_history reset the history if the schema was changed. The caller holds the log's lock.
 CREATE OR REPLACE FUNCTION fencecache.record_schema_changes(head fencecache.batch) RETURNS void
 LANGUAGE plpgsql AS $$
 DECLARE
   last_number CONSTANT bigint := fencecache.get_odd_number() - 1;
 BEGIN
-  PERFORM set_config('fencecache.is_own_write', 'on', true);
+  PERFORM fencecache.require_complete_restore(), set_config('fencecache.is_own_write', 'on', true);
   PERFORM fencecache.detect_schema_change();
   DELETE FROM fencecache.bulk_write WHERE key_prefix = '';
   IF FOUND OR last_number < head.next_write_number OR last_number % 2 <> 0 THEN
