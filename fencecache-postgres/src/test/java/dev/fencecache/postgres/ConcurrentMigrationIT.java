@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class ConcurrentMigrationIT extends ViewFixture {
   private static final String ATTACH = "ALTER TABLE offer ATTACH PARTITION offer_spare DEFAULT";
+  private static final String ROUND = "SELECT fencecache.append_batch('primary-1', 0, 0)";
 
   private Connection readConnection;
   private RowQuery query;
@@ -179,6 +180,29 @@ class ConcurrentMigrationIT extends ViewFixture {
   }
 
   @Test
+  void invalidatesTableNoLaterThanWriteThatFollowsItsMigration() throws SQLException {
+    Connection lock = blockRoundsAfterCatalogCheck();
+    var round = CompletableFuture.runAsync(() -> server.runSql(ROUND), Thread::startVirtualThread);
+    waitForBlockedSession();
+
+    runSql("INSERT INTO offer_spare VALUES (21);" + ATTACH);
+    runSql("UPDATE file SET body = 'offer:21'");
+    lock.commit();
+    round.join();
+    runRound();
+
+    String firstPosition =
+        "SELECT min(position) FROM fencecache.batch, fencecache.key_version WHERE ";
+    assertThat(
+            queryLong(
+                connection, firstPosition + "pg_visible_in_snapshot(transaction_id, snapshot)"))
+        .isGreaterThanOrEqualTo(
+            queryLong(
+                connection,
+                firstPosition + "'offer:' = ANY (changed_prefixes) AND NOT is_every_key"));
+  }
+
+  @Test
   void keepsVersionOfRowAttachedDuringCleanup() throws SQLException {
     runSql("UPDATE offer SET status = 'published'; ALTER TABLE offer DETACH PARTITION offer_high");
     runRound();
@@ -204,7 +228,7 @@ class ConcurrentMigrationIT extends ViewFixture {
   }
 
   private void runRound() throws SQLException {
-    runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
+    runSql(ROUND);
   }
 
   /** Exceeds the driver's {@code prepareThreshold}, so that the server keeps the plan. */

@@ -127,6 +127,22 @@ abstract class PostgresFixture {
     return beginTransaction("SELECT pg_advisory_xact_lock(1)");
   }
 
+  /**
+   * Makes rounds wait after their comparison of fingerprints, until the returned session commits.
+   */
+  Connection blockRoundsAfterCatalogCheck() throws SQLException {
+    changeOwnSchema(
+        """
+        ALTER FUNCTION fencecache.record_changes RENAME TO record_changes_without_wait;
+        CREATE FUNCTION fencecache.record_changes() RETURNS TABLE (prefix text, cause text)
+        LANGUAGE plpgsql SET lock_timeout = 0 AS $$ BEGIN
+          RETURN QUERY SELECT * FROM fencecache.record_changes_without_wait();
+          PERFORM pg_advisory_xact_lock(1);
+        END $$
+        """);
+    return beginTransaction("SELECT pg_advisory_xact_lock(1)");
+  }
+
   void waitForBlockedSession() {
     TestOrigin.waitUntil(
         () -> queryLong(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);

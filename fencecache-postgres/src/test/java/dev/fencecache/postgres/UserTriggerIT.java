@@ -127,19 +127,13 @@ class UserTriggerIT extends PostgresFixture {
 
   @Test
   void coversTruncationThatCommitsBetweenCatalogCheckAndSnapshotOfRound() throws SQLException {
-    changeOwnSchema(
+    runSql(
         """
         CREATE FUNCTION truncate_pages() RETURNS trigger LANGUAGE plpgsql
         AS $$ BEGIN TRUNCATE page; RETURN NULL; END $$;
-        CREATE TRIGGER truncate_pages AFTER DELETE ON product EXECUTE FUNCTION truncate_pages();
-        ALTER FUNCTION fencecache.record_changes RENAME TO record_changes_without_wait;
-        CREATE FUNCTION fencecache.record_changes() RETURNS TABLE (prefix text, cause text)
-        LANGUAGE plpgsql SET lock_timeout = 0 AS $$ BEGIN
-          RETURN QUERY SELECT * FROM fencecache.record_changes_without_wait();
-          PERFORM pg_advisory_xact_lock(1);
-        END $$
+        CREATE TRIGGER truncate_pages AFTER DELETE ON product EXECUTE FUNCTION truncate_pages()
         """);
-    Connection lockHolder = beginTransaction("SELECT pg_advisory_xact_lock(1)");
+    Connection lockHolder = blockRoundsAfterCatalogCheck();
     waitForBlockedSession();
     var commit = origin.startCommit(createTransaction(createWrite("product:1", null)));
     TestOrigin.waitUntil(() -> queryLong(connection, "SELECT count(*) FROM product") == 1);

@@ -46,6 +46,8 @@ CREATE OR REPLACE FUNCTION fencecache.append_batch(node_id text, known_history_i
 RETURNS fencecache.batch LANGUAGE plpgsql SET enable_sort = off SET jit = off AS $$
 DECLARE
   max_page_count CONSTANT integer := 400;
+  max_check_count CONSTANT integer := 5;  -- Continuous migrations must not starve the log.
+  changes record;
   head fencecache.batch;
   appended fencecache.batch;
   write_count integer;
@@ -53,12 +55,19 @@ BEGIN
   PERFORM fencecache.lock_log(), set_config('synchronous_commit', 'local', true);
   SELECT * INTO head FROM fencecache.batch ORDER BY position DESC LIMIT 1;
   PERFORM fencecache.record_schema_changes(head);
-  SELECT coalesce(head.position, 0) + 1, head.history_id, false,
-         coalesce(array_agg(prefix), '{}'), coalesce(array_agg(cause), '{}')
-    INTO appended.position, appended.history_id, appended.is_every_key,
-         appended.changed_prefixes, appended.causes
-    FROM fencecache.record_changes();
-  appended.snapshot := (SELECT pg_current_snapshot());
+  SELECT coalesce(head.position, 0) + 1, head.history_id, false, pg_current_snapshot(), '{}', '{}'
+    INTO appended.position, appended.history_id, appended.is_every_key, appended.snapshot,
+         appended.changed_prefixes, appended.causes;
+  -- The snapshot must follow each rise of versions. It also precedes a check that finds no change,
+  -- so that no write gets an earlier position than a migration before it.
+  FOR check_count IN 1 .. max_check_count LOOP
+    SELECT array_agg(prefix) AS prefixes, array_agg(cause) AS causes INTO changes
+      FROM fencecache.record_changes();
+    EXIT WHEN changes.prefixes IS NULL;
+    appended.changed_prefixes := appended.changed_prefixes || changes.prefixes;
+    appended.causes := appended.causes || changes.causes;
+    appended.snapshot := (SELECT pg_current_snapshot());
+  END LOOP;
   -- The sequence passes each write's number before the write has a position.
   PERFORM fencecache.draw_write_number(write_number)
      FROM (SELECT write_number FROM fencecache.outbox
