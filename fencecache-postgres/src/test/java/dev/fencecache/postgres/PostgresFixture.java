@@ -52,14 +52,26 @@ abstract class PostgresFixture {
   void createTable() throws IOException, SQLException {
     server.start();
     connection = openSession();
+    dropSchemas();
     runSql(
         """
-        DROP SCHEMA IF EXISTS fencecache, public CASCADE;
         CREATE SCHEMA public;
         CREATE TABLE product (
           id integer PRIMARY KEY, price integer CHECK (price >= 0), stock integer NOT NULL DEFAULT 0);
         INSERT INTO product VALUES (1, 10, 5), (2, 20, 5)
         """);
+  }
+
+  /** The last statements of the previous test's origins can still run, and deadlock with this. */
+  private void dropSchemas() throws SQLException {
+    try {
+      runSql("DROP SCHEMA IF EXISTS fencecache, public CASCADE");
+    } catch (SQLException e) {
+      if (!Sql.hasState(e, "40P01")) {
+        throw e;
+      }
+      dropSchemas();
+    }
   }
 
   @AfterEach
