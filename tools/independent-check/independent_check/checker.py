@@ -29,20 +29,6 @@ def list_sessions(call: Call) -> list[tuple[str, float, float]]:
     return sessions
 
 
-def list_written_keys(history: History, key: str, state: State) -> list[str]:
-    """Returns "" for the row `key`, and the derived keys that its write certainly changed.
-
-    Each put has a new body. A page's own key has only the ids of its rows, and a delete of an absent
-    row changes no derived key.
-    """
-    derived_keys = list_derived_keys(key)
-    if derived_keys and history.could_keep_presence(key, state):
-        derived_keys = [
-            name for name in derived_keys if state.body and not name.startswith("page:")
-        ]
-    return ["", *derived_keys]
-
-
 class Checker:
     def __init__(self, record: Record) -> None:
         self.record = record
@@ -204,14 +190,14 @@ class Checker:
 
     @staticmethod
     def list_commit_floors(history: History, call: Call) -> list[tuple[str, str, Floor]]:
-        """Returns a floor for each row and derived key that `call` wrote."""
+        """Returns a floor for each row that `call` wrote, and for each key that shows it."""
         states = {
             write.key: history.states[call.transaction_id, write.key] for write in call.writes
         }
         return [
             (key, derived_key, state.get_floor())
             for key, state in states.items()
-            for derived_key in list_written_keys(history, key, state)
+            for derived_key in ["", *list_derived_keys(key)]
         ]
 
     def check_view_snapshots(self, history: History, call: Call) -> None:

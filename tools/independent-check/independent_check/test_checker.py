@@ -234,10 +234,14 @@ class CheckerTest(unittest.TestCase):
     def test_page_misses_own_insert(self) -> None:
         self.add_commit(11, None, 3)
         self.add_commit(12, "inserted", 4, actor="inserter")
+        self.add_call(14, answers=[Answer(KEY, None, derived_key="page:0")], actor="inserter")
+        self.assert_violations("read_your_writes")
+
+    def test_page_misses_own_update_of_inserted_row(self) -> None:
+        self.add_commit(11, None, 3)
+        self.add_commit(12, "inserted", 4, actor="inserter")
         self.add_commit(13, "updated", 5, actor="updater")
         self.add_call(14, answers=[Answer(KEY, None, derived_key="page:0")], actor="updater")
-        self.assert_violations()
-        self.add_call(14, answers=[Answer(KEY, None, derived_key="page:0")], actor="inserter")
         self.assert_violations("read_your_writes")
 
     def test_view_misses_own_delete(self) -> None:

@@ -9,6 +9,7 @@ import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.AffectedViews;
 import dev.fencecache.postgres.schema.CachedTable;
 import dev.fencecache.postgres.schema.TableCatalog;
 import dev.fencecache.postgres.schema.TableCatalog.RowAddress;
@@ -120,6 +121,7 @@ final class CommitStatement {
                               WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true);
           SELECT ARRAY(SELECT key FROM fencecache.outbox
                         WHERE transaction_id = pg_current_xact_id_if_assigned() LIMIT ?) AS keys,
+                 concat(current_setting('fencecache.table_markers', true)) AS table_markers,
                  fencecache.has_unrecorded_keys()
           """);
 
@@ -185,24 +187,28 @@ final class CommitStatement {
     long[] indirectKeyHashes =
         recorded.isTrue("has_unrecorded_keys")
             ? null
-            : hashIndirectKeys(appliedWrites, recorded.getStrings("keys"));
+            : hashIndirectKeys(catalog, appliedWrites, recorded);
     return results.get(2).stream().map(row -> decodeResult(row, indirectKeyHashes)).toList();
   }
 
   /**
-   * Returns the hashes of the recorded keys that none of the applied {@code writes} names, or null
-   * if there are too many. No transaction has written another's key, or the group would have
-   * failed.
+   * Returns the hashes of the recorded keys that none of the applied {@code writes} names and of
+   * the {@link AffectedViews}, or null if there are too many. No transaction has written another's
+   * key, or the group would have failed.
    */
   private static long @Nullable [] hashIndirectKeys(
-      List<PlannedWrite> writes, List<String> recordedKeys) {
+      TableCatalog catalog, List<PlannedWrite> writes, Row recorded) {
+    List<String> recordedKeys = recorded.getStrings("keys");
     Set<Key> indirectKeys =
         recordedKeys.stream().map(Key::of).collect(Collectors.toCollection(HashSet::new));
     writes.forEach(planned -> indirectKeys.remove(planned.write.key()));
-    return Math.max(indirectKeys.size(), recordedKeys.size() - writes.size())
+    Set<Long> hashes =
+        AffectedViews.hashKeys(catalog, recordedKeys, recorded.getString("table_markers"));
+    indirectKeys.forEach(key -> hashes.add(key.getHash()));
+    return Math.max(hashes.size(), recordedKeys.size() - writes.size())
             > Receipt.MAX_INDIRECT_KEY_COUNT
         ? null
-        : indirectKeys.stream().mapToLong(Key::getHash).toArray();
+        : hashes.stream().mapToLong(Long::longValue).toArray();
   }
 
   private static List<PlannedWrite> planWrites(TableCatalog catalog, List<Request> requests)

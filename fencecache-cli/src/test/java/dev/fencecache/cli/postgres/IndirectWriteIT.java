@@ -3,11 +3,15 @@ package dev.fencecache.cli.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.client.Codec;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import redis.clients.jedis.Jedis;
 
@@ -27,6 +31,8 @@ class IndirectWriteIT extends DatabaseFixture {
       """
           .formatted(PRODUCT_COUNT);
 
+  private int categoryId;
+
   @Test
   void readsViewAndCascadeOfOwnCommitInJavaAndOnAnotherGateway() throws Exception {
     server.runSql(TABLES);
@@ -37,13 +43,72 @@ class IndirectWriteIT extends DatabaseFixture {
     }
   }
 
+  @Test
+  void readsOwnEditInViewsWhoseColumnsItLeftUnchanged() throws Exception {
+    server.runSql(
+        """
+        CREATE TABLE item (id integer PRIMARY KEY, category_id integer, note text);
+        CREATE TABLE listing (LIKE item INCLUDING ALL);
+        CREATE INDEX ON item (category_id, id);
+        CREATE INDEX ON listing (category_id, id);
+        CREATE FUNCTION copy_item() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO public.listing VALUES (NEW.*)
+          ON CONFLICT (id) DO UPDATE SET category_id = NEW.category_id, note = NEW.note;
+          RETURN NULL;
+        END $$;
+        CREATE TRIGGER copy_item AFTER INSERT OR UPDATE ON item FOR EACH ROW EXECUTE FUNCTION copy_item();
+        INSERT INTO item VALUES (1, 0)
+        """);
+    installDefinitions(
+        """
+        {"views": {
+          "category": {"table": "item", "columns": ["category_id"]},
+          "ids": {"table": "item", "key": ["category_id"], "columns": ["id"], "list": true},
+          "copies": {"table": "listing", "key": ["category_id"], "columns": ["id"], "list": true}}}
+        """,
+        "item");
+    try (var cluster = startCluster("--gateways=2");
+        FenceCacheClient client = connectJavaClient(cluster.loadDeployment());
+        FenceCacheClient other = connectJavaClient(cluster.loadDeployment());
+        Jedis writer = connectToGateway(cluster.loadDeployment(), "gateway-1");
+        Jedis reader = connectToGateway(cluster.loadDeployment(), "gateway-2")) {
+      Consumer<String> javaWriter = value -> client.commitValue("item:1", value, Codec.UTF_8);
+      assertViewsFollowEdits(javaWriter, key -> client.get(key).decode(Codec.UTF_8));
+      assertViewsFollowEdits(
+          javaWriter,
+          key -> other.resumeSession(client.exportToken()).get(key).decode(Codec.UTF_8));
+      assertViewsFollowEdits(
+          value -> writer.sendCommand(() -> "DB.PUT".getBytes(UTF_8), "item:1", value),
+          reader::get);
+    }
+  }
+
+  /** Edits the row after another writer has moved it to the next category. */
+  private void assertViewsFollowEdits(Consumer<String> writer, UnaryOperator<String> reader)
+      throws Exception {
+    for (int editCount = 0; editCount < 5; editCount++) {
+      int formerId = categoryId++;
+      List<String> keys =
+          List.of(
+              "category:1",
+              "copies:" + formerId,
+              "copies:" + categoryId,
+              "ids:" + formerId,
+              "ids:" + categoryId);
+      assertThat(keys).map(reader).doesNotContainNull();
+      server.runSql("UPDATE item SET category_id = " + categoryId);
+
+      writer.accept("{\"note\": \"" + categoryId + "\"}");
+
+      assertThat(keys)
+          .map(reader)
+          .containsExactly(
+              "{\"category_id\":" + categoryId + "}", "[]", "[{\"id\":1}]", "[]", "[{\"id\":1}]");
+    }
+  }
+
   private static void assertReadsFollowCommits(Deployment deployment) {
-    try (FenceCacheClient client =
-            deployment
-                .createClientBuilder(Permission.COMMIT)
-                .timeout(TIMEOUT)
-                .connectTimeout(TIMEOUT)
-                .build();
+    try (FenceCacheClient client = connectJavaClient(deployment);
         Jedis writer = connectToGateway(deployment, "gateway-1");
         Jedis reader = connectToGateway(deployment, "gateway-2")) {
       for (int id = 1; id <= PRODUCT_COUNT; id++) {
@@ -79,6 +144,14 @@ class IndirectWriteIT extends DatabaseFixture {
         assertThat(reader.get(pageKey)).isNull();
       }
     }
+  }
+
+  private static FenceCacheClient connectJavaClient(Deployment deployment) {
+    return deployment
+        .createClientBuilder(Permission.COMMIT)
+        .timeout(TIMEOUT)
+        .connectTimeout(TIMEOUT)
+        .build();
   }
 
   private static Jedis connectToGateway(Deployment deployment, String nodeId) {

@@ -12,6 +12,8 @@ public final class Key implements Comparable<Key> {
   public static final int SLOT_COUNT = 4096;
 
   private static final int SLOT_SHIFT = Long.SIZE - Integer.numberOfTrailingZeros(SLOT_COUNT);
+  private static final int MAX_HASHED_PREFIX_BYTES = 16;
+  private static final long PREFIX_HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
   private final byte[] bytes;
@@ -46,6 +48,19 @@ public final class Key implements Comparable<Key> {
   /** Returns a hash that is equal in every process. Distinct keys can collide. */
   public long getHash() {
     return hash;
+  }
+
+  /**
+   * Returns a hash of the bytes before the first colon, or of the first 16. All keys of a view
+   * share it, and receipts and tokens name them by it, so it is part of the wire format.
+   */
+  public long computePrefixHash() {
+    long prefixHash = PREFIX_HASH_MULTIPLIER;
+    int length = Math.min(bytes.length, MAX_HASHED_PREFIX_BYTES);
+    for (int index = 0; index < length && bytes[index] != ':'; index++) {
+      prefixHash = (prefixHash ^ bytes[index]) * PREFIX_HASH_MULTIPLIER;
+    }
+    return Long.reverseBytes(prefixHash);
   }
 
   public int getSlot() {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param versions the version of each write, deletes included
  * @param slotSequences the {@link OutboxRecord#slotSequence} of each write
  * @param indirectKeyHashes has the hash of each other key that the commit wrote, through a view,
- *     trigger or cascade; null if that can be any key
+ *     trigger or cascade, and of each view key that can show a written row, for which {@link
+ *     Key#computePrefixHash} may stand; null if that can be any key
  */
 public record Receipt(
     long historyId,

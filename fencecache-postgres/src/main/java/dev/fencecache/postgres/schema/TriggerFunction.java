@@ -121,12 +121,23 @@ final class TriggerFunction {
                 .map(use -> createKeyPair(use, "OLD", "NEW"))
                 .collect(Collectors.joining(",\n      ")),
             Scripts.quoteArray(uses.stream().map(TriggerFunction::createKeyQuery).toList()),
-            hasTable ? RECORD_ROW : "",
+            hasTable ? RECORD_ROW : createMarkerStatement(),
             hasView ? createViewLoop(hasTable ? "keys[3:]" : "keys") : "",
             MAX_TRANSACTION_WRITE_COUNT,
             Sql.quoteLiteral(table.toSql()),
             String.join(",", columnNumbers),
             Scripts.quoteArray(listColumnNames()));
+  }
+
+  /** Tells an API commit that it wrote a table without keys of its own. */
+  private String createMarkerStatement() {
+    return """
+        IF pg_catalog.textne(pg_catalog.current_setting('fencecache.offset_sum', true), '') THEN
+          PERFORM pg_catalog.set_config('fencecache.table_markers', pg_catalog.concat(pg_catalog.replace(
+            pg_catalog.current_setting('fencecache.table_markers', true), '%1$s', ''), '%1$s'), true);
+        END IF;
+      """
+        .formatted(AffectedViews.formatMarker(table));
   }
 
   private static String createViewLoop(String keys) {

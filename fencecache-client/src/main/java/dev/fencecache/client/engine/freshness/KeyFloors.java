@@ -1,6 +1,7 @@
 package dev.fencecache.client.engine.freshness;
 
 import dev.fencecache.client.engine.freshness.SessionToken.KeyFloor;
+import dev.fencecache.core.data.Key;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +38,13 @@ final class KeyFloors {
   KeyFloors(long baseFloor, int maxEntryCount) {
     this.baseFloor = baseFloor;
     this.maxEntryCount = maxEntryCount;
+  }
+
+  /** Returns the higher of the key's own floor and that of its prefix. */
+  long getFloor(Key key) {
+    return highestEntryPosition <= baseFloor
+        ? baseFloor
+        : Math.max(getFloor(key.getHash()), getFloor(key.computePrefixHash()));
   }
 
   long getFloor(long keyHash) {

@@ -50,14 +50,14 @@ public final class SessionState {
    */
   boolean tryAccept(Key key, Answer answer, ProbeWindow window, boolean meetsEarlierFloor) {
     long stamp = lock.tryOptimisticRead();
-    long floor = floors.getFloor(key.getHash());
+    long floor = floors.getFloor(key);
     boolean acceptable = isAcceptable(answer, floor, meetsEarlierFloor);
     if (lock.validate(stamp) && (!acceptable || answer.validFrom() <= floor)) {
       return acceptable;
     }
     stamp = lock.writeLock();
     try {
-      acceptable = isAcceptable(answer, floors.getFloor(key.getHash()), meetsEarlierFloor);
+      acceptable = isAcceptable(answer, floors.getFloor(key), meetsEarlierFloor);
       if (acceptable) {
         floors.raiseFloor(key.getHash(), answer.validFrom(), window.getOldestPosition());
       }
@@ -81,13 +81,13 @@ public final class SessionState {
 
   public long getFloor(Key key) {
     long stamp = lock.tryOptimisticRead();
-    long floor = floors.getFloor(key.getHash());
+    long floor = floors.getFloor(key);
     if (lock.validate(stamp)) {
       return floor;
     }
     stamp = lock.readLock();
     try {
-      return floors.getFloor(key.getHash());
+      return floors.getFloor(key);
     } finally {
       lock.unlockRead(stamp);
     }
