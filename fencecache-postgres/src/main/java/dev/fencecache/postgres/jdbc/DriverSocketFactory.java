@@ -3,12 +3,8 @@ package dev.fencecache.postgres.jdbc;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.util.Objects;
 import java.util.Properties;
 import javax.net.ssl.SSLSocket;
-import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 import org.postgresql.core.SocketFactoryFactory;
 import org.postgresql.ssl.WrappedFactory;
@@ -28,28 +24,29 @@ public final class DriverSocketFactory extends WrappedFactory {
     PGProperty.SSL_FACTORY.set(properties, properties.getProperty(TLS_FACTORY_PROPERTY));
   }
 
-  /** Connects with this factory, which wraps the {@code sslfactory} of {@code url}. */
-  static Connection openConnection(String url, Properties defaults) throws SQLException {
+  /**
+   * Makes a connection with {@code properties} use this factory, which wraps its {@code
+   * sslfactory}.
+   */
+  static void registerFactory(Properties properties) {
     String className = DriverSocketFactory.class.getName();
-    var properties = new Properties(defaults);
-    properties.setProperty(
-        TLS_FACTORY_PROPERTY,
-        PGProperty.SSL_FACTORY.getOrDefault(
-            Objects.requireNonNull(Driver.parseURL(url, defaults))));
-    PGProperty.SOCKET_FACTORY.set(properties, className);
-    // Only a later parameter overrides one of the URL.
-    String parameter = (url.contains("?") ? "&" : "?") + "sslfactory=" + className;
-    return Objects.requireNonNull(new Driver().connect(url + parameter, properties));
+    properties.setProperty(TLS_FACTORY_PROPERTY, PGProperty.SSL_FACTORY.getOrDefault(properties));
+    PGProperty.SSL_FACTORY.set(properties, className);
+    properties.putIfAbsent(PGProperty.SOCKET_FACTORY.getName(), className);
   }
 
   @Override
-  public Socket createSocket() {
-    return new Socket() {
-      @Override
-      public OutputStream getOutputStream() throws IOException {
-        return new TimeZoneFilter(super.getOutputStream());
-      }
-    };
+  public Socket createSocket() throws IOException {
+    Socket socket =
+        new Socket() {
+          @Override
+          public OutputStream getOutputStream() throws IOException {
+            return new TimeZoneFilter(super.getOutputStream());
+          }
+        };
+    // Closing discards unsent statements. Otherwise a TLS socket would wait for a blocked writer.
+    socket.setSoLinger(true, 0);
+    return socket;
   }
 
   @Override

@@ -29,6 +29,18 @@ public final class JdbcUrl {
   private static final Pattern MISPLACED_PASSWORD =
       Pattern.compile("(?is)^[^?]*(@|password=)|\\?.*[^&\\w]password=");
 
+  /**
+   * The driver's other parameters change timeouts, the server's selection or how statements run.
+   */
+  private static final Pattern ALLOWED_PARAMETER =
+      Pattern.compile(
+          """
+          PG(HOST|PORT|DBNAME) | localSocketAddress | socketFactory.* | user | password
+          | (ssl|gss|jaas|kerberos|sspi|scram|pem|authentication).* | useSpnego | channelBinding | requireAuth
+          | ApplicationName | currentSchema | options | prepareThreshold | logServerErrorDetail
+          """,
+          Pattern.COMMENTS);
+
   static {
     // The driver logs a malformed URL or its parts, password included.
     PARSER_LOGGERS.forEach(logger -> logger.setLevel(Level.OFF));
@@ -38,7 +50,6 @@ public final class JdbcUrl {
   private final String host;
   private final int port;
   private final String databaseName;
-  private final boolean hasPrepareThreshold;
 
   /** Throws {@link IllegalArgumentException} unless {@code url} names exactly one instance. */
   public JdbcUrl(String url) {
@@ -49,7 +60,6 @@ public final class JdbcUrl {
               + " jdbc:postgresql://HOST:PORT/DATABASE?user=USER&password=PASSWORD");
     }
     this.url = url;
-    this.hasPrepareThreshold = PGProperty.PREPARE_THRESHOLD.isPresent(properties);
     this.host = Objects.requireNonNull(PGProperty.PG_HOST.getOrDefault(properties));
     if (host.contains(",")) {
       throw new IllegalArgumentException(
@@ -66,20 +76,42 @@ public final class JdbcUrl {
    * @param socketTimeout the longest wait for a reply; zero for no limit
    */
   public Connection openConnection(Duration socketTimeout) throws SQLException {
-    var defaults = new Properties();
-    PGProperty.APPLICATION_NAME.set(defaults, "fencecache");
-    PGProperty.CONNECT_TIMEOUT.set(defaults, CONNECT_TIMEOUT_SECONDS);
-    PGProperty.SOCKET_TIMEOUT.set(defaults, (int) socketTimeout.toSeconds());
-    PGProperty.TCP_KEEP_ALIVE.set(defaults, true);
-    PGProperty.PREPARE_THRESHOLD.set(defaults, 0);
+    Properties properties = readAllowedParameters();
+    boolean hasPrepareThreshold =
+        properties.putIfAbsent(PGProperty.PREPARE_THRESHOLD.getName(), "0") != null;
+    // With a negative threshold, the driver waits for the server between a transaction's
+    // statements.
+    PGProperty.PREPARE_THRESHOLD.set(
+        properties, Math.abs(PGProperty.PREPARE_THRESHOLD.getInt(properties)));
+    PGProperty.CONNECT_TIMEOUT.set(properties, CONNECT_TIMEOUT_SECONDS);
+    PGProperty.SOCKET_TIMEOUT.set(properties, (int) socketTimeout.toSeconds());
+    PGProperty.TCP_KEEP_ALIVE.set(properties, true);
     // The detail of a constraint violation shows the whole row, uncached columns included.
-    PGProperty.LOG_SERVER_ERROR_DETAIL.set(defaults, false);
-    PGProperty.PASSWORD.set(defaults, System.getenv("PGPASSWORD"));
-    Connection connection = DriverSocketFactory.openConnection(url, defaults);
+    properties.putIfAbsent(PGProperty.LOG_SERVER_ERROR_DETAIL.getName(), "false");
+    DriverSocketFactory.registerFactory(properties);
+    Connection connection =
+        Objects.requireNonNull(new Driver().connect("jdbc:postgresql://", properties));
     if (!hasPrepareThreshold) {
       enableNamedStatementsUnlessPooled(connection);
     }
     return connection;
+  }
+
+  /** Reads the password file and the service file again, so that a password can be rotated. */
+  private Properties readAllowedParameters() throws SQLException {
+    var defaults = new Properties();
+    PGProperty.APPLICATION_NAME.set(defaults, "fencecache");
+    PGProperty.PASSWORD.set(defaults, System.getenv("PGPASSWORD"));
+    Properties properties = Driver.parseURL(url, defaults);
+    if (properties == null) {
+      throw new SQLException("the service file no longer defines instance=" + this, "08001");
+    }
+    for (PGProperty property : PGProperty.values()) {
+      if (!ALLOWED_PARAMETER.matcher(property.getName()).matches()) {
+        properties.remove(property.getName());
+      }
+    }
+    return properties;
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.fencecache.postgres.jdbc;
 import dev.fencecache.core.runtime.NodeContext;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -12,6 +13,9 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
+import org.postgresql.util.PSQLState;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +30,21 @@ public final class SqlExecutor implements AutoCloseable {
   /** Firewalls and poolers drop idle connections without notice. */
   private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(2);
 
+  /**
+   * Makes the server end a session, and so release its locks, 5 s after this process is paused in a
+   * transaction or its host is lost. A pooler's sessions, which have another process id, are
+   * shared.
+   */
+  private static final String SESSION_TIMEOUTS_SQL =
+      Sql.wrapInTransaction(
+          """
+          SELECT set_config('idle_in_transaction_session_timeout', '5s', false),
+                 set_config('tcp_user_timeout', '5s', false),
+                 set_config('tcp_keepalives_idle', '2s', false),
+                 set_config('tcp_keepalives_interval', '1s', false)
+           WHERE pg_backend_pid() = ?
+          """);
+
   /** Work that leaves no transaction open when it returns normally. */
   public interface Task<T> {
     T run(Connection connection) throws SQLException;
@@ -34,7 +53,7 @@ public final class SqlExecutor implements AutoCloseable {
   private record IdleConnection(Connection connection, long idleSinceNanos) {}
 
   private final JdbcUrl url;
-  private final Duration socketTimeout;
+  private final Duration timeout;
   private final NodeContext context;
   private final Map<Connection, Long> openedAtNanosByConnection = new ConcurrentHashMap<>();
   private final ConcurrentLinkedDeque<IdleConnection> idleConnections =
@@ -51,9 +70,10 @@ public final class SqlExecutor implements AutoCloseable {
 
   private volatile boolean isPooling = true;
 
-  public SqlExecutor(JdbcUrl url, Duration socketTimeout, NodeContext context) {
+  /** Creates an executor whose tasks fail after {@code timeout}, which includes a login. */
+  public SqlExecutor(JdbcUrl url, Duration timeout, NodeContext context) {
     this.url = url;
-    this.socketTimeout = socketTimeout;
+    this.timeout = timeout;
     this.context = context;
   }
 
@@ -66,9 +86,11 @@ public final class SqlExecutor implements AutoCloseable {
       Task<T> task, Consumer<T> successHandler, Consumer<SQLException> failureHandler) {
     threads.execute(
         () -> {
+          var deadline =
+              new TaskDeadline(timeout, connection -> abandonTask(connection, failureHandler));
           Runnable completion;
           try {
-            T result = runTask(task);
+            T result = runTask(task, deadline);
             completion = () -> successHandler.accept(result);
           } catch (SQLException e) {
             completion = () -> failureHandler.accept(e);
@@ -76,27 +98,21 @@ public final class SqlExecutor implements AutoCloseable {
             LOGGER.error("A task on instance={} failed", url, e);
             completion = () -> failureHandler.accept(new SQLException(e.getMessage(), e));
           }
-          if (!threads.isShutdown()) {
-            context.execute(completion);
+          if (deadline.tryCancel()) {
+            reportCompletion(completion);
           }
         });
   }
 
   /**
    * Closes those connections without waiting for their server, whose host may be gone. Their tasks
-   * fail as after a socket timeout.
+   * fail as after a timeout.
    */
   public void abortConnectionsOpenedBefore(long limitNanos) {
     openedAtNanosByConnection.forEach(
         (connection, openedAtNanos) -> {
           if (openedAtNanos - limitNanos < 0) {
-            idleConnections.removeIf(idle -> idle.connection.equals(connection));
-            openedAtNanosByConnection.remove(connection);
-            try {
-              connection.abort(threads);
-            } catch (SQLException e) {
-              LOGGER.debug("Aborting a connection to instance={} failed", url, e);
-            }
+            abortConnection(connection);
           }
         });
   }
@@ -114,8 +130,43 @@ public final class SqlExecutor implements AutoCloseable {
     closeIdleConnections();
   }
 
-  private <T> T runTask(Task<T> task) throws SQLException {
+  private void reportCompletion(Runnable completion) {
+    if (!threads.isShutdown()) {
+      context.execute(completion);
+    }
+  }
+
+  private void abandonTask(@Nullable Connection connection, Consumer<SQLException> failureHandler) {
+    if (connection != null) {
+      abortConnection(connection);
+    }
+    reportCompletion(() -> failureHandler.accept(createTimeoutException(connection != null)));
+  }
+
+  private SQLException createTimeoutException(boolean hasStarted) {
+    return new SQLTimeoutException(
+        "instance=%s did not answer within timeout_ms=%d".formatted(url, timeout.toMillis()),
+        (hasStarted ? PSQLState.CONNECTION_FAILURE : PSQLState.CONNECTION_UNABLE_TO_CONNECT)
+            .getState());
+  }
+
+  private void abortConnection(Connection connection) {
+    idleConnections.removeIf(idle -> idle.connection.equals(connection));
+    openedAtNanosByConnection.remove(connection);
+    try {
+      connection.abort(Thread::startVirtualThread);
+    } catch (SQLException e) {
+      LOGGER.debug("Aborting a connection to instance={} failed", url, e);
+    }
+  }
+
+  private <T> T runTask(Task<T> task, TaskDeadline deadline) throws SQLException {
     Connection connection = acquireConnection();
+    if (!deadline.tryStart(connection)) {
+      // The next task uses it, so a server with slow logins is still reached.
+      releaseConnection(connection, true);
+      throw createTimeoutException(false);
+    }
     boolean isReusable = false;
     try {
       T result = task.run(connection);
@@ -125,11 +176,15 @@ public final class SqlExecutor implements AutoCloseable {
       isReusable = tryRollback(connection);
       throw e;
     } finally {
-      idleConnections.addFirst(new IdleConnection(connection, System.nanoTime()));
-      // What broke one connection, such as a server restart, usually broke the others.
-      if (!isReusable || !isPooling) {
-        closeIdleConnections();
-      }
+      releaseConnection(connection, deadline.tryCancel() && isReusable);
+    }
+  }
+
+  private void releaseConnection(Connection connection, boolean isReusable) {
+    idleConnections.addFirst(new IdleConnection(connection, System.nanoTime()));
+    // What broke one connection, such as a server restart, usually broke the others.
+    if (!isReusable || !isPooling) {
+      closeIdleConnections();
     }
   }
 
@@ -140,8 +195,15 @@ public final class SqlExecutor implements AutoCloseable {
       }
       closeConnection(idle.connection);
     }
-    Connection connection = url.openConnection(socketTimeout);
+    Connection connection = url.openConnection(timeout);
     openedAtNanosByConnection.put(connection, context.getClock().readNanos());
+    try {
+      Sql.runStatements(
+          connection, SESSION_TIMEOUTS_SQL, connection.unwrap(PGConnection.class).getBackendPID());
+    } catch (SQLException e) {
+      closeConnection(connection);
+      throw e;
+    }
     return connection;
   }
 
