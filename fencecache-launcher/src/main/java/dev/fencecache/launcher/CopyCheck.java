@@ -44,7 +44,8 @@ public final class CopyCheck {
         deployment.config().members().stream()
             .filter(member -> suspectIds.contains(member.id()))
             .toList();
-    if (members.isEmpty()) {
+    // A directory without this credential is no copy of one in which nodes have run.
+    if (members.isEmpty() || !deployment.secrets().hasMonitoringCredential()) {
       return;
     }
     // Only an answer shows that the process has these ports, credentials and network namespace.

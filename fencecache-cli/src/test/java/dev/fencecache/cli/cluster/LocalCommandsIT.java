@@ -266,6 +266,14 @@ class LocalCommandsIT {
   }
 
   @Test
+  void needsNoSecretsToCheckAFileWhileAnotherClusterRuns() {
+    ConfigFile.write(
+        scratchDirectory.resolve("fencecache.json"), cluster.loadDeployment().config());
+
+    new TestCluster(scratchDirectory).runCommand("config", "check").assertSuccess();
+  }
+
+  @Test
   void stopsNodesWhosePidsWereNeverRecorded() throws IOException {
     Files.writeString(cluster.directory().resolve("cluster.json"), "{\"nodes\": []}");
 

@@ -67,6 +67,10 @@ public record Secrets(Path directory) {
     return readSecret(formatCredentialName(permission));
   }
 
+  public boolean hasMonitoringCredential() {
+    return hasSecret(MONITORING_CREDENTIAL);
+  }
+
   /** Returns the credential that allows reading metrics and status, and no row. */
   public String readMonitoringCredential() {
     return readSecret(MONITORING_CREDENTIAL);
