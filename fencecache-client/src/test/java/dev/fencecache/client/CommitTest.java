@@ -83,8 +83,8 @@ class CommitTest {
     assertThat(List.of(refused, unknown, refused, refused))
         .map(call -> transaction.registerCall(call).callerChosenId())
         .containsExactly(false, false, true, true);
-    assertThat(transaction.request.requestId().wasGeneratedBefore(System.currentTimeMillis()))
-        .isTrue();
+    assertThat(transaction.request.requestId().getGeneratedSecond())
+        .isBetween(1L, System.currentTimeMillis() / 1000);
   }
 
   @Test

@@ -31,6 +31,11 @@ public final class StoreCodec {
 
   private static void registerRaftTypes(MessageCodec codec) {
     codec.registerType(
+        FIRST_DATABASE_TYPE_ID + 7,
+        RaftMessage.Format3Support.class,
+        (out, message) -> {},
+        in -> new RaftMessage.Format3Support());
+    codec.registerType(
         FIRST_DATABASE_TYPE_ID,
         RaftMessage.Heartbeat.class,
         (out, message) -> out.writeLong(message.processId()),

@@ -1,5 +1,8 @@
 package dev.fencecache.store.group;
 
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.GatewayRosterRow;
+import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Lineage;
@@ -8,6 +11,7 @@ import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.core.metrics.Counter;
@@ -27,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -49,9 +54,11 @@ public final class GroupMember extends StoreInstance {
   private final ReplicationSource replicationSource;
   private final RequestRetention generatedIds;
   private final RequestRetention chosenIds;
+  private final LogClock logClock;
   private final Counter entryCount;
   private final Counter duplicateCount;
   private LongPredicate writeLossCheck = _ -> false;
+  private BooleanSupplier format3Check = () -> true;
   private long maxRowBytes = Long.MAX_VALUE;
   private Mode role = Mode.UNAVAILABLE;
   private @Nullable String leaderId;
@@ -71,6 +78,7 @@ public final class GroupMember extends StoreInstance {
     this.log = log;
     this.generatedIds = new RequestRetention(context.getClock(), /* callerChosen= */ false);
     this.chosenIds = new RequestRetention(context.getClock(), /* callerChosen= */ true);
+    this.logClock = new LogClock(context.getClock());
     this.entryCount = context.getMetrics().getCounter("store_log_entries_total");
     this.duplicateCount = context.getMetrics().getCounter("store_duplicate_commits_total");
     this.proposals = new ProposalQueue(context, settings, this::submitProposal);
@@ -93,6 +101,18 @@ public final class GroupMember extends StoreInstance {
     chosenIds.setMaxBytes(chosenBytes);
   }
 
+  /**
+   * Sets the test of whether both other members read format 3. Until then, entries have format 2.
+   */
+  public void setFormat3Check(BooleanSupplier check) {
+    format3Check = check;
+  }
+
+  @Override
+  public boolean canOrderCommits() {
+    return getStoreState().hasFormat3();
+  }
+
   /** Returns a handler that serves replicas and passes all other messages to {@code next}. */
   public ConnectionHandler wrapHandler(ConnectionHandler next) {
     return new MessageRouter(ReplicationMessage.class, replicationSource, next);
@@ -100,12 +120,15 @@ public final class GroupMember extends StoreInstance {
 
   @Override
   public void commit(Transaction transaction, Callback<Receipt> callback) {
-    RequestError idRefusal = checkRequestId(transaction);
+    // The member list and the gateway roster must remain writable in a full store.
+    boolean isClusterRow = transaction.writes().stream().allMatch(GroupMember::isClusterRowWrite);
+    RequestError idRefusal = isClusterRow ? null : checkRequestId(transaction);
     if (getState().mode() != Mode.PRIMARY) {
       callback.onFailure(createNotPrimaryError());
     } else if (idRefusal != null) {
       callback.onFailure(idRefusal);
-    } else if (getStoreState().estimateRowMemoryBytes() >= maxRowBytes
+    } else if (!isClusterRow
+        && getStoreState().estimateRowMemoryBytes() >= maxRowBytes
         && transaction.writes().stream().anyMatch(getStoreState()::isGrowingWrite)
         && !getStoreState().containsRequest(transaction.requestId())) {
       String detail =
@@ -205,9 +228,10 @@ public final class GroupMember extends StoreInstance {
     var outcomes = new ArrayList<Outcome>();
     AppliedEntry applied = state.applyEntry(entry, outcomes::add);
     entryCount.increment();
-    generatedIds.recordPosition(state, applied.through());
-    chosenIds.recordPosition(state, applied.through());
+    generatedIds.recordPosition(applied.through());
+    chosenIds.recordPosition(applied.through());
     if (proposal != null && !started) {
+      logClock.startAt(state.getElapsedMillis());
       started = true;
       confirmHistory();
     }
@@ -240,8 +264,13 @@ public final class GroupMember extends StoreInstance {
     if (!transaction.callerChosenId()) {
       return generatedIds.checkCapacity(getStoreState(), id);
     }
-    RequestError expiryError = generatedIds.checkExpiry(getStoreState(), id);
-    return expiryError != null ? expiryError : chosenIds.checkCapacity(getStoreState(), id);
+    return getStoreState().mayHaveDroppedInFormat2(id, context.getClock().readWallMillis())
+        ? CommitRefusals.FORGOTTEN_ID
+        : chosenIds.checkCapacity(getStoreState(), id);
+  }
+
+  private static boolean isClusterRowWrite(Write write) {
+    return write.key().equals(ClusterView.ROW_KEY) || write.key().equals(GatewayRosterRow.KEY);
   }
 
   /** Returns whether {@code historyId} is the current history or one of its ancestors. */
@@ -284,19 +313,25 @@ public final class GroupMember extends StoreInstance {
         continuesHistory && !dropsAncestors
             ? LogPosition.NO_HISTORY
             : context.getRandom().nextLong(1, Long.MAX_VALUE);
+    LogEntry.Time time =
+        state.hasFormat3() || format3Check.getAsBoolean()
+            ? new LogEntry.Time(
+                started ? logClock.readElapsedMillis() : 0, context.getClock().readWallMillis())
+            : null;
     var header =
         new LogEntry.Header(
             proposal.id,
             dropsAncestors ? childHistoryId : getHistoryId(),
             planTruncation(proposal),
-            generatedIds.findExpiredPosition(state, queuedNanos),
-            chosenIds.findExpiredPosition(state, queuedNanos),
+            generatedIds.findExpiryBound(state, time, queuedNanos),
+            chosenIds.findExpiryBound(state, time, queuedNanos),
             started
                 ? 0
                 : Math.max(
                     maxDivergedPosition + 1,
                     TimeUnit.MILLISECONDS.toMicros(context.getClock().readWallMillis())),
-            childHistoryId);
+            childHistoryId,
+            time);
     log.appendEntry(
         () -> LogEntry.encode(header, proposal.transactions), () -> failProposal(proposal.id));
   }

@@ -6,14 +6,16 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.database.PositionTimeline;
 import dev.fencecache.core.runtime.Clock;
+import dev.fencecache.store.state.LogEntry;
 import dev.fencecache.store.state.StoreState;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides how long the request ids of one kind are kept. None is dropped before its minimum age,
- * since a repeat would commit again; at the limit, new ids are refused instead. Ages run from when
- * this process applied the commit, so a restart only lengthens them.
+ * since a repeat would commit again; at the limit, new ids are refused instead. Ages are in the
+ * log's elapsed time, which survives restarts. In format 2 they run from when this process applied
+ * the commit.
  */
 final class RequestRetention {
   private static final Duration RETENTION = Limits.CHOSEN_REQUEST_ID_RETENTION;
@@ -22,21 +24,15 @@ final class RequestRetention {
   private static final Duration MIN_GENERATED_ID_RETENTION =
       Limits.MAX_COMMIT_ATTEMPT_AGE.plusSeconds(5);
 
-  /** How far a client's wall clock may be ahead before a late repeat can commit again. */
-  private static final long MAX_CLOCK_OFFSET_MILLIS = 4000;
-
   private static final int RETRY_AFTER_MILLIS = 1000;
 
-  private final Clock clock;
   private final boolean callerChosen;
   private final Duration minRetention;
   private final PositionTimeline timeline;
   private long maxCount = Long.MAX_VALUE;
-  // The wall time before which this member or another may have dropped ids.
-  private long expiredBeforeMillis;
 
   RequestRetention(Clock clock, boolean callerChosen) {
-    this.clock = clock;
+
     this.callerChosen = callerChosen;
     this.minRetention = callerChosen ? RETENTION : MIN_GENERATED_ID_RETENTION;
     this.timeline = new PositionTimeline(clock, RETENTION);
@@ -46,10 +42,8 @@ final class RequestRetention {
     maxCount = byteCount / StoreState.REQUEST_MEMORY_BYTES;
   }
 
-  void recordPosition(StoreState state, long position) {
+  void recordPosition(long position) {
     timeline.recordPosition(position);
-    expiredBeforeMillis =
-        Math.max(expiredBeforeMillis, clock.readWallMillis() - computeRetention(state).toMillis());
   }
 
   /** Restarts all ages, after the data was replaced. */
@@ -58,26 +52,14 @@ final class RequestRetention {
   }
 
   /**
-   * Returns the position through which the ids may be dropped.
+   * Returns the elapsed time through which the ids may be dropped, or without {@code time} the
+   * position.
    *
    * @param queuedNanos how long ago the oldest commit that is still to be applied arrived
    */
-  long findExpiredPosition(StoreState state, long queuedNanos) {
-    return timeline.findPosition(computeRetention(state).plusNanos(queuedNanos));
-  }
-
-  /** Returns an error if {@code id} is unknown, and so old that it may have been dropped. */
-  @Nullable RequestError checkExpiry(StoreState state, RequestId id) {
-    // The minimum also limits the effect of a wall clock that was ahead.
-    long cutoffMillis =
-        Math.min(expiredBeforeMillis, clock.readWallMillis() - minRetention.toMillis());
-    if (!id.wasGeneratedBefore(cutoffMillis + MAX_CLOCK_OFFSET_MILLIS)
-        || state.containsRequest(id)) {
-      return null;
-    }
-    String detail =
-        "the store may have forgotten this generated request id, so it does not commit the repeat; read the rows to learn the outcome";
-    return new RequestError(ErrorCode.INDETERMINATE, detail, RETRY_AFTER_MILLIS, null, null);
+  long findExpiryBound(StoreState state, LogEntry.@Nullable Time time, long queuedNanos) {
+    Duration age = computeRetention(state).plusNanos(queuedNanos);
+    return time == null ? timeline.findPosition(age) : time.elapsedMillis() - age.toMillis();
   }
 
   /** Falls linearly to its minimum as the id count rises from 1/4 to 7/8 of the limit. */

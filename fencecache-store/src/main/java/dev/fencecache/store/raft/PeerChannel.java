@@ -50,6 +50,7 @@ final class PeerChannel {
   private volatile PeerLink link;
   private long silentHeartbeatCount;
   private volatile boolean reachable;
+  private boolean format3Supported;
   private final AtomicLong unansweredHeartbeatCount = new AtomicLong();
 
   // The last process that has answered a heartbeat at the peer's published address.
@@ -102,6 +103,11 @@ final class PeerChannel {
   /** Ends the reconnection backoff, because the peer may have restarted. */
   void shortenBackoff() {
     link.shortenBackoff(RECONNECT_DELAY.toNanos());
+  }
+
+  /** Returns whether the peer could read file format 3 when it was last connected. */
+  boolean supportsFormat3() {
+    return format3Supported;
   }
 
   /** Calls the peer without blocking. Thread-safe. */
@@ -211,6 +217,7 @@ final class PeerChannel {
   private final class LinkHandler implements ConnectionHandler {
     @Override
     public void onOpen(Connection connection) {
+      format3Supported = connection.isSupported(RaftMessage.Format3Support.class);
       connection.send(new Heartbeat(processId));
       recordActivity();
     }

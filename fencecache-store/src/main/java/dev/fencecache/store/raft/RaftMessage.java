@@ -47,6 +47,9 @@ public sealed interface RaftMessage extends Message {
     }
   }
 
+  /** Never sent. A member lists this type in its handshake if it reads file format 3. */
+  record Format3Support() implements RaftMessage {}
+
   /** The result of a {@link Request}: a Ratis protobuf message, a status or a report. */
   record Reply(long callId, byte[] payload) implements RaftMessage {}
 }

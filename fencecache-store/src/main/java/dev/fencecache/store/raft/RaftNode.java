@@ -75,6 +75,10 @@ public final class RaftNode implements AutoCloseable {
             pacer,
             stallLog);
     services.peers().registerGauges(context.getMetrics());
+    services
+        .member()
+        .setFormat3Check(
+            () -> services.peers().channels().stream().allMatch(PeerChannel::supportsFormat3));
     run = new MemberRun(services);
     heartbeatDueAtNanos = context.getClock().readNanos() + getHeartbeatIntervalNanos();
     heartbeatTimer = context.scheduleRepeating(getHeartbeatIntervalNanos(), this::sendHeartbeats);

@@ -1,8 +1,10 @@
 package dev.fencecache.store.state;
 
+import dev.fencecache.core.data.CommitAttempt;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.outbox.Bytes;
@@ -11,6 +13,8 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One entry of the commit log: a group of transactions, or none for a barrier. The leader's
@@ -19,12 +23,16 @@ import java.util.List;
  * <pre>
  * entry       = formatVersion:int8 proposalId:int64 historyId:int64 truncateThrough:int64
  *               generatedIdsThrough:int64 chosenIdsThrough:int64
- *               startPosition:int64 childHistoryId:int64 transaction*
- * transaction = requestId:16 sha256OfWrites:32 callerChosenId:1bit writeCount:31bits write*
+ *               startPosition:int64 childHistoryId:int64
+ *               elapsedMillis:int64 wallMillis:int64 transaction*
+ * transaction = requestId:16 sha256OfWrites:32
+ *               callerChosenId:1bit hasAttempt:1bit writeCount:30bits write* attempt?
+ * attempt     = writerId:int64 epoch:int64 startHistoryId:int64 startPosition:int64 predecessorId:16
  * write       = expectedVersion:int64 keyLength:int16 valueLength:int32 key value
  * </pre>
  *
- * <p>In format 1, the transactions follow {@code truncateThrough}.
+ * <p>In format 1, the transactions follow {@code truncateThrough}, and in format 2 {@code
+ * childHistoryId}. Neither has attempts.
  *
  * @param bytes the encoded entry; never modified
  */
@@ -32,10 +40,14 @@ public record LogEntry(byte[] bytes) {
   static final int REQUEST_ID_BYTES = 16;
   static final int DIGEST_BYTES = 32;
 
-  private static final byte FORMAT_VERSION = 2;
+  private static final byte FORMAT_VERSION = 3;
   private static final int PROPOSAL_ID_OFFSET = 1;
   private static final int FORMAT_1_HEADER_BYTES = 25;
-  private static final int HEADER_BYTES = 57;
+  private static final int FORMAT_2_HEADER_BYTES = 57;
+  private static final int HEADER_BYTES = 73;
+  private static final int ATTEMPT_BYTES = 48;
+  private static final int ATTEMPT_FLAG = 1 << 30;
+  private static final RequestId NO_PREDECESSOR = new RequestId(0, 0);
   private static final int CHOSEN_ID_FLAG = Integer.MIN_VALUE;
   private static final int TRANSACTION_HEADER_BYTES = REQUEST_ID_BYTES + DIGEST_BYTES + 4;
   private static final int WRITE_HEADER_BYTES = 14;
@@ -44,6 +56,7 @@ public record LogEntry(byte[] bytes) {
   public static final int MAX_BYTES =
       HEADER_BYTES
           + TRANSACTION_HEADER_BYTES
+          + ATTEMPT_BYTES
           + Limits.MAX_TRANSACTION_ROW_COUNT * WRITE_HEADER_BYTES
           + Limits.MAX_TRANSACTION_BYTES;
 
@@ -59,10 +72,12 @@ public record LogEntry(byte[] bytes) {
    * @param proposalId lets the proposer recognize the entry when it is applied
    * @param historyId the proposer's history. A state that has none adopts it
    * @param truncateThrough the position through which outbox records and tombstones are dropped
-   * @param generatedIdsThrough the position through which generated request ids are dropped
-   * @param chosenIdsThrough the position through which caller-chosen request ids are dropped
+   * @param generatedIdsThrough the {@link Time#elapsedMillis} through which generated request ids
+   *     are dropped; a position if there is no {@code time}
+   * @param chosenIdsThrough the same for caller-chosen request ids
    * @param startPosition in a leader's first entry, the position to continue from; otherwise 0
    * @param childHistoryId the history that the entry starts, or {@link LogPosition#NO_HISTORY}
+   * @param time null in formats 1 and 2
    */
   public record Header(
       long proposalId,
@@ -71,11 +86,43 @@ public record LogEntry(byte[] bytes) {
       long generatedIdsThrough,
       long chosenIdsThrough,
       long startPosition,
-      long childHistoryId) {}
+      long childHistoryId,
+      @Nullable Time time) {
+    /** Creates a header of format 2. */
+    public Header(
+        long proposalId,
+        long historyId,
+        long truncateThrough,
+        long generatedIdsThrough,
+        long chosenIdsThrough,
+        long startPosition,
+        long childHistoryId) {
+      this(
+          proposalId,
+          historyId,
+          truncateThrough,
+          generatedIdsThrough,
+          chosenIdsThrough,
+          startPosition,
+          childHistoryId,
+          null);
+    }
+  }
+
+  /**
+   * The leader's clocks.
+   *
+   * @param elapsedMillis the monotonic time for which the group has had a leader
+   * @param wallMillis used only by the first entry of format 3
+   */
+  public record Time(long elapsedMillis, long wallMillis) {}
 
   /** A transaction whose request id, followed by its digest, is at {@code requestOffset}. */
   public record EncodedTransaction(
-      int requestOffset, boolean callerChosenId, EncodedWrite[] writes) {}
+      int requestOffset,
+      boolean callerChosenId,
+      EncodedWrite[] writes,
+      @Nullable CommitAttempt attempt) {}
 
   /** A write whose value is still in the entry; {@link Row#NO_VALUE} is the length of a delete. */
   public record EncodedWrite(Key key, long expectedVersion, int valueOffset, int valueLength) {}
@@ -86,9 +133,15 @@ public record LogEntry(byte[] bytes) {
     Limits.checkRange("entry_bytes", bytes.length, getHeaderBytes(bytes[0]), MAX_BYTES);
   }
 
-  /** Returns the number of bytes that {@code transaction} adds to an entry. */
+  /** Returns the largest number of bytes that {@code transaction} adds to an entry. */
   public static int computeSize(Transaction transaction) {
-    int size = TRANSACTION_HEADER_BYTES;
+    return computeSize(transaction, FORMAT_VERSION);
+  }
+
+  private static int computeSize(Transaction transaction, byte formatVersion) {
+    int size =
+        TRANSACTION_HEADER_BYTES
+            + (formatVersion < 3 || transaction.attempt() == null ? 0 : ATTEMPT_BYTES);
     for (Write write : transaction.writes()) {
       size += WRITE_HEADER_BYTES + write.getByteCount();
     }
@@ -109,14 +162,14 @@ public record LogEntry(byte[] bytes) {
   }
 
   public static LogEntry encode(Header header, List<Transaction> transactions) {
-    return encode(header, transactions, FORMAT_VERSION);
+    return encode(header, transactions, header.time == null ? 2 : FORMAT_VERSION);
   }
 
   private static LogEntry encode(
       Header header, List<Transaction> transactions, byte formatVersion) {
     int size = getHeaderBytes(formatVersion);
     for (Transaction transaction : transactions) {
-      size += computeSize(transaction);
+      size += computeSize(transaction, formatVersion);
     }
     ByteBuffer buffer = ByteBuffer.allocate(size);
     buffer
@@ -131,6 +184,9 @@ public record LogEntry(byte[] bytes) {
           .putLong(header.startPosition)
           .putLong(header.childHistoryId);
     }
+    if (header.time != null) {
+      buffer.putLong(header.time.elapsedMillis).putLong(header.time.wallMillis);
+    }
     MessageDigest digest = createDigest();
     for (Transaction transaction : transactions) {
       buffer.putLong(transaction.requestId().high()).putLong(transaction.requestId().low());
@@ -142,10 +198,13 @@ public record LogEntry(byte[] bytes) {
       }
       digest.update(buffer.array(), writesOffset, buffer.position() - writesOffset);
       buffer.put(digestOffset, digest.digest());
-      // The digest excludes the flag, so that a caller can repeat a generated id.
-      if (transaction.callerChosenId()) {
-        buffer.putInt(writesOffset, transaction.writes().size() | CHOSEN_ID_FLAG);
+      // The digest excludes the flags and the attempt, which differ in a repeat.
+      int flags = transaction.callerChosenId() ? CHOSEN_ID_FLAG : 0;
+      if (formatVersion > 2 && transaction.attempt() != null) {
+        flags |= ATTEMPT_FLAG;
+        encodeAttempt(transaction.attempt(), buffer);
       }
+      buffer.putInt(writesOffset, transaction.writes().size() | flags);
     }
     return new LogEntry(buffer.array());
   }
@@ -169,7 +228,8 @@ public record LogEntry(byte[] bytes) {
             buffer.getLong(),
             buffer.getLong(),
             buffer.getLong(),
-            buffer.getLong());
+            buffer.getLong(),
+            bytes[0] == 2 ? null : new Time(buffer.getLong(), buffer.getLong()));
   }
 
   public List<EncodedTransaction> decodeTransactions() {
@@ -179,19 +239,44 @@ public record LogEntry(byte[] bytes) {
       int requestOffset = buffer.position();
       buffer.position(requestOffset + REQUEST_ID_BYTES + DIGEST_BYTES);
       int flagAndCount = buffer.getInt();
-      int writeCount = flagAndCount & ~CHOSEN_ID_FLAG;
+      int writeCount = flagAndCount & ~(CHOSEN_ID_FLAG | ATTEMPT_FLAG);
       Limits.checkRange("write_count", writeCount, 1, Limits.MAX_TRANSACTION_ROW_COUNT);
       var writes = new EncodedWrite[writeCount];
       for (int i = 0; i < writeCount; i++) {
         writes[i] = decodeWrite(buffer);
       }
-      transactions.add(new EncodedTransaction(requestOffset, flagAndCount != writeCount, writes));
+      transactions.add(
+          new EncodedTransaction(
+              requestOffset,
+              (flagAndCount & CHOSEN_ID_FLAG) != 0,
+              writes,
+              (flagAndCount & ATTEMPT_FLAG) == 0 ? null : decodeAttempt(buffer)));
     }
     return transactions;
   }
 
   private static int getHeaderBytes(byte formatVersion) {
-    return formatVersion == 1 ? FORMAT_1_HEADER_BYTES : HEADER_BYTES;
+    return switch (formatVersion) {
+      case 1 -> FORMAT_1_HEADER_BYTES;
+      case 2 -> FORMAT_2_HEADER_BYTES;
+      default -> HEADER_BYTES;
+    };
+  }
+
+  private static void encodeAttempt(CommitAttempt attempt, ByteBuffer buffer) {
+    RequestId predecessorId = Objects.requireNonNullElse(attempt.predecessorId(), NO_PREDECESSOR);
+    buffer.putLong(attempt.writerId()).putLong(attempt.epoch());
+    buffer.putLong(attempt.start().historyId()).putLong(attempt.start().position());
+    buffer.putLong(predecessorId.high()).putLong(predecessorId.low());
+  }
+
+  private static CommitAttempt decodeAttempt(ByteBuffer buffer) {
+    long writerId = buffer.getLong();
+    long epoch = buffer.getLong();
+    var start = new LogPosition(buffer.getLong(), buffer.getLong());
+    var predecessorId = new RequestId(buffer.getLong(), buffer.getLong());
+    return new CommitAttempt(
+        writerId, epoch, start, predecessorId.equals(NO_PREDECESSOR) ? null : predecessorId);
   }
 
   private static void encodeWrite(Write write, ByteBuffer buffer) {

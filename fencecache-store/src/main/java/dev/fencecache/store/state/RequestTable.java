@@ -9,13 +9,19 @@ import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.outbox.Bytes;
 import dev.fencecache.core.outbox.RecordQueue;
 import dev.fencecache.store.state.LogEntry.EncodedTransaction;
+import java.nio.LongBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
 
 /**
  * The request id and digest of recent transactions, for deduplication.
  *
  * <pre>position:int64 requestId:16 digest:32</pre>
+ *
+ * <p>A conflict has the negated position that follows the one at which it occurred.
  *
  * <p>The index is a set of linear-probing shards. An element holds 32 bits of the hash and the low
  * 32 bits of a record index. Elements of truncated records are dropped when their shard is rebuilt.
@@ -24,8 +30,8 @@ final class RequestTable {
   /** Result of {@link #findPosition}: no retained transaction has the request id. */
   static final long NOT_FOUND = 0;
 
-  /** Result of {@link #findPosition}: the request id was committed with other writes. */
-  static final long DIGEST_MISMATCH = -1;
+  /** Result of {@link #findPosition}: the request id was used for other writes. */
+  static final long DIGEST_MISMATCH = Long.MIN_VALUE;
 
   private static final int ID_OFFSET = Long.BYTES;
   private static final int RECORD_BYTES = ID_OFFSET + REQUEST_ID_BYTES + DIGEST_BYTES;
@@ -33,9 +39,14 @@ final class RequestTable {
   private static final int INDEX_BYTES_PER_RECORD = 28;
   static final int MEMORY_BYTES_PER_RECORD = RECORD_BYTES + INDEX_BYTES_PER_RECORD;
   private static final long EMPTY = 0;
+  private static final long PERIOD_MILLIS = 1000;
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
+  /** Consecutive records that were added by {@code endMillis} of the log's elapsed time. */
+  private record Period(long endMillis, long endIndex) {}
+
   private final RecordQueue records = new RecordQueue();
+  private final ArrayDeque<Period> periods = new ArrayDeque<>();
   private final long[][] shards = new long[SHARD_COUNT][2];
   private final int[] shardSizes = new int[SHARD_COUNT];
   private final byte[] buffer = new byte[RECORD_BYTES];
@@ -57,7 +68,7 @@ final class RequestTable {
     prefetchResult[0] = elementSum;
   }
 
-  /** Returns the commit position of the request whose id and digest start at {@code offset}. */
+  /** Returns the recorded position of the request whose id and digest start at {@code offset}. */
   long findPosition(byte[] source, int offset) {
     long hash = hashRequestId(source, offset);
     long[] shard = shards[computeShardIndex(hash)];
@@ -75,6 +86,10 @@ final class RequestTable {
     return NOT_FOUND;
   }
 
+  static RequestId readId(byte[] source, int offset) {
+    return new RequestId(Bytes.getLong(source, offset), Bytes.getLong(source, offset + Long.BYTES));
+  }
+
   boolean containsId(RequestId id) {
     byte[] request = new byte[REQUEST_ID_BYTES + DIGEST_BYTES];
     Bytes.putLong(request, 0, id.high());
@@ -82,7 +97,7 @@ final class RequestTable {
     return findPosition(request, 0) != NOT_FOUND;
   }
 
-  /** Records that the request whose id and digest start at {@code offset} has committed. */
+  /** Records that the request whose id and digest start at {@code offset} has an outcome. */
   void addRequest(long position, byte[] source, int offset) {
     Bytes.putLong(buffer, 0, position);
     System.arraycopy(source, offset, buffer, ID_OFFSET, REQUEST_ID_BYTES + DIGEST_BYTES);
@@ -100,8 +115,50 @@ final class RequestTable {
     }
   }
 
+  /** Only for formats 1 and 2, whose positions ascend because they record no conflict. */
   void truncateThrough(long position) {
     records.removeBefore(records.findIndexAfter(position));
+  }
+
+  /** Assigns {@code elapsedMillis}, rounded up, to the records that have no time yet. */
+  void recordTime(long elapsedMillis) {
+    Period last = periods.peekLast();
+    if (records.getEndIndex() == (last == null ? records.getStartIndex() : last.endIndex)) {
+      return;
+    }
+    long endMillis = Math.ceilDiv(elapsedMillis, PERIOD_MILLIS) * PERIOD_MILLIS;
+    if (last != null && last.endMillis == endMillis) {
+      periods.removeLast();
+    }
+    periods.add(new Period(endMillis, records.getEndIndex()));
+  }
+
+  /** Drops the records through {@code elapsedMillis}, and reports the id and position of each. */
+  void expireThrough(long elapsedMillis, ObjLongConsumer<RequestId> listener) {
+    while (!periods.isEmpty() && periods.getFirst().endMillis <= elapsedMillis) {
+      long endIndex = periods.removeFirst().endIndex;
+      for (long index = records.getStartIndex(); index < endIndex; index++) {
+        listener.accept(
+            readId(records.getArray(index), records.getOffset(index) + ID_OFFSET),
+            Math.abs(records.getPosition(index)));
+      }
+      records.removeBefore(endIndex);
+    }
+  }
+
+  void encodePeriods(LongConsumer out) {
+    out.accept(periods.size());
+    for (Period period : periods) {
+      out.accept(period.endMillis);
+      out.accept(period.endIndex - records.getStartIndex());
+    }
+  }
+
+  /** Restores the periods of an empty table, whose records are added next. */
+  void decodePeriods(LongBuffer in) {
+    for (long count = in.get(); count > 0; count--) {
+      periods.add(new Period(in.get(), in.get()));
+    }
   }
 
   long getRecordCount() {

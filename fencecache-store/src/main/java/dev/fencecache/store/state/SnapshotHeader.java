@@ -1,6 +1,7 @@
 package dev.fencecache.store.state;
 
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import java.nio.ByteBuffer;
@@ -10,6 +11,9 @@ import java.util.ArrayList;
 /**
  * The first block of a snapshot: the state's scalar fields, the write count of each slot and, from
  * format 2 on, the reserved position and the forks of the lineage.
+ *
+ * @param requestFields those of {@link RequestHistory}. Without any, the header has format 2, which
+ *     an earlier release can read
  */
 record SnapshotHeader(
     Lineage lineage,
@@ -17,8 +21,9 @@ record SnapshotHeader(
     long reservedPosition,
     long collectedThrough,
     long truncatedThrough,
-    long[] slotCounts) {
-  private static final byte FORMAT_VERSION = 2;
+    long[] slotCounts,
+    long[] requestFields) {
+  private static final byte FORMAT_VERSION = 3;
 
   static SnapshotHeader decode(byte[] block) {
     ByteBuffer buffer = ByteBuffer.wrap(block);
@@ -32,6 +37,10 @@ record SnapshotHeader(
     long[] slotCounts = new long[Key.SLOT_COUNT];
     fields.get(slotCounts);
     long reservedPosition = formatVersion == 1 ? 0 : fields.get();
+    long requestFieldCount = formatVersion < 3 ? 0 : fields.get();
+    Limits.checkRange("request_field_count", requestFieldCount, 0, fields.remaining());
+    long[] requestFields = new long[(int) requestFieldCount];
+    fields.get(requestFields);
     var forks = new ArrayList<LogPosition>();
     while (fields.hasRemaining()) {
       forks.add(new LogPosition(fields.get(), fields.get()));
@@ -42,15 +51,22 @@ record SnapshotHeader(
         reservedPosition,
         collectedThrough,
         truncatedThrough,
-        slotCounts);
+        slotCounts,
+        requestFields);
   }
 
   byte[] encode() {
-    int fieldCount = 5 + slotCounts.length + 2 * lineage.forks().size();
-    ByteBuffer buffer = ByteBuffer.allocate(1 + fieldCount * Long.BYTES).put(FORMAT_VERSION);
+    boolean isFormat3 = requestFields.length > 0;
+    int fieldCount =
+        (isFormat3 ? 6 : 5) + slotCounts.length + requestFields.length + 2 * lineage.forks().size();
+    ByteBuffer buffer =
+        ByteBuffer.allocate(1 + fieldCount * Long.BYTES).put(isFormat3 ? FORMAT_VERSION : 2);
     LongBuffer fields = buffer.asLongBuffer();
     fields.put(lineage.historyId()).put(position).put(collectedThrough).put(truncatedThrough);
     fields.put(slotCounts).put(reservedPosition);
+    if (isFormat3) {
+      fields.put(requestFields.length).put(requestFields);
+    }
     lineage.forks().forEach(fork -> fields.put(fork.historyId()).put(fork.position()));
     return buffer.array();
   }

@@ -47,8 +47,8 @@ public final class SnapshotLoader {
                   || state.getOutbox().getTruncatedThrough() == state.getPosition();
         }
         case Snapshot.OUTBOX_RECORD -> state.getOutbox().restoreRecord(block, offset, length);
-        case Snapshot.GENERATED_REQUEST -> state.generatedRequests.addRecord(block, offset);
-        case Snapshot.CHOSEN_REQUEST -> state.chosenRequests.addRecord(block, offset);
+        case Snapshot.GENERATED_REQUEST -> state.requests.generated.addRecord(block, offset);
+        case Snapshot.CHOSEN_REQUEST -> state.requests.chosen.addRecord(block, offset);
         case Snapshot.END -> {
           state.loading = false;
           outboxLoaded = true;

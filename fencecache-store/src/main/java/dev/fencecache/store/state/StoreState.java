@@ -55,8 +55,7 @@ public final class StoreState {
   private static final long MAX_RANDOM_JUMP_RANGE = 1L << 38;
 
   final RowTable rows = new RowTable();
-  final RequestTable generatedRequests = new RequestTable();
-  final RequestTable chosenRequests = new RequestTable();
+  final RequestHistory requests;
   private final Outbox outbox;
   private Lineage lineage;
   private long position;
@@ -85,11 +84,13 @@ public final class StoreState {
             0,
             0,
             0,
-            new long[Key.SLOT_COUNT]));
+            new long[Key.SLOT_COUNT],
+            new long[0]));
   }
 
   StoreState(SnapshotHeader header) {
     lineage = header.lineage();
+    requests = new RequestHistory(header.requestFields());
     position = header.position();
     reservedPosition = header.reservedPosition();
     collectedThrough = header.collectedThrough();
@@ -127,11 +128,26 @@ public final class StoreState {
 
   /** Returns the number of retained request ids of one kind. */
   public long getRequestCount(boolean callerChosen) {
-    return getRequests(callerChosen).getRecordCount();
+    return requests.getTable(callerChosen).getRecordCount();
   }
 
   public boolean containsRequest(RequestId id) {
-    return generatedRequests.containsId(id) || chosenRequests.containsId(id);
+    return requests.containsId(id);
+  }
+
+  /** Returns whether a state of format 1 or 2 may have dropped the generated {@code id}. */
+  public boolean mayHaveDroppedInFormat2(RequestId id, long wallMillis) {
+    return requests.mayHaveDroppedInFormat2(id, wallMillis);
+  }
+
+  /** Returns whether an entry of format 3 has been applied. */
+  public boolean hasFormat3() {
+    return requests.hasFormat3();
+  }
+
+  /** Returns the highest {@link LogEntry.Time#elapsedMillis} that has been applied. */
+  public long getElapsedMillis() {
+    return requests.getElapsedMillis();
   }
 
   public long getPosition() {
@@ -169,8 +185,8 @@ public final class StoreState {
         .putLong(collectedThrough)
         .putLong(rows.getDigest())
         .putLong(slotHashSum)
-        .putLong(generatedRequests.getRecordCount())
-        .putLong(chosenRequests.getRecordCount())
+        .putLong(requests.generated.getRecordCount())
+        .putLong(requests.chosen.getRecordCount())
         .getAsLong();
   }
 
@@ -187,8 +203,8 @@ public final class StoreState {
   public long getByteCount() {
     return rows.getByteCount()
         + outbox.getByteCount()
-        + generatedRequests.getByteCount()
-        + chosenRequests.getByteCount();
+        + requests.generated.getByteCount()
+        + requests.chosen.getByteCount();
   }
 
   /** Returns the approximate heap space of the rows. */
@@ -201,8 +217,8 @@ public final class StoreState {
     return estimateRowMemoryBytes()
         + rows.estimateViewBytes()
         + outbox.getByteCount()
-        + generatedRequests.estimateMemoryBytes()
-        + chosenRequests.estimateMemoryBytes();
+        + requests.generated.estimateMemoryBytes()
+        + requests.chosen.estimateMemoryBytes();
   }
 
   /** Returns whether {@code write} would create a value or lengthen one. */
@@ -234,7 +250,7 @@ public final class StoreState {
     }
     long after = position;
     applyHeader(header);
-    generatedRequests.prefetchRequests(entry.bytes(), transactions);
+    requests.generated.prefetchRequests(entry.bytes(), transactions);
     var skippedTransactions = new BitSet(0);
     for (int i = 0; i < transactions.size(); i++) {
       Outcome outcome = applyTransaction(entry, transactions.get(i));
@@ -274,23 +290,19 @@ public final class StoreState {
             reservedPosition,
             collectedThrough,
             outbox.getTruncatedThrough(),
-            outbox.copySlotCounts());
+            outbox.copySlotCounts(),
+            includeRequestIds ? requests.encodeFields() : new long[0]);
     return new Snapshot(
         header,
         rows,
         outbox.createView(),
-        includeRequestIds ? generatedRequests.createView() : new RecordQueue(),
-        includeRequestIds ? chosenRequests.createView() : new RecordQueue());
-  }
-
-  private RequestTable getRequests(boolean callerChosen) {
-    return callerChosen ? chosenRequests : generatedRequests;
+        includeRequestIds ? requests.generated.createView() : new RecordQueue(),
+        includeRequestIds ? requests.chosen.createView() : new RecordQueue());
   }
 
   private void applyHeader(LogEntry.Header header) {
     truncateThrough(header.truncateThrough());
-    generatedRequests.truncateThrough(header.generatedIdsThrough());
-    chosenRequests.truncateThrough(header.chosenIdsThrough());
+    requests.applyHeader(header, position);
     if (header.startPosition() != 0) {
       applyStartEntry(header);
     }
@@ -324,27 +336,34 @@ public final class StoreState {
   }
 
   private Outcome applyTransaction(LogEntry entry, EncodedTransaction transaction) {
-    long firstPosition = generatedRequests.findPosition(entry.bytes(), transaction.requestOffset());
-    if (firstPosition == RequestTable.NOT_FOUND) {
-      firstPosition = chosenRequests.findPosition(entry.bytes(), transaction.requestOffset());
-    }
+    long firstPosition = requests.findPosition(entry.bytes(), transaction.requestOffset());
     if (firstPosition == RequestTable.DIGEST_MISMATCH) {
       return new Rejected(
           RequestError.of(
-              ErrorCode.INVALID_REQUEST, "request_id was already committed with different writes"));
+              ErrorCode.INVALID_REQUEST, "request_id was already used for different writes"));
+    }
+    if (firstPosition < 0) {
+      return new Rejected(
+          RequestError.of(
+              ErrorCode.CONFLICT,
+              "a row did not have its expected_version when this request_id was first used"));
     }
     if (firstPosition != RequestTable.NOT_FOUND) {
       return new Duplicate(
           createReceipt(
               firstPosition, findSlotSequences(firstPosition, transaction.writes().length)));
     }
+    RequestError refusal = requests.findRefusal(entry.bytes(), transaction, lineage, position);
+    if (refusal != null) {
+      return new Rejected(refusal);
+    }
     RequestError conflict = findConflict(transaction.writes());
     if (conflict != null) {
+      requests.recordConflict(entry.bytes(), transaction, position);
       return new Rejected(conflict);
     }
     long[] slotSequences = writeRows(entry, transaction.writes());
-    getRequests(transaction.callerChosenId())
-        .addRequest(position, entry.bytes(), transaction.requestOffset());
+    requests.recordCommit(entry.bytes(), transaction, position);
     return new Committed(createReceipt(position, slotSequences));
   }
 

@@ -100,9 +100,9 @@ class StoreStateTest {
   @Test
   void refusesEntryOfLaterFormatVersion() {
     byte[] bytes = LogEntry.encode(0, HISTORY_ID, 0, List.of()).bytes().clone();
-    bytes[0] = 3;
+    bytes[0] = 4;
 
-    assertThatThrownBy(() -> new LogEntry(bytes)).hasMessageContaining("format_version=3");
+    assertThatThrownBy(() -> new LogEntry(bytes)).hasMessageContaining("format_version=4");
   }
 
   private Outcome applyWrites(Write... writes) {

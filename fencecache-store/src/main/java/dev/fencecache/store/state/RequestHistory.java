@@ -1,0 +1,188 @@
+package dev.fencecache.store.state;
+
+import dev.fencecache.core.data.CommitAttempt;
+import dev.fencecache.core.data.CommitRefusals;
+import dev.fencecache.core.data.Lineage;
+import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.RequestId;
+import dev.fencecache.store.state.LogEntry.EncodedTransaction;
+import java.nio.LongBuffer;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replicated state that decides whether an attempt may still commit: the retained request ids,
+ * a summary of the dropped ones, and the writers' epochs. Until the first entry of format 3 it has
+ * only the ids, exactly as on a member of an earlier release.
+ */
+final class RequestHistory {
+  /** Formats 1 and 2 kept ids for at least 35 s, and allowed a client's clock to be 4 s ahead. */
+  private static final long FORMAT_2_MIN_FORGOTTEN_AGE_SECONDS = 31;
+
+  private static final long FORMAT_2_MAX_FORGOTTEN_AGE_SECONDS = 365 * 86_400;
+
+  private record WriterEpoch(long epoch, long position) {}
+
+  final RequestTable generated = new RequestTable();
+  final RequestTable chosen = new RequestTable();
+  private final ForgottenSeconds forgottenSeconds = new ForgottenSeconds();
+
+  // By writer id, in ascending order of position. Epoch 0 is not stored.
+  private final Map<Long, WriterEpoch> epochs = new LinkedHashMap<>();
+
+  private boolean format3;
+  private long elapsedMillis;
+
+  // The highest position of a dropped id.
+  private long forgottenThrough;
+
+  /** Restores the result of {@link #encodeFields}. */
+  RequestHistory(long[] fields) {
+    if (fields.length == 0) {
+      return;
+    }
+    LongBuffer in = LongBuffer.wrap(fields);
+    format3 = true;
+    elapsedMillis = in.get();
+    forgottenThrough = in.get();
+    forgottenSeconds.decodeRanges(in);
+    generated.decodePeriods(in);
+    chosen.decodePeriods(in);
+    while (in.hasRemaining()) {
+      epochs.put(in.get(), new WriterEpoch(in.get(), in.get()));
+    }
+  }
+
+  /** Returns everything but the ids; nothing before format 3. */
+  long[] encodeFields() {
+    LongStream.Builder out = LongStream.builder();
+    if (format3) {
+      out.add(elapsedMillis).add(forgottenThrough);
+      forgottenSeconds.encodeRanges(out);
+      generated.encodePeriods(out);
+      chosen.encodePeriods(out);
+      epochs.forEach((writerId, last) -> out.add(writerId).add(last.epoch).add(last.position));
+    }
+    return out.build().toArray();
+  }
+
+  boolean hasFormat3() {
+    return format3;
+  }
+
+  long getElapsedMillis() {
+    return elapsedMillis;
+  }
+
+  RequestTable getTable(boolean callerChosen) {
+    return callerChosen ? chosen : generated;
+  }
+
+  boolean containsId(RequestId id) {
+    return generated.containsId(id) || chosen.containsId(id);
+  }
+
+  /** Like {@link RequestTable#findPosition}, in both tables. */
+  long findPosition(byte[] source, int offset) {
+    long position = generated.findPosition(source, offset);
+    return position == RequestTable.NOT_FOUND ? chosen.findPosition(source, offset) : position;
+  }
+
+  /** Estimates from the age of {@code id} what {@link #findRefusal} decides from format 3 on. */
+  boolean mayHaveDroppedInFormat2(RequestId id, long wallMillis) {
+    long second = id.getGeneratedSecond();
+    return !format3
+        && second != RequestId.NO_TIME
+        && second <= wallMillis / 1000 - FORMAT_2_MIN_FORGOTTEN_AGE_SECONDS
+        && !containsId(id);
+  }
+
+  /** Advances the time and drops the ids that have expired at {@code position}. */
+  void applyHeader(LogEntry.Header header, long position) {
+    LogEntry.Time time = header.time();
+    if (time == null) {
+      // A new leader can propose a start entry of format 2 before it has applied one of format 3.
+      if (!format3) {
+        generated.truncateThrough(header.generatedIdsThrough());
+        chosen.truncateThrough(header.chosenIdsThrough());
+      }
+      return;
+    }
+    if (!format3 && position > 0) {
+      // The earlier formats have no record of what they dropped.
+      long wallSecond = time.wallMillis() / 1000;
+      forgottenThrough = position;
+      forgottenSeconds.addRange(
+          wallSecond - FORMAT_2_MAX_FORGOTTEN_AGE_SECONDS,
+          wallSecond - FORMAT_2_MIN_FORGOTTEN_AGE_SECONDS);
+    }
+    format3 = true;
+    generated.recordTime(elapsedMillis);
+    chosen.recordTime(elapsedMillis);
+    elapsedMillis = Math.max(elapsedMillis, time.elapsedMillis());
+    generated.expireThrough(header.generatedIdsThrough(), this::recordDroppedId);
+    chosen.expireThrough(header.chosenIdsThrough(), this::recordDroppedId);
+    // The attempts that these epochs superseded now count as expired.
+    Iterator<WriterEpoch> oldest = epochs.values().iterator();
+    while (oldest.hasNext() && oldest.next().position <= forgottenThrough) {
+      oldest.remove();
+    }
+  }
+
+  /** Returns why a transaction with an unknown id may not be applied after {@code position}. */
+  @Nullable RequestError findRefusal(
+      byte[] source, EncodedTransaction transaction, Lineage lineage, long position) {
+    if (transaction.callerChosenId()) {
+      long second = RequestTable.readId(source, transaction.requestOffset()).getGeneratedSecond();
+      if (second != RequestId.NO_TIME && forgottenSeconds.containsSecond(second)) {
+        return CommitRefusals.FORGOTTEN_ID;
+      }
+    }
+    CommitAttempt attempt = transaction.attempt();
+    if (attempt == null) {
+      return null;
+    }
+    // While the position has not moved, an attempt meets the same conflict as a dropped one.
+    if (attempt.findStartPosition(lineage) < Math.min(forgottenThrough, position)) {
+      return CommitRefusals.EXPIRED_ATTEMPT;
+    }
+    if (attempt.epoch() < getEpoch(attempt.writerId())) {
+      return CommitRefusals.SUPERSEDED_ATTEMPT;
+    }
+    return attempt.predecessorId() == null || containsId(attempt.predecessorId())
+        ? null
+        : CommitRefusals.MISSING_PREDECESSOR;
+  }
+
+  void recordCommit(byte[] source, EncodedTransaction transaction, long position) {
+    getTable(transaction.callerChosenId())
+        .addRequest(position, source, transaction.requestOffset());
+    CommitAttempt attempt = transaction.attempt();
+    if (attempt != null && attempt.epoch() > getEpoch(attempt.writerId())) {
+      epochs.remove(attempt.writerId());
+      epochs.put(attempt.writerId(), new WriterEpoch(attempt.epoch(), position));
+    }
+  }
+
+  void recordConflict(byte[] source, EncodedTransaction transaction, long position) {
+    if (format3) {
+      getTable(transaction.callerChosenId())
+          .addRequest(-(position + 1), source, transaction.requestOffset());
+    }
+  }
+
+  private long getEpoch(long writerId) {
+    WriterEpoch last = epochs.get(writerId);
+    return last == null ? 0 : last.epoch;
+  }
+
+  private void recordDroppedId(RequestId id, long position) {
+    forgottenThrough = Math.max(forgottenThrough, position);
+    if (id.getGeneratedSecond() != RequestId.NO_TIME) {
+      forgottenSeconds.addSecond(id.getGeneratedSecond());
+    }
+  }
+}
