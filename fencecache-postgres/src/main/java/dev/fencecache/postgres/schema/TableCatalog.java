@@ -146,7 +146,12 @@ public record TableCatalog(long formatVersion, String definitionId, List<Definit
     Row row =
         Sql.queryRow(
             connection,
-            "SELECT parse_ident(?) AS parts, current_schemas(false)::text[] AS search_path",
+            """
+            SELECT parse_ident(?) AS parts, current_schemas(false)::text[] AS search_path,
+                   (SELECT nspname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+                     WHERE c.oid = to_regclass(?)) AS resolved_schema
+            """,
+            name,
             name);
     List<String> parts = row.getStrings("parts");
     List<String> schemaNames =
@@ -157,6 +162,9 @@ public record TableCatalog(long formatVersion, String definitionId, List<Definit
             && table.table().equals(new TableName(schemaName, parts.getLast()))) {
           return Optional.of(table);
         }
+      }
+      if (schemaName.equals(row.findString("resolved_schema"))) {
+        break;
       }
     }
     return Optional.empty();
