@@ -289,6 +289,40 @@ class CommitIT extends PostgresFixture {
   }
 
   @Test
+  void keepsOrderOfLargeTransaction() throws SQLException {
+    runSql(
+        """
+        CREATE TABLE item (id integer PRIMARY KEY, rank integer UNIQUE, ordinal serial);
+        CREATE TABLE node (id integer PRIMARY KEY, rank integer REFERENCES node)
+        """);
+    installTable("item");
+    installTable("node");
+
+    commitRanks("item", IntStream.range(1, 300), 0);
+    assertThat(queryLong(connection, "SELECT count(DISTINCT ordinal - id) FROM item")).isEqualTo(1);
+    assertThat(queryLong(connection, "SELECT count(DISTINCT cmin::text) FROM item")).isEqualTo(1);
+
+    // The first write of each is valid only after the others.
+    assertThatThrownBy(
+            () -> commitRanks("item", IntStream.range(0, 300).map(id -> id == 0 ? 300 : id), -1))
+        .hasMessageContaining("item_rank_key");
+    assertThatThrownBy(() -> commitRanks("node", IntStream.range(0, 300).map(id -> 299 - id), -1))
+        .hasMessageContaining("node_rank_fkey");
+
+    commitRanks("item", IntStream.range(1, 300).map(id -> 300 - id), 1);
+    assertThat(queryLong(connection, "SELECT sum(rank - id) FROM item")).isEqualTo(299);
+  }
+
+  private void commitRanks(String table, IntStream ids, int rankOffset) {
+    origin.commit(
+        ids.mapToObj(
+                id ->
+                    createWrite(
+                        table + ":" + id, "{\"rank\":" + Math.max(0, id + rankOffset) + "}"))
+            .toArray(Write[]::new));
+  }
+
+  @Test
   void commitsLargestTransaction() {
     origin.commit(
         IntStream.range(0, Limits.MAX_TRANSACTION_ROW_COUNT)

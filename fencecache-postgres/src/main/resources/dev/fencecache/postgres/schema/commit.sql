@@ -76,10 +76,13 @@ CREATE OR REPLACE FUNCTION fencecache.apply_transactions(writes fencecache.api_w
 RETURNS TABLE (index integer, outcome text, write_numbers bigint[], versions bigint[],
                has_same_values boolean, detail text) LANGUAGE plpgsql SET DateStyle = ISO AS $$
 DECLARE
+  -- Keeps a transaction's subtransactions below the 64 that a backend caches.
+  min_run_length CONSTANT integer := 200;
   key_prefixes CONSTANT text[] := ARRAY(SELECT DISTINCT key_prefix FROM unnest(writes));
   is_shared CONSTANT boolean := writes[cardinality(writes)].transaction_index > 0;
   exclusive_prefixes text[];
   is_ordered boolean := true;
+  has_runs boolean;
   stage_writes fencecache.api_write[];
   refused_indexes integer[];
   skipped_indexes integer[] := '{}';
@@ -103,6 +106,8 @@ BEGIN
         FROM unnest(writes) GROUP BY 1;
     RETURN;
   END IF;
+  has_runs := is_ordered AND NOT is_shared AND exclusive_prefixes IS NULL
+              AND cardinality(writes) >= min_run_length;
   FOR stage_writes IN
     SELECT array_agg(write ORDER BY write_index)
       FROM (SELECT *, -- If the order matters, each transaction with a condition starts a stage.
@@ -150,13 +155,15 @@ BEGIN
                              WHERE transaction_index <> ALL (skipped_indexes || refused_indexes));
     END IF;
     applied_writes := applied_writes || stage_writes;
-    applied_numbers := applied_numbers || fencecache.apply_writes(stage_writes, is_ordered);
+    applied_numbers := applied_numbers
+      || CASE WHEN has_runs THEN fencecache.apply_runs(stage_writes, min_run_length)
+              ELSE fencecache.apply_writes(stage_writes, is_ordered) END;
   END LOOP;
 
   -- A migration can have committed since the classification. Now the written tables are locked.
-  IF is_shared OR NOT is_ordered THEN
+  IF is_shared OR has_runs OR NOT is_ordered THEN
     PERFORM FROM fencecache.classify_prefixes(key_prefixes) c (prefixes, needs_order)
-      WHERE (is_shared AND prefixes IS NOT NULL) OR (needs_order AND NOT is_ordered);
+      WHERE ((is_shared OR has_runs) AND prefixes IS NOT NULL) OR (needs_order AND NOT is_ordered);
     IF FOUND THEN
       RAISE serialization_failure USING MESSAGE = 'a table was altered during the commit';
     END IF;

@@ -351,8 +351,9 @@ BEGIN
            CASE WHEN t.value_column IS NULL
                 THEN fencecache.list_fields(t.key_columns, t.key_types, w.primary_key, w.value)
            END AS field_names,
-           array_agg(w.primary_key) AS primary_keys, array_agg(w.value) AS row_values,
-           array_agg(ordinality) AS indexes
+           array_agg(w.primary_key ORDER BY ordinality) AS primary_keys,
+           array_agg(w.value ORDER BY ordinality) AS row_values,
+           array_agg(ordinality ORDER BY ordinality) AS indexes
       FROM unnest(writes) WITH ORDINALITY w JOIN fencecache.cached_table t USING (key_prefix)
      GROUP BY 1, 2, 3, 4, 5 ORDER BY 1, min(ordinality)
   LOOP
@@ -381,6 +382,59 @@ BEGIN
         fencecache.find_write_number(cached.key_prefix || recorded.primary_key, start_number),
         fencecache.record_unchanged_row(cached, recorded.primary_key, part.is_delete));
     END LOOP;
+  END LOOP;
+  RETURN write_numbers;
+END $$;
+
+-- Thousands of single statements would outlast the caller's timeout. The next two functions let a
+-- large transaction share statements although the order of its writes matters.
+
+-- Whether a foreign key can tell that it is checked after several writes to the table instead of after
+-- each: it leads back to the table, or refers to columns that an update can change.
+CREATE OR REPLACE FUNCTION fencecache.needs_checks_per_row(prefix text) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  table_id CONSTANT oid := (SELECT to_regclass(format('%I.%I', schema_name, table_name))
+                              FROM fencecache.cached_table WHERE key_prefix = prefix);
+  table_ids CONSTANT oid[] := fencecache.list_affected_tables(table_id);
+BEGIN
+  RETURN EXISTS (
+    SELECT FROM pg_trigger JOIN pg_constraint c ON c.oid = tgconstraint
+      JOIN pg_index ON indexrelid = conindid
+     WHERE tgrelid = ANY (table_ids) AND confrelid = tgrelid
+       AND (NOT indisprimary OR coalesce(pg_partition_root(conrelid), conrelid)
+                              = coalesce(pg_partition_root(table_id), table_id)));
+END $$;
+
+-- Has the effect of apply_writes in order, for one transaction on tables without triggers or rules. A
+-- long run of writes to one table shares statements first, and is undone unless its write numbers show
+-- that the rows were written in order.
+CREATE OR REPLACE FUNCTION fencecache.apply_runs(writes fencecache.api_write[], min_run_length integer)
+RETURNS bigint[] LANGUAGE plpgsql SET enable_hashjoin = off SET enable_mergejoin = off AS $$
+DECLARE
+  run fencecache.api_write[];
+  run_numbers bigint[];
+  write_numbers bigint[];
+BEGIN
+  FOR run IN
+    SELECT array_agg(write ORDER BY index)
+      FROM (SELECT *, index - row_number() OVER (PARTITION BY (write).key_prefix, (write).value IS NULL
+                                                 ORDER BY index) AS run_offset
+              FROM (SELECT unnest(writes), generate_subscripts(writes, 1)) w (write, index)) w
+     GROUP BY (write).key_prefix, (write).value IS NULL, run_offset ORDER BY min(index)
+  LOOP
+    run_numbers := NULL;
+    IF cardinality(run) >= min_run_length AND NOT fencecache.needs_checks_per_row(run[1].key_prefix) THEN
+      BEGIN
+        run_numbers := fencecache.apply_writes(run, false);
+        IF run_numbers <> ARRAY(SELECT unnest(run_numbers) ORDER BY 1) THEN
+          RAISE integrity_constraint_violation;
+        END IF;
+      EXCEPTION WHEN integrity_constraint_violation THEN
+        run_numbers := NULL;
+      END;
+    END IF;
+    write_numbers := write_numbers || coalesce(run_numbers, fencecache.apply_writes(run, true));
   END LOOP;
   RETURN write_numbers;
 END $$;
