@@ -1,7 +1,7 @@
 # A trigger could disable a commit's wait for the synchronous standbys
 
 - **Found by:** an independent test of clients and connectors.
-- **Symptom:** After a trigger's `SET LOCAL synchronous_commit = off`, a commit was acknowledged that no standby had.
+- **How it showed:** After a trigger's `SET LOCAL synchronous_commit = off`, a commit was acknowledged that no standby had.
 - **Cause:** The level was set before the triggers ran.
 - **Fix:** It is set after them.
 - **Test:** `SynchronousCommitIT.waitsForStandbyAlthoughTriggerDisablesSynchronousCommit`.
