@@ -13,6 +13,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.gateway.command.ClusterClient;
+import dev.fencecache.gateway.command.SessionPosition;
 import dev.fencecache.gateway.shared.SessionFloors;
 import java.util.List;
 import java.util.function.Predicate;
@@ -21,6 +22,7 @@ import java.util.function.Predicate;
 public final class EngineClient implements ClusterClient, SessionFloors {
   private final ClientEngine engine;
   private final SessionState session;
+  private final SessionPosition sessionPosition = new SessionPosition(this::getLineage);
 
   /** Opens a session of {@code engine}, which must run on the gateway's event loop. */
   public EngineClient(ClientEngine engine) {
@@ -68,17 +70,24 @@ public final class EngineClient implements ClusterClient, SessionFloors {
 
   @Override
   public void raiseBaseFloor(LogPosition floor) {
+    sessionPosition.observePosition(floor);
     engine.raiseBaseFloor(session, floor);
   }
 
   @Override
   public void raiseKeyFloor(long keyHash, LogPosition floor) {
+    sessionPosition.observePosition(floor);
     engine.raiseKeyFloor(session, keyHash, floor);
   }
 
   @Override
   public Lineage getLineage() {
     return engine.getLineage();
+  }
+
+  @Override
+  public SessionPosition getSessionPosition() {
+    return sessionPosition;
   }
 
   @Override

@@ -20,6 +20,7 @@ import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.ViewTemplate;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.ClusterClient;
+import dev.fencecache.gateway.command.SessionPosition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -52,6 +53,7 @@ final class ScriptedClient implements ClusterClient {
   Function<Key, FenceCacheException> errorForKey = key -> null;
 
   private final Map<Key, Answer> rows = new HashMap<>();
+  private final SessionPosition sessionPosition = new SessionPosition(this::getLineage);
   private final Map<Key, Long> sessionFloors = new HashMap<>();
 
   /** Commits a row as another client would. */
@@ -168,6 +170,11 @@ final class ScriptedClient implements ClusterClient {
   @Override
   public Lineage getLineage() {
     return new Lineage(historyId, forks);
+  }
+
+  @Override
+  public SessionPosition getSessionPosition() {
+    return sessionPosition;
   }
 
   @Override

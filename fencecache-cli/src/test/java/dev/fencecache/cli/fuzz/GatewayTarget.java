@@ -18,6 +18,7 @@ import dev.fencecache.core.data.Write;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.gateway.command.ClusterClient;
+import dev.fencecache.gateway.command.SessionPosition;
 import dev.fencecache.gateway.connection.ConnectionLimits;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
 import dev.fencecache.gateway.http.HttpConnection;
@@ -116,6 +117,7 @@ record GatewayTarget(BiConsumer<ConnectionRegistry, Channel> initializer, List<S
   private static final class RecordingClient implements ClusterClient {
     private static final LogPosition POSITION = new LogPosition(1, 1);
 
+    private final SessionPosition sessionPosition = new SessionPosition(this::getLineage);
     private final List<String> calls = new ArrayList<>();
 
     @Override
@@ -166,6 +168,11 @@ record GatewayTarget(BiConsumer<ConnectionRegistry, Channel> initializer, List<S
     @Override
     public Lineage getLineage() {
       return Lineage.of(POSITION.historyId());
+    }
+
+    @Override
+    public SessionPosition getSessionPosition() {
+      return sessionPosition;
     }
 
     @Override

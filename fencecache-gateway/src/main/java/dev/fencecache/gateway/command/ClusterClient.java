@@ -37,6 +37,8 @@ public interface ClusterClient {
   /** Returns the history of the client's latest probe, with its ancestors. */
   Lineage getLineage();
 
+  SessionPosition getSessionPosition();
+
   String formatToken(LogPosition floor);
 
   /** Returns whether an earlier answer still passes the freshness rule. */

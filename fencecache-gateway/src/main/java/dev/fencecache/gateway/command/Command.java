@@ -20,6 +20,9 @@ public abstract class Command {
     };
   }
 
+  /** Starts the command's reads, once no earlier commit is pending. */
+  void start() {}
+
   /**
    * Writes the reply if it is ready. Otherwise the command calls {@link CommandQueue#advance}
    * later. Called only when every earlier reply has been written.

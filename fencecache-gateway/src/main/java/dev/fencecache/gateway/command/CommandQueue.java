@@ -172,9 +172,7 @@ public final class CommandQueue {
       return started.isEmpty() && startCommits();
     }
     started.add(waiting.removeFirst());
-    if (command instanceof ReadCommand read) {
-      read.start();
-    }
+    command.start();
     return true;
   }
 

@@ -16,14 +16,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConnectionFloor implements ResultCallback<LogPosition> {
   private final ClusterClient client;
+  private final SessionPosition sessionPosition;
   private final List<ResultCallback<ReadRequirement>> waiters = new ArrayList<>();
   private @Nullable ReadRequirement requirement;
   private long historyId = LogPosition.NO_HISTORY;
   private long highestPosition;
+  private long sessionLossCount;
   private boolean pendingProbeOutdated;
+  private boolean lossUnreported;
 
   ConnectionFloor(ClusterClient client) {
     this.client = client;
+    this.sessionPosition = client.getSessionPosition();
   }
 
   /** Returns the requirement of a plain read, or null if it needs a new opening probe. */
@@ -32,10 +36,37 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
   }
 
   /**
-   * Yields the requirement from a new opening probe. If the connection is outdated, its first
-   * waiter fails with a {@link HistoryChangedException}.
+   * Like {@link #awaitOpeningProbe}, for the command that is next to reply. If the connection is
+   * outdated, {@code callback} fails with a {@link HistoryChangedException}.
    */
   void sendOpeningProbe(ResultCallback<ReadRequirement> callback) {
+    awaitOpeningProbe(
+        Callbacks.of(
+            opened -> {
+              FenceCacheException error = takeHistoryError();
+              if (error == null) {
+                callback.onResult(opened);
+              } else {
+                callback.onFailure(error);
+              }
+            },
+            callback::onFailure));
+  }
+
+  /** Returns the error that the connection's next reply must be, if a probe has found a loss. */
+  @Nullable FenceCacheException takeHistoryError() {
+    if (!lossUnreported) {
+      return null;
+    }
+    lossUnreported = false;
+    return new HistoryChangedException(
+        "the database started history_id="
+            + historyId
+            + "; versions that this session wrote or read may no longer exist");
+  }
+
+  /** Yields the requirement from a new opening probe. */
+  void awaitOpeningProbe(ResultCallback<ReadRequirement> callback) {
     requirement = null;
     waiters.add(callback);
     if (waiters.size() == 1) {
@@ -54,19 +85,27 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
     waiters.clear();
   }
 
-  /** Returns whether the connection has observed a position that the client's history lacks. */
+  /** Returns whether the connection has yet to report lost commits. */
   boolean isOutdated() {
+    return lossUnreported || hasLostPosition();
+  }
+
+  /** Returns whether the client's history lacks a position of this connection or its session. */
+  boolean hasLostPosition() {
     return historyId != LogPosition.NO_HISTORY
-        && !client.getLineage().containsPosition(getHighestPosition());
+        && (sessionLossCount != sessionPosition.getLossCount()
+            || !client.getLineage().containsPosition(getHighestPosition()));
   }
 
   void observePosition(long observedHistoryId, long position) {
+    sessionPosition.observePosition(new LogPosition(observedHistoryId, position));
     if (historyId == LogPosition.NO_HISTORY) {
+      sessionLossCount = sessionPosition.getLossCount();
       historyId = observedHistoryId;
     }
     if (observedHistoryId == historyId) {
       highestPosition = Math.max(highestPosition, position);
-    } else if (!isOutdated()
+    } else if (!hasLostPosition()
         && client.getLineage().containsPosition(new LogPosition(observedHistoryId, position))) {
       historyId = client.getLineage().historyId();
       highestPosition = Math.max(highestPosition, position);
@@ -85,25 +124,16 @@ final class ConnectionFloor implements ResultCallback<LogPosition> {
       sendProbe();
       return;
     }
-    boolean changeUnreported = isOutdated();
-    highestPosition = Math.max(changeUnreported ? 0 : highestPosition, probe.position());
+    boolean positionLost = hasLostPosition();
+    lossUnreported |= positionLost;
+    sessionLossCount = sessionPosition.getLossCount();
+    highestPosition = Math.max(positionLost ? 0 : highestPosition, probe.position());
     historyId = probe.historyId();
     var opened =
         new ReadRequirement(
             ReadRequirement.MAX_STALENESS_NANOS, /* primaryOnly= */ false, 0, probe);
     requirement = opened;
-    for (ResultCallback<ReadRequirement> waiter : takeWaiters()) {
-      if (changeUnreported) {
-        changeUnreported = false;
-        waiter.onFailure(
-            new HistoryChangedException(
-                "the database started history_id="
-                    + historyId
-                    + "; versions that this connection wrote or read may no longer exist"));
-      } else {
-        waiter.onResult(opened);
-      }
-    }
+    takeWaiters().forEach(waiter -> waiter.onResult(opened));
   }
 
   @Override

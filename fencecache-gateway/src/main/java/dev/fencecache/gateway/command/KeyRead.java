@@ -78,7 +78,7 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
 
   @Override
   public boolean isNextToReply() {
-    return command.getQueue().isFirst(command);
+    return command.isNextToReply();
   }
 
   @Override

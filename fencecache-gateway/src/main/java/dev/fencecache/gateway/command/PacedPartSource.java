@@ -120,7 +120,7 @@ final class PacedPartSource implements PartSource {
 
     @Override
     public boolean isNextToReply() {
-      return queue.isFirst(command);
+      return command.isNextToReply();
     }
 
     @Override

@@ -39,6 +39,7 @@ public final class ReadCommand extends Command {
   private final long keyBytes;
   private ReadRequirement requirement = ReadRequirement.DEFAULT;
   private @Nullable FenceCacheException failure;
+  private @Nullable CompositeCommand composite;
   private long valueBytes;
   private int pendingStepCount;
   private int attemptCount;
@@ -103,6 +104,7 @@ public final class ReadCommand extends Command {
     return error;
   }
 
+  @Override
   void start() {
     pendingStepCount = 1;
     if (parameters.syncsConnection()) {
@@ -111,7 +113,7 @@ public final class ReadCommand extends Command {
     ReadRequirement opened = historyChanged ? null : queue.getFloor().findRequirement();
     historyChanged = false;
     if (opened == null) {
-      queue.getFloor().sendOpeningProbe(Callbacks.of(this::applyParameters, this::failStep));
+      queue.getFloor().awaitOpeningProbe(Callbacks.of(this::applyParameters, this::failStep));
     } else {
       applyParameters(opened);
     }
@@ -119,22 +121,52 @@ public final class ReadCommand extends Command {
 
   @Override
   boolean tryWriteReply() {
+    if (!tryPrepareReply()) {
+      return false;
+    }
+    writeReply();
+    return true;
+  }
+
+  /** Returns whether the reply is complete and fresh now. Reads expired answers again. */
+  boolean tryPrepareReply() {
     if (pendingStepCount > 0) {
       return false;
     }
     // The opening probe can survive a fork that loses the connection's later positions.
-    historyChanged |= queue.getFloor().isOutdated();
+    historyChanged |= queue.getFloor().hasLostPosition();
     if (failure == null && (historyChanged || !recheckAnswers())) {
       retryRead();
       return false;
     }
-    if (failure == null) {
+    ordered = true;
+    return true;
+  }
+
+  /** Requires that {@link #tryPrepareReply} has just returned true. */
+  void writeReply() {
+    FenceCacheException historyError = queue.getFloor().takeHistoryError();
+    if (historyError != null) {
+      failRequest(historyError);
+    } else if (failure == null) {
       recordPositions();
     }
     replyWriter.accept(this);
     // A hedged call that is still pending keeps this command reachable.
     discardAnswers();
-    return true;
+  }
+
+  void setComposite(CompositeCommand parent) {
+    composite = parent;
+  }
+
+  /** Records that an earlier element of the reply is read again, and can get a later version. */
+  void invalidateOrder() {
+    ordered = false;
+  }
+
+  boolean isNextToReply() {
+    return queue.isFirst(composite == null ? this : composite);
   }
 
   @Override
@@ -149,13 +181,13 @@ public final class ReadCommand extends Command {
 
   /** Returns whether a key may keep an answer whose value has {@code byteCount} bytes. */
   boolean tryReserve(int byteCount) {
-    if (valueBytes + byteCount > maxValueBytes) {
+    if ((composite == null ? valueBytes : composite.getValueBytes()) + byteCount > maxValueBytes) {
       failRequest(
           new RequestRejectedException(
               ErrorCode.INVALID_REQUEST,
               "the values exceed max_reply_bytes=" + maxValueBytes + "; read fewer keys at once"));
     }
-    if (failure != null || (queue.exceedsByteLimit() && !queue.isFirst(this))) {
+    if (failure != null || (queue.exceedsByteLimit() && !isNextToReply())) {
       return false;
     }
     addValueBytes(byteCount);
@@ -222,7 +254,7 @@ public final class ReadCommand extends Command {
   /** Reads the keys that have no result, and completes the caller's own step. */
   private void readKeys(ReadRequirement newRequirement) {
     requirement = newRequirement;
-    ordered = queue.isFirst(this);
+    ordered = isNextToReply() && (composite == null || composite.isNextElement(this));
     for (KeyRead read : reads) {
       if (failure == null && read.needsRead()) {
         pendingStepCount++;
@@ -292,5 +324,8 @@ public final class ReadCommand extends Command {
   private void addValueBytes(int difference) {
     valueBytes += difference;
     queue.addBytes(difference);
+    if (composite != null) {
+      composite.addValueBytes(difference);
+    }
   }
 }

@@ -2,6 +2,7 @@ package dev.fencecache.gateway.command;
 
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
+import java.util.List;
 
 /**
  * Paces one connection's reads by the bytes that their answers are expected to have. All
@@ -64,6 +65,7 @@ public final class ReadWindow {
   private int maxInFlightBytes = GUARANTEED_BYTES;
   private int inFlightBytes;
   private int inFlightCount;
+  private long replyCountAtPromotion = -1;
   private int expectedReadBytes = GUARANTEED_BYTES;
 
   ReadWindow(Total total, CommandQueue queue) {
@@ -82,6 +84,9 @@ public final class ReadWindow {
 
   /** Sends one read if the window allows it, and returns whether it did. */
   boolean sendNextRead() {
+    if (queue.exceedsByteLimit() && replyCountAtPromotion != queue.getReplyCount()) {
+      promoteReads();
+    }
     PacedRead read = unsentReads.peekFirst();
     if (read == null
         || inFlightBytes >= maxInFlightBytes
@@ -109,6 +114,19 @@ public final class ReadWindow {
   void discardUnsentReads() {
     unsentReads.clear();
     total.blockedQueues.remove(queue);
+  }
+
+  /**
+   * Moves to the front the reads that the oldest command added before it was the oldest. Above the
+   * byte limit only they may be sent, and only its reply frees any bytes.
+   */
+  private void promoteReads() {
+    replyCountAtPromotion = queue.getReplyCount();
+    List<PacedRead> promoted = unsentReads.stream().filter(PacedRead::isNextToReply).toList();
+    if (!promoted.isEmpty()) {
+      unsentReads.removeIf(PacedRead::isNextToReply);
+      promoted.reversed().forEach(unsentReads::addFirst);
+    }
   }
 
   private void addInFlightReads(int countDifference, int byteDifference) {

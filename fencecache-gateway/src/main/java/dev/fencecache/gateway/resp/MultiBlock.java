@@ -45,18 +45,17 @@ final class MultiBlock {
     return byteCount;
   }
 
-  /** Returns the operations whose replies together are the reply to {@code EXEC}. */
-  List<Operation> finish() {
+  /** Returns the operation that answers {@code EXEC}. */
+  Operation finish() {
     if (aborted) {
-      return List.of(
-          new Operation.Refusal("EXECABORT Transaction discarded because of previous errors."));
+      return new Operation.Refusal("EXECABORT Transaction discarded because of previous errors.");
     }
     if (hasCommits()) {
-      return List.of(mergeCommits());
+      return mergeCommits();
     }
     int replyCount = operations.size();
     operations.addFirst(Operation.Reply.of(writer -> writer.writeArrayHeader(replyCount)));
-    return operations;
+    return new Operation.Composite(operations);
   }
 
   private boolean hasCommits() {

@@ -59,6 +59,14 @@ sealed interface Operation {
     }
   }
 
+  /** Reads and replies whose output is one reply. */
+  record Composite(List<Operation> elements) implements Operation {
+    @Override
+    public long countBytes() {
+      return elements.stream().mapToLong(Operation::countBytes).sum();
+    }
+  }
+
   /** A commit. {@code encoder} receives the result of each write. */
   record Commit(
       List<Write> writes,

@@ -6,6 +6,7 @@ import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.gateway.command.Command;
 import dev.fencecache.gateway.command.CommandQueue;
 import dev.fencecache.gateway.command.CommitCommand;
+import dev.fencecache.gateway.command.CompositeCommand;
 import dev.fencecache.gateway.command.ReadCommand;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
 import java.util.List;
@@ -78,14 +79,14 @@ final class RespDispatcher {
     if (multiBlock != null) {
       multiBlock.abort();
     }
-    queue.add(Command.ofReply(message.length(), () -> writer.writeError(message)));
+    enqueueOperation(new Operation.Refusal(message));
   }
 
   private void dispatchInBlock(RespRequest request, MultiBlock block) {
     switch (request.getName()) {
       case "EXEC" -> {
         multiBlock = null;
-        block.finish().forEach(this::enqueueOperation);
+        enqueueOperation(block.finish());
       }
       case "DISCARD" -> {
         multiBlock = null;
@@ -141,27 +142,32 @@ final class RespDispatcher {
   }
 
   private void enqueueOperation(Operation operation) {
-    switch (operation) {
+    queue.add(createCommand(operation));
+  }
+
+  private Command createCommand(Operation operation) {
+    return switch (operation) {
       case Operation.Read read ->
-          queue.add(
-              new ReadCommand(
-                  queue,
-                  read.keys(),
-                  read.parameters(),
-                  registry.getLimits().getMaxReplyBytes(),
-                  command -> writeReadReply(read, command)));
+          new ReadCommand(
+              queue,
+              read.keys(),
+              read.parameters(),
+              registry.getLimits().getMaxReplyBytes(),
+              command -> writeReadReply(read, command));
       case Operation.Commit commit ->
-          queue.add(
-              new CommitCommand(
-                  commit.writes(),
-                  commit.countedKeys(),
-                  commit.requestId(),
-                  commit.token(),
-                  command -> writeCommitReply(commit, command)));
+          new CommitCommand(
+              commit.writes(),
+              commit.countedKeys(),
+              commit.requestId(),
+              commit.token(),
+              command -> writeCommitReply(commit, command));
+      case Operation.Composite composite ->
+          new CompositeCommand(composite.elements().stream().map(this::createCommand).toList());
       case Operation.Reply reply ->
-          queue.add(Command.ofReply(reply.byteCount(), () -> reply.encoder().accept(writer)));
-      case Operation.Refusal refusal -> refuseRequest(refusal.message());
-    }
+          Command.ofReply(reply.byteCount(), () -> reply.encoder().accept(writer));
+      case Operation.Refusal(String message) ->
+          Command.ofReply(message.length(), () -> writer.writeError(message));
+    };
   }
 
   private void writeReadReply(Operation.Read read, ReadCommand command) {

@@ -14,6 +14,7 @@ import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.Callbacks;
 import dev.fencecache.gateway.command.ClusterClient;
+import dev.fencecache.gateway.command.SessionPosition;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
@@ -80,6 +81,11 @@ public final class SharedSessionClient implements ClusterClient {
   @Override
   public Lineage getLineage() {
     return local.getLineage();
+  }
+
+  @Override
+  public SessionPosition getSessionPosition() {
+    return local.getSessionPosition();
   }
 
   @Override
