@@ -4,5 +4,5 @@
 - **How it showed:** `uninstall --table product` accepted `public.product`, although `search_path` resolved the name to a table that was not installed.
 - **Cause:** the search for an installed table, which may have been dropped, skipped existing tables that were not installed.
 - **Fix:** it ends at the schema in which SQL finds the name.
-- **Test:** `InstallerIT.resolvesTableNameToFirstSchemaInSearchPath`.
+- **Test:** `TableNameIT.resolvesNameToFirstSchemaInSearchPath`.
 - **Cost:** none.
