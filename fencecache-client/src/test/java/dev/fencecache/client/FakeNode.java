@@ -1,8 +1,10 @@
 package dev.fencecache.client;
 
+import dev.fencecache.core.cluster.HashedView;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
@@ -139,8 +141,15 @@ final class FakeNode implements ConnectionHandler {
               callId, receipt, signatures, receipt.exact() ? signatures : List.of());
     }
     database.position += Long.signum(database.receiptOffset);
+    long viewHash = HashedView.of(cluster.view).hash();
+    boolean hasView =
+        message instanceof ControlMessage.ProbeRequest probe && probe.knownViewHash() == viewHash;
     return new ControlMessage.ProbeReply(
-        callId, new LogPosition(database.historyId, database.position));
+        callId,
+        new LogPosition(database.historyId, database.position),
+        Lineage.of(database.historyId),
+        viewHash,
+        hasView ? null : cluster.view);
   }
 
   private Message serveRead(OriginMessage.ReadRequest read) {
@@ -157,7 +166,8 @@ final class FakeNode implements ConnectionHandler {
     return new OriginMessage.ReadReply(
         read.callId(),
         List.of(new SignedAnswer(answer, SIGNATURE)),
-        read.withProbe() ? getPosition() : null);
+        read.withProbe() ? getPosition() : null,
+        HashedView.of(cluster.view).hash());
   }
 
   private Message serveCacheMessage(CacheMessage message) {

@@ -3,6 +3,7 @@ package dev.fencecache.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.client.exception.OverloadedException;
+import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
@@ -154,5 +155,17 @@ class RoutingTest {
     cluster.getNode(seedId).process.pause();
 
     assertThat(cluster.readText(cluster.startClient(), "a")).isEqualTo("old");
+  }
+
+  @Test
+  void appliesUncachedPrefixOfPrimaryWhoseViewHasLowerVersion() {
+    cluster.database.putRow("price:1", "old");
+    cluster.readText(client, "price:1");
+    cluster.view = new ClusterView(0, cluster.view.members(), 2, List.of("price:"));
+    cluster.advanceMillis(500);
+
+    cluster.database.putRow("price:1", "new");
+
+    assertThat(cluster.readText(client, "price:1")).isEqualTo("new");
   }
 }

@@ -4,6 +4,7 @@ import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.ReadOptions;
 import dev.fencecache.client.ReadResult;
 import dev.fencecache.client.Transaction;
+import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.codec.ClusterViewCodec;
@@ -15,10 +16,12 @@ import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.server.admin.NodeState;
 import dev.fencecache.server.admin.NodeStatus;
 import java.time.Duration;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Publishes the member list through its database row, and checks that a change to it is safe. */
 public final class Membership {
@@ -29,7 +32,7 @@ public final class Membership {
   /**
    * Publishes the view of {@code config} unless it is the current one, and then saves {@code
    * config}. Fails if the row was last published from another copy of the configuration file, whose
-   * changes this call would undo.
+   * changes this call would undo. Returns once its uncached prefixes apply to every client.
    */
   public static Deployment publishConfig(Deployment deployment, ClusterConfig config) {
     byte[] rowKey = ClusterView.ROW_KEY.getBytes();
@@ -40,25 +43,51 @@ public final class Membership {
             .connectTimeout(TIMEOUT)
             .build()) {
       ReadResult row = client.get(rowKey, ReadOptions.primary());
-      byte[] encodedView = row.getValue();
-      long version = encodedView == null ? 0 : ClusterViewCodec.decodeView(encodedView).version();
-      if (!Arrays.equals(encodedView, encodeView(config, version))) {
-        if (version > config.publishedVersion()) {
-          throw new IllegalStateException(
-              "the cluster's member list has version=%d, but %s has published_version=%d; use the latest copy of the file, or set published_version=%d to overwrite the list"
-                  .formatted(version, deployment.configFile(), config.publishedVersion(), version));
-        }
+      byte[] value = row.getValue();
+      ClusterView stored = value == null ? ClusterView.EMPTY : ClusterViewCodec.decodeView(value);
+      long version = stored.version();
+      boolean isStored = stored.equals(createView(config, version));
+      // The row of a backup has only prefixes.
+      boolean keepsRestoredRow =
+          stored.members().isEmpty()
+              && config.uncachedPrefixes().containsAll(stored.uncachedPrefixes());
+      if (!isStored && !keepsRestoredRow && version > config.publishedVersion()) {
+        throw new IllegalStateException(
+            "the cluster's member list has version=%d, but %s has published_version=%d; use the latest copy of the file, or set published_version=%d to overwrite the list"
+                .formatted(version, deployment.configFile(), config.publishedVersion(), version));
+      }
+      // After a restore, the file and the running nodes can be ahead of the row.
+      var running = new ArrayList<>(ViewCheck.fetchRunningViews(deployment));
+      boolean addsPrefix = false;
+      if (!isStored
+          || version < config.publishedVersion()
+          || running.stream()
+              .anyMatch(view -> view.version() >= stored.version() && !view.equals(stored))) {
         ViewCheck.checkOrigins(deployment, config);
-        version = config.publishedVersion() + 1;
+        ClusterView primaryView =
+            ViewCheck.awaitPrimaryView(deployment, config, /* minVersion= */ 0);
+        addsPrefix = !primaryView.uncachedPrefixes().containsAll(config.uncachedPrefixes());
+        running.add(primaryView);
+        version =
+            running.stream()
+                    .mapToLong(ClusterView::version)
+                    .reduce(Math.max(version, config.publishedVersion()), Math::max)
+                + 1;
+        byte[] newValue =
+            ClusterViewCodec.encodeRow(
+                createView(config, version), listRemovedPrefixes(config, value, running));
         client.commit(
-            Transaction.builder()
-                .putIfVersion(rowKey, encodeView(config, version), row.getVersion())
-                .build());
+            Transaction.builder().putIfVersion(rowKey, newValue, row.getVersion()).build());
       }
       ClusterConfig published = config.toBuilder().publishedVersion(version).build();
-      return published.equals(deployment.config())
-          ? deployment
-          : deployment.updateConfig(published);
+      Deployment updated =
+          published.equals(deployment.config()) ? deployment : deployment.updateConfig(published);
+      ViewCheck.awaitPrimaryView(deployment, config, version);
+      if (addsPrefix) {
+        // A client can use a probe sample from before the change for this long.
+        Polling.sleep(Duration.ofNanos(ReadRequirement.MAX_STALENESS_NANOS));
+      }
+      return updated;
     }
   }
 
@@ -129,9 +158,18 @@ public final class Membership {
     }
   }
 
-  private static byte[] encodeView(ClusterConfig config, long version) {
+  private static ClusterView createView(ClusterConfig config, long version) {
     ClusterView view = config.toView();
-    return ClusterViewCodec.encodeView(
-        new ClusterView(version, view.members(), view.copyCount(), view.uncachedPrefixes()));
+    return new ClusterView(version, view.members(), view.copyCount(), view.uncachedPrefixes());
+  }
+
+  private static List<String> listRemovedPrefixes(
+      ClusterConfig config, byte @Nullable [] row, List<ClusterView> running) {
+    return Stream.concat(
+            row == null ? Stream.empty() : ClusterViewCodec.decodeRemovedPrefixes(row).stream(),
+            running.stream().flatMap(view -> view.uncachedPrefixes().stream()))
+        .filter(prefix -> !config.uncachedPrefixes().contains(prefix))
+        .distinct()
+        .toList();
   }
 }

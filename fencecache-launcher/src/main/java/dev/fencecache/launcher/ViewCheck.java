@@ -11,6 +11,7 @@ import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.transport.NettyRuntime;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -20,6 +21,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Compares the view of a configuration with the running nodes. */
 public final class ViewCheck {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
+  private static final ControlMessage VIEW_REQUEST = new ControlMessage.WatchView(-1);
   private static final int MAX_ATTEMPT_COUNT = 10;
 
   private final Set<String> answeredIds = ConcurrentHashMap.newKeySet();
@@ -68,25 +71,76 @@ public final class ViewCheck {
         expectedView.members().stream()
             .filter(member -> member.role() != Role.GATEWAY && nodeIds.contains(member.id()))
             .toList();
+    List<ClusterView> views =
+        fetchViews(
+            deployment,
+            members,
+            VIEW_REQUEST,
+            members.size(),
+            ATTEMPT_TIMEOUT.multipliedBy(MAX_ATTEMPT_COUNT));
+    // A node that is silent at its configured address has started with another member list.
+    return views.size() < members.size() || !views.stream().allMatch(expectedView::equals);
+  }
+
+  /** Returns the views of the nodes that answer within a second. */
+  static List<ClusterView> fetchRunningViews(Deployment deployment) {
+    List<Member> members =
+        deployment.config().toView().members().stream()
+            .filter(member -> member.role() != Role.GATEWAY)
+            .toList();
+    return fetchViews(deployment, members, VIEW_REQUEST, members.size(), ATTEMPT_TIMEOUT);
+  }
+
+  /** Returns the view of the primary, once that has at least {@code minVersion}. */
+  static ClusterView awaitPrimaryView(
+      Deployment deployment, ClusterConfig config, long minVersion) {
+    List<Member> origins =
+        config.toView().members().stream()
+            .filter(member -> member.role() == Role.PRIMARY_GROUP || member.role() == Role.REPLICA)
+            .toList();
+    var request = new ControlMessage.ProbeRequest(1);
+    var views = new ArrayList<ClusterView>();
+    if (!Polling.waitUntil(
+        ATTEMPT_TIMEOUT.multipliedBy(MAX_ATTEMPT_COUNT),
+        () ->
+            views.addAll(fetchViews(deployment, origins, request, 1, PROBE_TIMEOUT))
+                && views.getLast().version() >= minVersion)) {
+      throw new IllegalStateException(
+          "the primary has not confirmed a member list with version="
+              + minVersion
+              + " or later; run \"fencecache config publish\" again");
+    }
+    return views.getLast();
+  }
+
+  /**
+   * Returns the views of the members that serve {@code request}, a watch or a probe, at {@code
+   * expectedCount} or {@code timeout}.
+   */
+  private static List<ClusterView> fetchViews(
+      Deployment deployment,
+      List<Member> members,
+      ControlMessage request,
+      int expectedCount,
+      Duration timeout) {
     if (members.isEmpty()) {
-      return false;
+      return List.of();
     }
     var views = new ConcurrentHashMap<Member, ClusterView>();
     try (NettyRuntime runtime = createRuntime(deployment)) {
       for (Member member : members) {
         ConnectionHandler handler =
-            (_, message) -> {
+            (connection, message) -> {
               if (message instanceof ControlMessage.ViewUpdate(ClusterView view)) {
                 views.put(member, view);
+              } else if (message instanceof ControlMessage.ProbeReply) {
+                connection.send(VIEW_REQUEST);
               }
             };
-        runtime.execute(
-            () -> runtime.connect(member, handler).send(new ControlMessage.WatchView(-1)));
+        runtime.execute(() -> runtime.connect(member, handler).send(request));
       }
-      // A node that is silent at its configured address has started with another member list.
-      return !Polling.waitUntil(
-              ATTEMPT_TIMEOUT.multipliedBy(MAX_ATTEMPT_COUNT), () -> views.size() == members.size())
-          || !views.values().stream().allMatch(expectedView::equals);
+      Polling.waitUntil(timeout, () -> views.size() >= expectedCount);
+      return List.copyOf(views.values());
     }
   }
 

@@ -92,7 +92,7 @@ final class BackupDatabase implements ManagedDatabase, ConnectionHandler {
       return;
     }
     String primaryId = link.getMember().id();
-    if (message instanceof ControlMessage.ProbeReply(long _, LogPosition head, _)) {
+    if (message instanceof ControlMessage.ProbeReply(long _, LogPosition head, _, _, _)) {
       passiveState = new DatabaseState(Mode.FOLLOWER, head.historyId(), head.position(), primaryId);
     } else if (guard.isReachable(primaryId)) {
       return;

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.DeploymentCheck.Finding;
 import dev.fencecache.postgres.DeploymentCheck.Severity;
@@ -194,6 +197,21 @@ class InstallerIT extends PostgresFixture {
         .singleElement()
         .asString()
         .contains("1.0 rows/s");
+  }
+
+  @Test
+  void keepsPublishedUncachedPrefixesAcrossUninstallAndInstall() throws Exception {
+    installTable("product");
+    TestOrigin origin = startPrimaryOrigin();
+    byte[] row = ClusterViewCodec.encodeView(new ClusterView(1, List.of(), 1, List.of("stock:")));
+    origin.commit(new Write(ClusterView.ROW_KEY, row, Write.ANY_VERSION));
+    closeResource(origin);
+    var installer = new Installer(connection);
+
+    installer.runScript(installer.planUninstall(List.of("product")));
+    installTable("product");
+
+    assertThat(startPrimaryOrigin().read(ClusterView.ROW_KEY.toString()).value()).isEqualTo(row);
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.fencecache.store;
 
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.core.message.ControlMessage.Failure;
 import dev.fencecache.core.message.ControlMessage.ProbeReply;
 import dev.fencecache.core.message.ControlMessage.ProbeRequest;
@@ -78,12 +79,23 @@ public final class SnapshotDownload implements BlockSource {
         return reply.block();
       }
       endRead = SnapshotBlocks.isLastBlock(reply.block());
-      byte[] block = SnapshotBlocks.removeRow(reply.block(), ClusterView.ROW_KEY);
+      byte[] block =
+          SnapshotBlocks.replaceValue(
+              reply.block(), ClusterView.ROW_KEY, SnapshotDownload::removeMembers);
       if (block.length > 0) {
         return block;
       }
     }
     return null;
+  }
+
+  /** A restored cluster keeps the uncached prefixes, and takes its members from its own file. */
+  private static byte @Nullable [] removeMembers(byte[] row) {
+    ClusterView view = ClusterViewCodec.decodeView(row);
+    return view.uncachedPrefixes().isEmpty()
+        ? null
+        : ClusterViewCodec.encodeView(
+            new ClusterView(view.version(), List.of(), view.copyCount(), view.uncachedPrefixes()));
   }
 
   private <T> T callMember(LongFunction<Message> requestFactory, Class<T> replyType)

@@ -8,8 +8,12 @@ import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.ReadOptions;
 import dev.fencecache.client.Transaction;
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.launcher.Membership;
+import dev.fencecache.launcher.config.ConfigFile;
+import dev.fencecache.launcher.config.Deployment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -103,6 +107,31 @@ class BackupIT {
         assertThat(client.get("replaced").getValue()).isNull();
         assertThat(client.get(ClusterView.ROW_KEY.getBytes(), ReadOptions.primary()).getValue())
             .isNull();
+      }
+    }
+  }
+
+  @Test
+  void restoresPublishedUncachedPrefixesWithoutMembers() {
+    try (TestCluster source = TestCluster.start(directory.resolve("source"), SMALL_CLUSTER)) {
+      Deployment original = source.loadDeployment();
+      Membership.publishConfig(
+          original, original.config().toBuilder().uncachedPrefixes(List.of("stock:")).build());
+      ConfigFile.write(original.configFile(), original.config());
+      source.runCommand("put", "key", "saved").assertSuccess();
+      Path file = directory.resolve("prefixes.backup");
+      source.runCommand("backup", file).assertSuccess();
+      source.runCommand("down").assertSuccess();
+
+      source.runCommand("restore", file).assertSuccess();
+      source.runCommand("up").assertSuccess();
+
+      try (FenceCacheClient client = connectClient(source)) {
+        ClusterView restored =
+            ClusterViewCodec.decodeView(client.get(ClusterView.ROW_KEY.getBytes()).getValue());
+        assertThat(restored.uncachedPrefixes()).containsExactly("stock:");
+        assertThat(restored.members()).isEmpty();
+        assertThat(client.get("key").getValue()).asString(UTF_8).isEqualTo("saved");
       }
     }
   }

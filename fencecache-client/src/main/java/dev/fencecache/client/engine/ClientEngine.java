@@ -102,6 +102,7 @@ public final class ClientEngine {
         new OriginReader(context, deadlines, prober, router, counters, cacheUpdater, nearCache);
     reader = new Reader(context, prober, readScheduler, rule, router, nearCache, origins, counters);
     maxSessionKeyCount = settings.maxSessionKeyCount();
+    prober.setViewListener(this::handlePrimaryView);
   }
 
   /** Starts to connect. Calls that are made before the first probe succeeds wait for it. */
@@ -301,11 +302,22 @@ public final class ClientEngine {
   }
 
   private void updateView(ClusterView view) {
-    if (!view.uncachedPrefixes().equals(router.getView().uncachedPrefixes())) {
-      nearCache.clear();
-    }
+    updateUncachedPrefixes(view);
     prober.updateView(view);
     router.updateView(view);
+  }
+
+  private void handlePrimaryView(ClusterView primaryView) {
+    viewWatcher.offerView(primaryView);
+    updateUncachedPrefixes(router.getView());
+  }
+
+  /** The primary's prefixes apply even if its version is not above that of {@code view}. */
+  private void updateUncachedPrefixes(ClusterView view) {
+    ClusterView merged = view.addUncachedPrefixes(prober.getPrimaryView().uncachedPrefixes());
+    if (router.updateUncachedPrefixes(merged.uncachedPrefixes())) {
+      nearCache.clear();
+    }
   }
 
   private void closeOnEventLoop() {

@@ -5,10 +5,11 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.runtime.Permission;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * The member list and the settings that all nodes and clients share. It guides routing only: an
- * outdated view costs time, never a wrong answer.
+ * The member list and the settings that all nodes and clients share. Outdated members cost time,
+ * never a wrong answer. Probes prove that {@code uncachedPrefixes} is current.
  *
  * @param version 0 for the view in the configuration file; each change stored in the row {@link
  *     #ROW_KEY} increments it
@@ -38,6 +39,15 @@ public record ClusterView(
    */
   public int getTrackingCount() {
     return Math.min(copyCount + 2, SlotAssignment.MAX_PREFERENCE_COUNT);
+  }
+
+  /** Returns this view with {@code prefixes} added to its uncached ones. */
+  public ClusterView addUncachedPrefixes(List<String> prefixes) {
+    return new ClusterView(
+        version,
+        members,
+        copyCount,
+        Stream.concat(uncachedPrefixes.stream(), prefixes.stream()).distinct().toList());
   }
 
   public List<Member> getMembers(Role role) {

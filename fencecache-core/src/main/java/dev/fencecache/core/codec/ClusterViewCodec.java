@@ -7,6 +7,7 @@ import dev.fencecache.core.data.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.util.List;
 
 /**
  * The versioned encoding of a view, on the wire and as the value of {@link ClusterView#ROW_KEY}.
@@ -34,6 +35,26 @@ public final class ClusterViewCodec {
     return ByteBufUtil.getBytes(buffer);
   }
 
+  /**
+   * Encodes the row. An uncached prefix in the primary's configuration file applies too, unless it
+   * is among {@code removedPrefixes}.
+   */
+  public static byte[] encodeRow(ClusterView view, List<String> removedPrefixes) {
+    ByteBuf buffer = Unpooled.buffer().writeBytes(encodeView(view));
+    new WireWriter(buffer).writeList(removedPrefixes, WireWriter::writeString);
+    return ByteBufUtil.getBytes(buffer);
+  }
+
+  /** Decodes the {@code removedPrefixes} of {@link #encodeRow}. */
+  public static List<String> decodeRemovedPrefixes(byte[] row) {
+    return WireReader.decodeKnownFields(
+        Unpooled.wrappedBuffer(row),
+        in -> {
+          readView(in);
+          return in.readAppended(ClusterViewCodec::readPrefixes, List.of());
+        });
+  }
+
   /** Decodes a view, or throws {@link MalformedMessageException}. */
   public static ClusterView decodeView(byte[] bytes) {
     return WireReader.decodeKnownFields(Unpooled.wrappedBuffer(bytes), ClusterViewCodec::readView);
@@ -45,10 +66,14 @@ public final class ClusterViewCodec {
         in.readLong(),
         in.readList(MAX_LIST_SIZE, ClusterViewCodec::readMember),
         in.readInt(),
-        in.readList(MAX_LIST_SIZE, WireReader::readString));
+        readPrefixes(in));
   }
 
   private static Member readMember(WireReader in) {
     return new Member(in.readString(), in.readEnum(Role.values()), in.readString(), in.readInt());
+  }
+
+  private static List<String> readPrefixes(WireReader in) {
+    return in.readList(MAX_LIST_SIZE, WireReader::readString);
   }
 }

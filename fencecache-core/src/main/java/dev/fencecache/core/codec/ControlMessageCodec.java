@@ -1,5 +1,7 @@
 package dev.fencecache.core.codec;
 
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.HashedView;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.message.ControlMessage;
 
@@ -27,20 +29,27 @@ final class ControlMessageCodec {
     codec.registerType(
         6,
         ControlMessage.ProbeRequest.class,
-        (out, message) -> out.writeLong(message.callId()).writeLong(message.knownHistoryId()),
-        in -> new ControlMessage.ProbeRequest(in.readLong(), in.readLong()));
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeLong(message.knownHistoryId())
+                .writeLong(message.knownViewHash()),
+        in -> new ControlMessage.ProbeRequest(in.readLong(), in.readLong(), readViewHash(in)));
     codec.registerType(
         7,
         ControlMessage.ProbeReply.class,
         (out, message) ->
             out.writeLong(message.callId())
                 .writeObject(message.position(), DataCodec::writePosition)
-                .writeNullable(message.lineage(), DataCodec::writeLineage),
+                .writeNullable(message.lineage(), DataCodec::writeLineage)
+                .writeLong(message.viewHash())
+                .writeNullable(message.view(), ControlMessageCodec::writeView),
         in ->
             new ControlMessage.ProbeReply(
                 in.readLong(),
                 DataCodec.readPosition(in),
-                in.readNullable(DataCodec::readLineage)));
+                in.readNullable(DataCodec::readLineage),
+                readViewHash(in),
+                in.readAppended(WireReader::readBoolean, false) ? readView(in) : null));
     codec.registerType(
         8,
         ControlMessage.WatchView.class,
@@ -49,10 +58,8 @@ final class ControlMessageCodec {
     codec.registerType(
         9,
         ControlMessage.ViewUpdate.class,
-        (out, message) -> out.writeBytes(ClusterViewCodec.encodeView(message.view())),
-        in ->
-            new ControlMessage.ViewUpdate(
-                ClusterViewCodec.decodeView(in.readBytes(Limits.MAX_VALUE_BYTES))));
+        (out, message) -> writeView(out, message.view()),
+        in -> new ControlMessage.ViewUpdate(readView(in)));
     codec.registerType(
         21,
         ControlMessage.WatchStarts.class,
@@ -73,5 +80,17 @@ final class ControlMessageCodec {
         in ->
             new ControlMessage.CacheStatus(
                 in.readLong(), in.readLong(), in.readNullable(DataCodec::readSlots)));
+  }
+
+  static long readViewHash(WireReader in) {
+    return in.readAppended(WireReader::readLong, HashedView.NO_HASH);
+  }
+
+  private static void writeView(WireWriter out, ClusterView view) {
+    out.writeBytes(ClusterViewCodec.encodeView(view));
+  }
+
+  private static ClusterView readView(WireReader in) {
+    return ClusterViewCodec.decodeView(in.readBytes(Limits.MAX_VALUE_BYTES));
   }
 }

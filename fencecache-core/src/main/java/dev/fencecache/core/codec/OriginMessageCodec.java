@@ -38,10 +38,14 @@ final class OriginMessageCodec {
         (out, message) ->
             out.writeLong(message.callId())
                 .writeObject(message.answers(), OriginMessageCodec::writeAnswers)
-                .writeNullable(message.probe(), DataCodec::writePosition),
+                .writeNullable(message.probe(), DataCodec::writePosition)
+                .writeLong(message.viewHash()),
         in ->
             new OriginMessage.ReadReply(
-                in.readLong(), readAnswers(in), in.readNullable(DataCodec::readPosition)));
+                in.readLong(),
+                readAnswers(in),
+                in.readNullable(DataCodec::readPosition),
+                ControlMessageCodec.readViewHash(in)));
     codec.registerType(
         34,
         OriginMessage.CommitRequest.class,

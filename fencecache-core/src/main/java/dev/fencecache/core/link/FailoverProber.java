@@ -1,6 +1,7 @@
 package dev.fencecache.core.link;
 
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.HashedView;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
@@ -58,6 +59,8 @@ public final class FailoverProber implements ProbeSource {
   private @Nullable Member preferredMember;
   private @Nullable Timer roundTimer;
   private Runnable outageListener = () -> {};
+  private @Nullable Consumer<ClusterView> viewListener;
+  private HashedView primaryView = HashedView.EMPTY;
   private Lineage lineage = Lineage.NONE;
   private volatile String refusalSuffix = "";
   private int activeTierCount;
@@ -109,6 +112,16 @@ public final class FailoverProber implements ProbeSource {
    */
   public void setOutageListener(Runnable listener) {
     outageListener = listener;
+  }
+
+  /** Makes probes carry the primary's view. {@code listener} gets it before the probe's callers. */
+  public void setViewListener(Consumer<ClusterView> listener) {
+    viewListener = listener;
+  }
+
+  /** Returns the primary's view in the latest probe. Requires {@link #setViewListener}. */
+  public HashedView getPrimaryView() {
+    return primaryView;
   }
 
   public void updateView(ClusterView view) {
@@ -227,6 +240,13 @@ public final class FailoverProber implements ProbeSource {
       // A reply from another history has replaced the lineage that the request named.
       return;
     }
+    if (viewListener != null
+        && reply.view() == null
+        && reply.viewHash() != HashedView.NO_HASH
+        && reply.viewHash() != primaryView.hash()) {
+      // Another reply has replaced the view that the request named.
+      return;
+    }
     Member member = source.link.getMember();
     long nowNanos = context.getClock().readNanos();
     List<Caller> answered = removeCallers(caller -> caller.firstCallId() <= reply.callId());
@@ -237,6 +257,11 @@ public final class FailoverProber implements ProbeSource {
       responderListener.accept(member);
     }
     closeCandidates(candidate -> nowNanos - candidate.sentAtNanos > IDLE_LINK_NANOS);
+    // A reply that answers no caller can be older than the last one that did.
+    if (viewListener != null && reply.view() != null && !answered.isEmpty()) {
+      primaryView = new HashedView(reply.viewHash(), reply.view());
+      viewListener.accept(reply.view());
+    }
     answered.forEach(caller -> caller.callback().onSuccess(reply.position()));
   }
 
@@ -307,7 +332,8 @@ public final class FailoverProber implements ProbeSource {
         link.reconnect();
       }
       lastCallId = nextCallId++;
-      link.send(new ControlMessage.ProbeRequest(lastCallId, lineage.historyId()));
+      long knownViewHash = viewListener == null ? HashedView.NO_HASH : primaryView.hash();
+      link.send(new ControlMessage.ProbeRequest(lastCallId, lineage.historyId(), knownViewHash));
     }
 
     @Override

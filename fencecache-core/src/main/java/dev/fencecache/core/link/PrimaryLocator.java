@@ -1,6 +1,7 @@
 package dev.fencecache.core.link;
 
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.HashedView;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
@@ -59,6 +60,16 @@ public final class PrimaryLocator implements ProbeSource {
   /** See {@link FailoverProber#setOutageListener}. */
   public void setOutageListener(Runnable outageListener) {
     prober.setOutageListener(outageListener);
+  }
+
+  /** See {@link FailoverProber#setViewListener}. */
+  public void setViewListener(Consumer<ClusterView> viewListener) {
+    prober.setViewListener(viewListener);
+  }
+
+  /** See {@link FailoverProber#getPrimaryView}. */
+  public HashedView getPrimaryView() {
+    return prober.getPrimaryView();
   }
 
   /** See {@link FailoverProber#getLineage}. */

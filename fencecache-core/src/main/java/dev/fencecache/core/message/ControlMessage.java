@@ -1,6 +1,7 @@
 package dev.fencecache.core.message;
 
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.HashedView;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
@@ -32,11 +33,13 @@ public sealed interface ControlMessage extends Message {
    * Asks for the result of a database probe that starts after this request arrives.
    *
    * @param knownHistoryId the history whose lineage the sender has
+   * @param knownViewHash that of the primary's view in the sender's last probe
    */
-  record ProbeRequest(long callId, long knownHistoryId) implements ControlMessage, ReaderMessage {
+  record ProbeRequest(long callId, long knownHistoryId, long knownViewHash)
+      implements ControlMessage, ReaderMessage {
     /** Creates the request of a sender that has no lineage. */
     public ProbeRequest(long callId) {
-      this(callId, LogPosition.NO_HISTORY);
+      this(callId, LogPosition.NO_HISTORY, HashedView.NO_HASH);
     }
   }
 
@@ -45,12 +48,19 @@ public sealed interface ControlMessage extends Message {
    *
    * @param lineage that of the position's history, or null if that is the request's {@code
    *     knownHistoryId}
+   * @param viewHash that of a view which the primary had after the request was sent
+   * @param view that view, or null if the request named it or {@link HashedView#NO_HASH}
    */
-  record ProbeReply(long callId, LogPosition position, @Nullable Lineage lineage)
+  record ProbeReply(
+      long callId,
+      LogPosition position,
+      @Nullable Lineage lineage,
+      long viewHash,
+      @Nullable ClusterView view)
       implements ControlMessage {
     /** Creates a reply from a history without ancestors. */
     public ProbeReply(long callId, LogPosition position) {
-      this(callId, position, Lineage.of(position.historyId()));
+      this(callId, position, Lineage.of(position.historyId()), HashedView.NO_HASH, null);
     }
   }
 

@@ -47,8 +47,10 @@ public sealed interface OriginMessage extends Message {
    *
    * @param answers one per key; null where the primary must be asked instead
    * @param probe present if the request had {@code withProbe}
+   * @param viewHash that of the origin's view after the probe
    */
-  record ReadReply(long callId, List<@Nullable SignedAnswer> answers, @Nullable LogPosition probe)
+  record ReadReply(
+      long callId, List<@Nullable SignedAnswer> answers, @Nullable LogPosition probe, long viewHash)
       implements OriginMessage {}
 
   /** Commits a transaction on the primary. */

@@ -1,10 +1,13 @@
 package dev.fencecache.postgres.schema;
 
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 
 /**
@@ -74,7 +77,10 @@ public final class Installer {
     return planUninstall(tableNames, List.of());
   }
 
-  /** Returns the script that removes the tables and views, and with the last one the schema. */
+  /**
+   * Returns the script that removes the tables and views, and with the last one the schema, unless
+   * that holds published uncached prefixes.
+   */
   public String planUninstall(List<String> tableNames, List<String> viewNames) throws SQLException {
     TableCatalog catalog = TableCatalog.load(connection);
     if (!catalog.isInstalled() && TableCatalog.hasSchema(connection)) {
@@ -95,7 +101,7 @@ public final class Installer {
               .orElseThrow(
                   () -> new IllegalArgumentException("view=" + name + " is not installed")));
     }
-    if (definitions.equals(List.of(CachedTable.RESERVED))) {
+    if (definitions.equals(List.of(CachedTable.RESERVED)) && !hasUncachedPrefixes()) {
       definitions.clear();
     }
     return planScript(catalog, definitions, List.of());
@@ -123,6 +129,17 @@ public final class Installer {
       Sql.runStatements(connection, "ROLLBACK");
       throw new IllegalArgumentException(Sql.describeFailure(e), e);
     }
+  }
+
+  private boolean hasUncachedPrefixes() throws SQLException {
+    return Sql.queryRows(
+            connection,
+            "SELECT encode(value, 'hex') AS value FROM fencecache.reserved_row WHERE ?::text || name = ?",
+            CachedTable.RESERVED.keyPrefix(),
+            ClusterView.ROW_KEY.toString())
+        .stream()
+        .map(row -> ClusterViewCodec.decodeView(HexFormat.of().parseHex(row.getString("value"))))
+        .anyMatch(view -> !view.uncachedPrefixes().isEmpty());
   }
 
   private List<Definition> inspectRequests(

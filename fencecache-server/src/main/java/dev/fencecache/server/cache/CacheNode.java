@@ -60,7 +60,8 @@ public final class CacheNode implements ConnectionHandler {
             context,
             this::probeForMonitoring,
             position -> service != null && service.hasReached(position));
-    control = new ControlService(context, view, prober, prober::getLineage);
+    control = new ControlService(context, view, prober, prober::getLineage, prober::getPrimaryView);
+    prober.setViewListener(this::updateView);
     forwarder = new ReadForwarder(context, control::getView);
     status = new StatusPublisher(context, this::findCopiedSlots);
     historyTracker = new HistoryTracker(context, prober, this::adoptHistory);

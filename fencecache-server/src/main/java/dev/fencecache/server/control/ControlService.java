@@ -1,6 +1,7 @@
 package dev.fencecache.server.control;
 
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.HashedView;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class ControlService {
   private final ProbeSource probeSource;
   private final Supplier<Lineage> lineageSupplier;
+  private final Supplier<HashedView> primaryViewSupplier;
   private final Counter probeRequestCounter;
   private final StartAnnouncer announcer = new StartAnnouncer();
   // The view version that each watcher is known to have.
@@ -38,12 +40,15 @@ public final class ControlService {
    * @param probeSource called once per request, so it must batch, as {@link
    *     dev.fencecache.core.link.ProbeBatcher} and the probers built on it do
    * @param lineageSupplier called within the callback of each probe
+   * @param primaryViewSupplier called within the callback of each probe
    */
   public ControlService(
       NodeContext context,
       ClusterView view,
       ProbeSource probeSource,
-      Supplier<Lineage> lineageSupplier) {
+      Supplier<Lineage> lineageSupplier,
+      Supplier<HashedView> primaryViewSupplier) {
+    this.primaryViewSupplier = primaryViewSupplier;
     this.lineageSupplier = lineageSupplier;
     this.view = view;
     this.probeSource = probeSource;
@@ -100,10 +105,7 @@ public final class ControlService {
     probeRequestCounter.increment();
     source.probe(
         Callback.of(
-            position ->
-                connection.send(
-                    new ControlMessage.ProbeReply(
-                        callId, position, selectLineage(request, position))),
+            position -> connection.send(createProbeReply(request, position)),
             error -> connection.send(new ControlMessage.Failure(callId, error))));
   }
 
@@ -111,6 +113,19 @@ public final class ControlService {
   public void removeConnection(Connection connection) {
     watcherVersions.remove(connection);
     announcer.removeWatcher(connection);
+  }
+
+  private Message createProbeReply(ControlMessage.ProbeRequest request, LogPosition position) {
+    HashedView primaryView = primaryViewSupplier.get();
+    boolean needsView =
+        request.knownViewHash() != HashedView.NO_HASH
+            && request.knownViewHash() != primaryView.hash();
+    return new ControlMessage.ProbeReply(
+        request.callId(),
+        position,
+        selectLineage(request, position),
+        primaryView.hash(),
+        needsView ? primaryView.view() : null);
   }
 
   private @Nullable Lineage selectLineage(

@@ -1,6 +1,7 @@
 package dev.fencecache.server.origin;
 
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.HashedView;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
@@ -59,14 +60,23 @@ public final class Origin implements ConnectionHandler {
 
     this.database = database;
     this.gate = new RequestGate(context, database);
-    this.probeBatcher = new ProbeBatcher(context, database::probe);
-    this.control = new ControlService(context, view, this::probeDatabase, database::getLineage);
+    this.control =
+        new ControlService(
+            context, view, this::probeDatabase, database::getLineage, this::getHashedView);
+    this.viewPublisher = new ViewPublisher(context, database, gate, admission, control);
+    this.probeBatcher = new ProbeBatcher(context, viewPublisher::probeDatabase);
     this.floorWaiter = new FloorWaiter(context, database, gate, probeBatcher);
     this.reads =
         new ReadService(
-            database, signer, gate, this::probeDatabase, floorWaiter, admission, settings);
+            database,
+            signer,
+            gate,
+            this::probeDatabase,
+            () -> getHashedView().hash(),
+            floorWaiter,
+            admission,
+            settings);
     this.gaps = new GapReader(context.getClock(), database, gate, admission);
-    this.viewPublisher = new ViewPublisher(context, database, gate, admission, control);
     this.commits =
         new CommitService(
             context, database, signer, gate, viewPublisher::loadCommittedView, settings);
@@ -145,6 +155,10 @@ public final class Origin implements ConnectionHandler {
     control.handleMessage(connection, request);
   }
 
+  private HashedView getHashedView() {
+    return viewPublisher.getHashedView();
+  }
+
   private void announcePromotion() {
     refusedProbers.forEach(connection -> connection.send(promotionHint));
     refusedProbers.clear();
@@ -172,7 +186,7 @@ public final class Origin implements ConnectionHandler {
     }
     if (historyChanged || current.mode() != previous.mode()) {
       endSubscriptionsUnlessPrimary();
-      viewPublisher.loadView();
+      viewPublisher.startEpoch();
     }
     if (current.primaryId() != null && !current.primaryId().equals(previous.primaryId())) {
       viewPublisher.updateWatchedMembers();

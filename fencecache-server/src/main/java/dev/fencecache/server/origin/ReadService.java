@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the requests that cost database reads. Confined to the event loop. */
@@ -40,6 +41,7 @@ final class ReadService {
   private final Signer signer;
   private final RequestGate gate;
   private final ProbeSource probeSource;
+  private final LongSupplier viewHashSupplier;
   private final FloorWaiter floorWaiter;
   private final AdmissionController admission;
   private final int maxPendingReadCount;
@@ -52,6 +54,7 @@ final class ReadService {
       Signer signer,
       RequestGate gate,
       ProbeSource probeSource,
+      LongSupplier viewHashSupplier,
       FloorWaiter floorWaiter,
       AdmissionController admission,
       OriginSettings settings) {
@@ -59,6 +62,7 @@ final class ReadService {
     this.signer = signer;
     this.gate = gate;
     this.probeSource = probeSource;
+    this.viewHashSupplier = viewHashSupplier;
     this.floorWaiter = floorWaiter;
     this.admission = admission;
     this.maxPendingReadCount = settings.maxPendingReadCount();
@@ -212,7 +216,8 @@ final class ReadService {
         signedAnswers.add(
             answer == null ? null : signer.signAnswer(request.keys().get(index), answer));
       }
-      return new OriginMessage.ReadReply(request.callId(), signedAnswers, probe);
+      return new OriginMessage.ReadReply(
+          request.callId(), signedAnswers, probe, viewHashSupplier.getAsLong());
     }
   }
 }

@@ -1,6 +1,7 @@
 package dev.fencecache.server.origin;
 
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.HashedView;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.codec.ClusterViewCodec;
@@ -21,9 +22,10 @@ import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.server.control.ControlService;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * changed, and the other origins learn it from the primary group, since a replica need not know the
  * primary. Confined to the event loop.
  */
-final class ViewPublisher implements AdmissionController.Task, ConnectionHandler {
+final class ViewPublisher implements ConnectionHandler {
   private static final long RELOAD_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
   // A watch has no other traffic, so only a renewal reveals that its peer's host has restarted.
@@ -44,6 +46,7 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
   private final RequestGate gate;
   private final AdmissionController admission;
   private final ControlService control;
+  private final List<String> configuredPrefixes;
   private List<PeerLink> links = List.of();
   // Every write to the member list at or before this position has caused a load.
   private long checkedPosition;
@@ -52,6 +55,10 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
   private boolean loading;
   private boolean loadRequired;
   private boolean hasCommittedView;
+  // Counts changes of history and mode, after each of which the row may have changed unnoticed.
+  private long epoch;
+  private long loadedEpoch = -1;
+  private HashedView hashedView = HashedView.EMPTY;
 
   ViewPublisher(
       NodeContext context,
@@ -64,6 +71,7 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
     this.gate = gate;
     this.admission = admission;
     this.control = control;
+    this.configuredPrefixes = control.getView().uncachedPrefixes();
   }
 
   void start() {
@@ -110,7 +118,34 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
     loadView();
   }
 
-  void loadView() {
+  /** Loads the member list after a change of history or mode. */
+  void startEpoch() {
+    epoch++;
+    loadView();
+  }
+
+  /** Probes the database. It succeeds only once the row has been read in this epoch. */
+  void probeDatabase(Callback<LogPosition> callback) {
+    database.probe(
+        Callback.of(
+            position -> {
+              if (loadedEpoch == epoch) {
+                callback.onSuccess(position);
+              } else {
+                readRow(() -> callback.onSuccess(position), callback::onFailure);
+              }
+            },
+            callback::onFailure));
+  }
+
+  HashedView getHashedView() {
+    if (hashedView.view().version() != control.getView().version()) {
+      hashedView = HashedView.of(control.getView());
+    }
+    return hashedView;
+  }
+
+  private void loadView() {
     loadRequired = true;
     if (!loading) {
       startLoadIfRequired();
@@ -157,35 +192,38 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
     }
   }
 
-  @Override
-  public void onAdmitted(int readCount) {
-    checkedPosition = database.getState().position();
-    database.read(
-        List.of(ClusterView.ROW_KEY),
-        Callback.of(answers -> publishView(answers.getFirst()), this::onRefused));
-  }
-
-  @Override
-  public void onRefused(RequestError error) {
-    loadRequired |= error.code() != ErrorCode.INVALID_REQUEST;
-    context.schedule(RELOAD_DELAY_NANOS, this::startLoadIfRequired);
-  }
-
   private void startLoadIfRequired() {
     loading = loadRequired && gate.checkPrimary() == null;
     if (loading) {
       loadRequired = false;
-      admission.submitTask(this, 1, OriginMessage.ReadPriority.HIGH, Long.MAX_VALUE);
+      readRow(
+          this::scheduleNextLoad,
+          error -> {
+            loadRequired |= error.code() != ErrorCode.INVALID_REQUEST;
+            scheduleNextLoad();
+          });
     }
   }
 
-  private void publishView(@Nullable Answer answer) {
+  private void scheduleNextLoad() {
     context.schedule(RELOAD_DELAY_NANOS, this::startLoadIfRequired);
-    if (answer == null || answer.value() == null) {
-      return;
-    }
+  }
+
+  private void readRow(Runnable successHandler, Consumer<RequestError> failureHandler) {
+    admission.submitTask(
+        new RowRead(successHandler, failureHandler),
+        1,
+        OriginMessage.ReadPriority.HIGH,
+        Long.MAX_VALUE);
+  }
+
+  private void publishView(byte[] row) {
     try {
-      adoptView(replaceForeignMembers(ClusterViewCodec.decodeView(answer.value())));
+      // The row can be that of an earlier cluster, which never had this configuration's prefixes.
+      var prefixes = new ArrayList<>(configuredPrefixes);
+      prefixes.removeAll(ClusterViewCodec.decodeRemovedPrefixes(row));
+      adoptView(
+          replaceForeignMembers(ClusterViewCodec.decodeView(row)).addUncachedPrefixes(prefixes));
     } catch (MalformedMessageException | IllegalArgumentException e) {
       // Commits are validated, so the row was edited directly. The current view stays in use.
       context.getMetrics().getCounter("invalid_views_total").increment();
@@ -199,14 +237,50 @@ final class ViewPublisher implements AdmissionController.Task, ConnectionHandler
    */
   private ClusterView replaceForeignMembers(ClusterView stored) {
     ClusterView current = control.getView();
-    if (hasCommittedView
+    if ((hasCommittedView && !stored.members().isEmpty())
         || !Collections.disjoint(stored.members(), current.getMembers(Role.PRIMARY_GROUP))) {
       return stored;
     }
-    List<String> prefixes =
-        Stream.concat(stored.uncachedPrefixes().stream(), current.uncachedPrefixes().stream())
-            .distinct()
-            .toList();
-    return new ClusterView(stored.version(), current.members(), current.copyCount(), prefixes);
+    return new ClusterView(
+            stored.version(), current.members(), current.copyCount(), stored.uncachedPrefixes())
+        .addUncachedPrefixes(current.uncachedPrefixes());
+  }
+
+  private final class RowRead implements AdmissionController.Task {
+    private final Runnable successHandler;
+    private final Consumer<RequestError> failureHandler;
+    private final long startEpoch = epoch;
+
+    RowRead(Runnable successHandler, Consumer<RequestError> failureHandler) {
+      this.successHandler = successHandler;
+      this.failureHandler = failureHandler;
+    }
+
+    @Override
+    public void onAdmitted(int readCount) {
+      checkedPosition = database.getState().position();
+      database.read(
+          List.of(ClusterView.ROW_KEY),
+          Callback.of(answers -> handleAnswer(answers.getFirst()), failureHandler));
+    }
+
+    @Override
+    public void onRefused(RequestError error) {
+      failureHandler.accept(error);
+    }
+
+    private void handleAnswer(@Nullable Answer answer) {
+      if (answer == null) {
+        onRefused(
+            RequestError.of(
+                ErrorCode.UNAVAILABLE, "key=" + ClusterView.ROW_KEY + " has no answer"));
+        return;
+      }
+      if (answer.value() != null) {
+        publishView(answer.value());
+      }
+      loadedEpoch = Math.max(loadedEpoch, startEpoch);
+      successHandler.run();
+    }
   }
 }

@@ -71,7 +71,9 @@ public final class Relay implements ConnectionHandler {
     this.cacheNodeProbes = new ProbeBatcher(context, locator, CACHE_NODE_PROBE_INTERVAL);
     this.history = new HistoryTracker(context, locator, _ -> adoptHistory(locator.getLineage()));
     locator.setOutageListener(history::verifyHistory);
-    this.control = new ControlService(context, view, locator, locator::getLineage);
+    this.control =
+        new ControlService(context, view, locator, locator::getLineage, locator::getPrimaryView);
+    locator.setViewListener(this::updateView);
     this.subscriptions = new SubscriptionTable(context);
     this.freshness = new FreshnessMonitor(context, locator, this::hasReached);
     Metrics metrics = context.getMetrics();
@@ -162,6 +164,13 @@ public final class Relay implements ConnectionHandler {
     }
   }
 
+  private void updateView(ClusterView view) {
+    if (control.updateView(view)) {
+      cacheNodeIds = collectCacheNodeIds(view);
+      locator.updateView(view);
+    }
+  }
+
   private static Set<String> collectCacheNodeIds(ClusterView view) {
     return view.getMembers(Role.CACHE).stream().map(Member::id).collect(Collectors.toSet());
   }
@@ -241,10 +250,7 @@ public final class Relay implements ConnectionHandler {
 
     @Override
     public void onView(ClusterView view) {
-      if (control.updateView(view)) {
-        cacheNodeIds = collectCacheNodeIds(view);
-        locator.updateView(view);
-      }
+      updateView(view);
     }
 
     @Override

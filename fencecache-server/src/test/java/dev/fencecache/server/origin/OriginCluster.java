@@ -47,8 +47,8 @@ public final class OriginCluster {
   public OriginCluster(PositionModel model) {
     group = new SimulatedDatabaseGroup(network, model, new SplittableRandom(1));
     group.setPrimaryId("primary-1");
-    view.getMembers(Role.PRIMARY_GROUP).forEach(this::startOrigin);
-    view.getMembers(Role.REPLICA).forEach(this::startOrigin);
+    view.getMembers(Role.PRIMARY_GROUP).forEach(member -> startOrigin(member, view));
+    view.getMembers(Role.REPLICA).forEach(member -> startOrigin(member, view));
     runMillis(200);
   }
 
@@ -88,11 +88,11 @@ public final class OriginCluster {
         .setFaults(new InjectedFaults(Set.of(receiverId), 0, 0, 0, InjectedFaults.UNTHROTTLED));
   }
 
-  private void startOrigin(Member member) {
+  void startOrigin(Member member, ClusterView configuredView) {
     SimulatedProcess process = network.startProcess(member.id());
     SimulatedDatabase database = group.openInstance(process, member.role(), READS_PER_SECOND);
     var settings = OriginSettings.DEFAULTS.withReadsPerSecond(READS_PER_SECOND);
-    var origin = new Origin(process, view, database, signer, settings);
+    var origin = new Origin(process, configuredView, database, signer, settings);
     databases.put(member.id(), database);
     origins.put(member.id(), origin);
     process.listen(origin);

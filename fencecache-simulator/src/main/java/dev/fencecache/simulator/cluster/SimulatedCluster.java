@@ -161,7 +161,15 @@ public final class SimulatedCluster {
 
   /** Commits {@code members} as the next version of the member list. */
   public void publishView(List<Member> members) {
-    view = new ClusterView(view.version() + 1, members, view.copyCount(), view.uncachedPrefixes());
+    commitView(members, view.uncachedPrefixes());
+  }
+
+  public void publishUncachedPrefixes(List<String> prefixes) {
+    commitView(view.members(), prefixes);
+  }
+
+  private void commitView(List<Member> members, List<String> uncachedPrefixes) {
+    view = new ClusterView(view.version() + 1, members, view.copyCount(), uncachedPrefixes);
     byte[] row = ClusterViewCodec.encodeView(view);
     backend.commitWrites(List.of(new Write(ClusterView.ROW_KEY, row, Write.ANY_VERSION)));
   }

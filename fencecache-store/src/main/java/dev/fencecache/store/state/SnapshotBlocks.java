@@ -4,6 +4,8 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.outbox.Bytes;
 import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Inspects the blocks of a {@link Snapshot} for callers that copy them without loading them. */
 public final class SnapshotBlocks {
@@ -18,15 +20,27 @@ public final class SnapshotBlocks {
     return offset < block.length;
   }
 
-  /** Returns {@code block}, which must not be the header, without the row of {@code key}. */
-  public static byte[] removeRow(byte[] block, Key key) {
+  /**
+   * Returns {@code block}, which must not be the header, with the value of {@code key} replaced by
+   * the result of {@code converter}. A null result or a tombstone leaves the row out.
+   */
+  public static byte[] replaceValue(
+      byte[] block, Key key, Function<byte[], byte @Nullable []> converter) {
     for (int offset = 0; offset < block.length; ) {
       int start = offset + Snapshot.RECORD_HEADER_BYTES;
       int end = findRecordEnd(block, offset);
-      if (block[offset] == Snapshot.ROW && new Row(block, start, end - start).hasKey(key)) {
-        byte[] remainder = Arrays.copyOf(block, block.length - (end - offset));
-        System.arraycopy(block, end, remainder, offset, block.length - end);
-        return remainder;
+      var row = new Row(block, start, end - start);
+      if (block[offset] == Snapshot.ROW && row.hasKey(key)) {
+        byte[] value = row.isTombstone() ? null : converter.apply(row.copyValue());
+        int newEnd = value == null ? offset : start + Row.computeLength(key, value.length);
+        byte[] result = Arrays.copyOf(block, newEnd + block.length - end);
+        System.arraycopy(block, end, result, newEnd, block.length - end);
+        if (value != null) {
+          Bytes.putInt(result, offset + 1, newEnd - start);
+          new Row(result, start, newEnd - start)
+              .encode(key, row.getPosition(), value, 0, value.length);
+        }
+        return result;
       }
       offset = end;
     }

@@ -1,6 +1,7 @@
 package dev.fencecache.client.engine.freshness;
 
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.HashedView;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.database.Callback;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,6 +64,16 @@ public final class Prober {
 
   public ProbeWindow getWindow() {
     return window;
+  }
+
+  /** Registers the listener that gets the primary's view before any sample that follows it. */
+  public void setViewListener(Consumer<ClusterView> listener) {
+    source.setViewListener(listener);
+  }
+
+  /** Returns the primary's view in the latest probe. */
+  public ClusterView getPrimaryView() {
+    return source.getPrimaryView().view();
   }
 
   /** Sets the nodes to probe. The first view starts the probes. */
@@ -115,8 +127,17 @@ public final class Prober {
         nextSequence++, context.getClock().readNanos(), context.getClock().readWallMillis());
   }
 
+  /** Records the probe of a read, unless the primary had a view that this client lacks. */
+  public void recordReadProbe(Ticket ticket, LogPosition result, long viewHash) {
+    if (viewHash == HashedView.NO_HASH || viewHash == source.getPrimaryView().hash()) {
+      recordProbe(ticket, result);
+    } else {
+      requestProbe();
+    }
+  }
+
   /** Records the result of the probe that was sent after {@code ticket} was issued. */
-  public void recordProbe(Ticket ticket, LogPosition result) {
+  private void recordProbe(Ticket ticket, LogPosition result) {
     unansweredNanos = 0;
     ProbeWindow current = window;
     if (ticket.sequence() < firstSequenceOfHistory) {

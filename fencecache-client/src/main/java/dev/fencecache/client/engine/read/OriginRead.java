@@ -263,7 +263,7 @@ final class OriginRead extends DeadlineQueue.Entry {
         return;
       }
       if (ticket != null && reply.probe() != null) {
-        prober.recordProbe(ticket, reply.probe());
+        prober.recordReadProbe(ticket, reply.probe(), reply.viewHash());
       }
       SignedAnswer signed = reply.answers().get(0);
       if (signed == null || !meetsFloor(signed.answer())) {

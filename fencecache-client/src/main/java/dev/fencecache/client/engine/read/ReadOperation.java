@@ -296,7 +296,7 @@ final class ReadOperation extends RoutedOperation {
       return false;
     }
     FreshAnswer fresh = reader.rule.accept(session, key, answer, requirement, ownProbe, firstFloor);
-    if (fresh == null || (started && !tryFinish())) {
+    if (fresh == null || !isCacheable() || (started && !tryFinish())) {
       return false;
     }
     reader.counters.nearCacheHits.increment();

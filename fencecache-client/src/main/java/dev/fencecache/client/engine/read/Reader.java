@@ -137,9 +137,11 @@ public final class Reader {
     }
     FreshAnswer fresh =
         rule.accept(session, key, answer, requirement, null, null, nowNanos, nowWallMillis);
-    if (fresh != null) {
-      counters.nearCacheHits.increment();
+    // The event loop can have added a prefix, and then a sample, since the lookup.
+    if (fresh == null || router.isUncached(key)) {
+      return null;
     }
+    counters.nearCacheHits.increment();
     return fresh;
   }
 

@@ -48,7 +48,7 @@ public final class Router {
 
   private Peer[] cacheNodes = {};
   private List<ReplicaState> replicas = List.of();
-  private byte[][] uncachedPrefixes = {};
+  private volatile byte[][] uncachedPrefixes = {};
   private @Nullable Peer primary;
 
   public Router(NodeContext context, DeadlineQueue deadlines, Duration minHedgeDelay) {
@@ -86,10 +86,6 @@ public final class Router {
         newView.getMembers(Role.REPLICA).stream()
             .map(member -> new ReplicaState(connectPeer(member)))
             .toList();
-    uncachedPrefixes =
-        newView.uncachedPrefixes().stream()
-            .map(prefix -> prefix.getBytes(StandardCharsets.UTF_8))
-            .toArray(byte[][]::new);
     locator.updateView(newView);
     reconnector.updateView(newView);
 
@@ -109,6 +105,17 @@ public final class Router {
     updateView(ClusterView.EMPTY);
   }
 
+  /** Returns whether {@code prefixes} differs from the previous ones. */
+  public boolean updateUncachedPrefixes(List<String> prefixes) {
+    byte[][] previous = uncachedPrefixes;
+    uncachedPrefixes =
+        prefixes.stream()
+            .map(prefix -> prefix.getBytes(StandardCharsets.UTF_8))
+            .toArray(byte[][]::new);
+    return !Arrays.deepEquals(previous, uncachedPrefixes);
+  }
+
+  /** Thread-safe. */
   public boolean isUncached(Key key) {
     for (byte[] prefix : uncachedPrefixes) {
       if (key.startsWith(prefix)) {

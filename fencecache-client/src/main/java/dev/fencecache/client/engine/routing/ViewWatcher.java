@@ -19,9 +19,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Learns the view from a seed and follows its changes. It watches two nodes, so that one that is
- * cut off from the cluster cannot hide a change, and replaces a node that goes silent by another
- * seed or member. Confined to the event loop.
+ * Learns the view from a seed and follows its changes. It watches two nodes, and replaces a node
+ * that goes silent by another seed or member. Confined to the event loop.
  */
 public final class ViewWatcher implements ConnectionHandler {
   private static final long CONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
@@ -66,15 +65,21 @@ public final class ViewWatcher implements ConnectionHandler {
   @Override
   public void onMessage(Connection connection, Message message) {
     repliedAtNanos.replace(connection, context.getClock().readNanos());
-    if (message instanceof ControlMessage.ViewUpdate update
-        && update.view().version() > knownVersion) {
-      knownVersion = update.view().version();
+    if (message instanceof ControlMessage.ViewUpdate update) {
+      offerView(update.view());
+    }
+  }
+
+  /** Passes {@code view} to the listener if it is newer than the known one. */
+  public void offerView(ClusterView view) {
+    if (view.version() > knownVersion) {
+      knownVersion = view.version();
       candidates =
-          Stream.concat(seeds.stream(), update.view().members().stream())
+          Stream.concat(seeds.stream(), view.members().stream())
               .filter(member -> member.role() != Role.GATEWAY)
               .toList();
       candidateIndex = context.getRandom().nextInt(candidates.size());
-      listener.accept(update.view());
+      listener.accept(view);
     }
   }
 

@@ -1,0 +1,59 @@
+package dev.fencecache.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.cli.TestCluster;
+import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.ReadOptions;
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.launcher.Membership;
+import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.process.Polling;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ViewPublicationIT {
+  private static final byte[] ROW_KEY = ClusterView.ROW_KEY.getBytes();
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  @Test
+  void removesConfiguredPrefixAndAddsAnotherAfterRowWasSetBack(@TempDir Path directory) {
+    try (var cluster =
+            TestCluster.start(
+                directory, "--replicas=0", "--relays=1", "--caches=1", "--uncached-prefix=title:");
+        FenceCacheClient client =
+            cluster
+                .loadDeployment()
+                .createClientBuilder(Permission.ADMIN)
+                .timeout(TIMEOUT)
+                .connectTimeout(TIMEOUT)
+                .build()) {
+      Deployment first = publishPrefixes(cluster.loadDeployment());
+      assertThat(Polling.waitUntil(TIMEOUT, () -> isCached(client, "title:1"))).isTrue();
+      byte[] firstRow = client.get(ROW_KEY, ReadOptions.primary()).getValue();
+      Membership.publishConfig(first, first.config().toBuilder().copyCount(3).build());
+      client.commitValue(ROW_KEY, firstRow);
+
+      publishPrefixes(first, "stock:");
+
+      assertThat(isCached(client, "stock:1")).isFalse();
+      assertThat(Polling.waitUntil(TIMEOUT, () -> isCached(client, "title:1"))).isTrue();
+    }
+  }
+
+  private static boolean isCached(FenceCacheClient client, String key) {
+    client.get(key);
+    long readCount = client.getStatistics().databaseReadCount();
+    client.get(key);
+    return client.getStatistics().databaseReadCount() == readCount;
+  }
+
+  private static Deployment publishPrefixes(Deployment deployment, String... prefixes) {
+    return Membership.publishConfig(
+        deployment, deployment.config().toBuilder().uncachedPrefixes(List.of(prefixes)).build());
+  }
+}
