@@ -420,6 +420,20 @@ class StarterIT {
   }
 
   @Test
+  void keepsUnreceivedHistoryErrorInCookie() {
+    String token = ClientEngine.formatToken(new LogPosition(12345, 1));
+    webRunner.run(
+        context -> {
+          var browser = new Browser(context);
+          browser.cookies.put("fencecache_session", new Cookie("fencecache_session", "." + token));
+
+          assertThat(browser.sendRequest("/prefetch").getStatus()).isEqualTo(200);
+
+          assertThat(browser.sendRequest("/count").getStatus()).isEqualTo(503);
+        });
+  }
+
+  @Test
   void refusesTokenOfLostHistoryOnce() {
     String token = ClientEngine.formatToken(new LogPosition(12345, 1));
     webRunner.run(
@@ -707,6 +721,11 @@ class StarterIT {
     @GetMapping("/other")
     int readOtherRow() {
       return cache.get("other", Integer.class, ReadOptions.primary()).orElseThrow();
+    }
+
+    @GetMapping("/prefetch")
+    void prefetchCount() {
+      cache.execute(session -> session.getAll(List.of("count")));
     }
 
     @GetMapping("/token")
