@@ -60,7 +60,10 @@ final class ChannelOpener {
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(
                 ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
+                // With respectMaybeMoreData, epoll accepts one connection per poll.
+                new ServerChannelRecvByteBufAllocator()
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(MAX_ACCEPTS_PER_POLL))
             .childHandler(createInitializer(acceptor.andThen(quota::addChannel)))
             .bind(address)
             .awaitUninterruptibly();

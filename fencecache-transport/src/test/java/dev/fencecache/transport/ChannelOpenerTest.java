@@ -4,12 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
+import io.netty.channel.Channel;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -59,5 +63,41 @@ class ChannelOpenerTest extends TransportFixture {
         .extracting(attempt -> attempt.handle((channel, error) -> error).join())
         .isNotEmpty()
         .hasOnlyElementsOfType(IOException.class);
+  }
+
+  @Test
+  void acceptsWholeBacklogBeforeRunningAnyTask() throws IOException {
+    server = startRuntime("gateway-1", settings);
+    var acceptedCount = new AtomicInteger();
+    var countAtFirstTask = new CompletableFuture<Integer>();
+    Channel listener =
+        server.opener.bindListener(
+            ANY_PORT,
+            channel -> {
+              acceptedCount.incrementAndGet();
+              channel.eventLoop().execute(() -> countAtFirstTask.complete(acceptedCount.get()));
+            });
+    var address = (InetSocketAddress) listener.localAddress();
+    var loopBlocked = new CompletableFuture<Void>();
+    var loopRelease = new CompletableFuture<Void>();
+    listener
+        .eventLoop()
+        .execute(
+            () -> {
+              loopBlocked.complete(null);
+              loopRelease.join();
+            });
+    loopBlocked.join();
+
+    try {
+      for (int index = 0; index < 40; index++) {
+        new Socket(address.getAddress(), address.getPort()).close();
+      }
+    } finally {
+      loopRelease.complete(null);
+    }
+
+    // The kernel can still be completing the last connections.
+    assertThat(countAtFirstTask.join()).isGreaterThan(20);
   }
 }
