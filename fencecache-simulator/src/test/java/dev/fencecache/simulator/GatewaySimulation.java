@@ -75,6 +75,11 @@ final class GatewaySimulation {
 
   /** Starts the gateway unless it is running. */
   void startGateway(String id) {
+    startProcess(id, id);
+  }
+
+  /** Starts the process {@code id} as {@code memberId}, whose address routes to that process id. */
+  void startProcess(String id, String memberId) {
     if (network.findProcess(id) != null) {
       return;
     }
@@ -84,7 +89,8 @@ final class GatewaySimulation {
         new ClientEngine(instance.process, cluster.getView().members(), cluster.getPlan().client());
     var local = new EngineClient(engine);
     instance.session =
-        new SharedSession(instance.process, local, local, new Member(id, Role.GATEWAY, id, 1));
+        new SharedSession(
+            instance.process, local, local, new Member(memberId, Role.GATEWAY, memberId, 1), id);
     instance.client = shared ? new SharedSessionClient(local, instance.session) : local;
     instance.process.listen(instance.session);
     engine.start();

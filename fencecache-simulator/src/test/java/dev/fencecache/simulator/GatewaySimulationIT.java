@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.message.CacheMessage;
+import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.simulatedruntime.SimulatedProcess;
 import dev.fencecache.simulator.check.InvariantViolationException;
@@ -15,6 +16,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the gateways' shared session in simulated time. */
 class GatewaySimulationIT {
@@ -102,6 +105,36 @@ class GatewaySimulationIT {
 
     assertThat(GATEWAY_IDS).allMatch(simulation::isReady);
     assertThat(simulation.readGauge("gateway-1", "gateway_missing_leases")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void keepsOneSessionWhenTwoProcessesRunOneMember(int gatewayCount) {
+    GatewaySimulation simulation = startGateways(GATEWAY_IDS.subList(0, gatewayCount));
+
+    simulation.startProcess("duplicate", "gateway-1");
+    simulation.network.runFor(Duration.ofSeconds(30));
+    assertThat(simulation.isReady("duplicate")).isTrue();
+    simulation.getProcess("duplicate").kill();
+    simulation.network.runFor(Duration.ofSeconds(5));
+
+    assertThat(simulation.errors).isEmpty();
+    assertThat(simulation.readGauge("gateway-1", "gateway_roster_size")).isEqualTo(gatewayCount);
+    assertThat(simulation.readGauge("gateway-1", "gateway_missing_leases")).isZero();
+  }
+
+  @Test
+  void entersHistoryThatKeepsTheRosterWithoutCommitting() {
+    GatewaySimulation simulation = startGateways(GATEWAY_IDS);
+    simulation
+        .cluster
+        .getLinks()
+        .addInterceptor((_, _, message) -> !(message instanceof OriginMessage.CommitRequest));
+
+    assertThat(simulation.cluster.getBackend().createBackup().restoreDatabase()).isEmpty();
+    simulation.network.runFor(Duration.ofSeconds(8));
+
+    assertThat(GATEWAY_IDS).allMatch(simulation::isReady);
   }
 
   private static GatewaySimulation startGateways(List<String> ids) {

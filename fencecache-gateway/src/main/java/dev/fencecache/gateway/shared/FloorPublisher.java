@@ -52,6 +52,7 @@ final class FloorPublisher implements ConnectionHandler {
   private record Publication(long baseFloor, List<KeyFloor> keyFloors) {}
 
   private final NodeContext context;
+  private final String publisherId;
   private final Roster firstRoster;
   private final Runnable settlementListener;
   private final Counter publishedCounter;
@@ -68,8 +69,13 @@ final class FloorPublisher implements ConnectionHandler {
   private @Nullable Publication pendingPublication;
 
   FloorPublisher(
-      NodeContext context, Roster firstRoster, long position, Runnable settlementListener) {
+      NodeContext context,
+      String publisherId,
+      Roster firstRoster,
+      long position,
+      Runnable settlementListener) {
     this.context = context;
+    this.publisherId = publisherId;
     this.firstRoster = firstRoster;
     this.settlementListener = settlementListener;
     this.publishedCounter = context.getMetrics().getCounter("gateway_published_floors_total");
@@ -168,6 +174,7 @@ final class FloorPublisher implements ConnectionHandler {
     Lease lease = leasesByConnection.get(connection);
     // A holder with an earlier roster could still adopt one that does not list this gateway.
     if (message instanceof LeaseRequest request
+        && request.publisherId().equals(publisherId)
         && request.historyId() == firstRoster.historyId()
         && request.rosterVersion()
             >= minRosterVersions.getOrDefault(request.holder(), firstRoster.version())) {

@@ -134,7 +134,7 @@ final class FloorSubscription implements ConnectionHandler {
     appliedSequence = 0;
     awaitingGrant = true;
     unansweredTickCount = 0;
-    connection = context.connect(publisher, this);
+    connection = context.connect(GatewayIdentity.removeSocketId(publisher), this);
   }
 
   private void requestLease(Connection target) {
@@ -143,6 +143,7 @@ final class FloorSubscription implements ConnectionHandler {
     requestedExpiry = Deadline.readClocks(context.getClock()).plusNanos(LEASE_NANOS);
     // At the publisher, the request replaces an implicit lease, which is longer.
     expiry = expiry.limitTo(requestedExpiry);
-    target.send(new LeaseRequest(++lastCallId, self, roster.historyId(), roster.version()));
+    target.send(
+        new LeaseRequest(++lastCallId, self, roster.historyId(), roster.version(), publisher.id()));
   }
 }

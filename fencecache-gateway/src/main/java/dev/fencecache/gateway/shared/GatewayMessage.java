@@ -11,8 +11,12 @@ sealed interface GatewayMessage extends Message {
   /** The floor of the keys with one hash. */
   record KeyFloor(long keyHash, long position) {}
 
-  /** Asks for a lease. {@code holder} has adopted the roster of {@code rosterVersion}. */
-  record LeaseRequest(long callId, Member holder, long historyId, long rosterVersion)
+  /**
+   * Asks for a lease. {@code holder} has adopted the roster of {@code rosterVersion}. The address
+   * of {@code publisherId} can lead to another process of its member.
+   */
+  record LeaseRequest(
+      long callId, Member holder, long historyId, long rosterVersion, String publisherId)
       implements GatewayMessage {}
 
   /**

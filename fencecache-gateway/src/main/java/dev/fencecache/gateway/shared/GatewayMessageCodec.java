@@ -23,8 +23,15 @@ public final class GatewayMessageCodec {
             out.writeVarLong(request.callId())
                 .writeObject(request.holder(), GatewayMessageCodec::writeGateway)
                 .writeLong(request.historyId())
-                .writeVarLong(request.rosterVersion()),
-        in -> new LeaseRequest(in.readVarLong(), readGateway(in), in.readLong(), in.readVarLong()));
+                .writeVarLong(request.rosterVersion())
+                .writeString(request.publisherId()),
+        in ->
+            new LeaseRequest(
+                in.readVarLong(),
+                readGateway(in),
+                in.readLong(),
+                in.readVarLong(),
+                in.readAppended(WireReader::readString, "")));
     codec.registerType(
         113,
         LeaseGrant.class,

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Follows the {@link Roster}, keeps this gateway in it, and evicts gateways that are gone.
@@ -84,6 +85,7 @@ final class RosterMembership {
   private Roster lastTermRoster = Roster.UNKNOWN;
   private Deadline expiry;
   private long committedHistoryId = LogPosition.NO_HISTORY;
+  private @Nullable LogPosition lastTermStart;
   private String lastError = "none";
   private boolean inTerm;
   private boolean leaving;
@@ -170,6 +172,7 @@ final class RosterMembership {
     if (!inTerm && canStartTerm()) {
       inTerm = true;
       changed = true;
+      lastTermStart = new LogPosition(answer.historyId(), answer.validFrom());
       expiry = startedAt;
       suspicionSeenAtNanos.clear();
       listener.onTermStart(lastTermRoster, roster, answer.validThrough());
@@ -188,12 +191,17 @@ final class RosterMembership {
 
   /**
    * An earlier process at this address can have a removal in flight, unless the entry is the only
-   * one. This process's own commit makes that removal conflict.
+   * one. This process's own commit makes that removal conflict, as does the roster of its previous
+   * term in any history that has kept it.
    */
   private boolean canStartTerm() {
     return !leaving
         && roster.hasUnsuspectedGateway(self)
-        && (committedHistoryId == roster.historyId() || !isListedWithOthers());
+        && (committedHistoryId == roster.historyId()
+            || !isListedWithOthers()
+            || (lastTermStart != null
+                && client.getLineage().historyId() == roster.historyId()
+                && client.getLineage().containsPosition(lastTermStart)));
   }
 
   private void commitChanges() {

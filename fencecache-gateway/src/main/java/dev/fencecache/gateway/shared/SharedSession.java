@@ -50,21 +50,29 @@ public final class SharedSession implements ConnectionHandler {
   private volatile int rosterSize;
   private volatile int missingLeaseCount;
 
-  /** {@code client} and {@code floors} must use the same session. */
+  /**
+   * {@code client} and {@code floors} must use the same session.
+   *
+   * @param socketId see {@link GatewayIdentity#createSocketId}
+   */
   public SharedSession(
-      NodeContext context, ClusterClient client, SessionFloors floors, Member self) {
+      NodeContext context,
+      ClusterClient client,
+      SessionFloors floors,
+      Member member,
+      String socketId) {
     this.context = context;
     this.client = client;
     this.floors = floors;
-    this.self = self;
+    this.self = GatewayIdentity.addSocketId(member, socketId);
     this.membership = new RosterMembership(context, client, self, new TermListener());
     context.getMetrics().registerGauge("gateway_roster_size", () -> rosterSize);
     context.getMetrics().registerGauge("gateway_missing_leases", () -> missingLeaseCount);
   }
 
   /**
-   * Joins the roster. This process must already listen at its member's address, which shows that
-   * every earlier process of that member has ended.
+   * Joins the roster. This process must already listen on its socket, which shows that every
+   * earlier process with that socket id has ended.
    */
   public void start() {
     context.scheduleRepeating(TICK_NANOS, this::handleTick);
@@ -227,7 +235,8 @@ public final class SharedSession implements ConnectionHandler {
     @Override
     public void onTermStart(Roster previousRoster, Roster roster, long position) {
       var publisher =
-          new FloorPublisher(context, roster, position, SharedSession.this::releaseReplies);
+          new FloorPublisher(
+              context, self.id(), roster, position, SharedSession.this::releaseReplies);
       term = new Term(context, floors, self, publisher, previousRoster, roster);
     }
 

@@ -7,6 +7,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.gateway.EngineClient;
 import dev.fencecache.gateway.Gateway;
 import dev.fencecache.gateway.GatewaySettings;
+import dev.fencecache.gateway.shared.GatewayIdentity;
 import dev.fencecache.gateway.shared.SharedSession;
 import dev.fencecache.gateway.shared.SharedSessionClient;
 import dev.fencecache.launcher.config.GatewayConfig;
@@ -36,7 +37,13 @@ final class GatewayServer implements RoleServer {
             .build();
     var local = new EngineClient(client.getEngine());
     if (config.sharedSession()) {
-      sharedSession = new SharedSession(environment.runtime(), local, local, member.toMember());
+      sharedSession =
+          new SharedSession(
+              environment.runtime(),
+              local,
+              local,
+              member.toMember(),
+              GatewayIdentity.createSocketId(member.resolveBindAddress(member.port())));
       environment.startListener(sharedSession);
       environment.runtime().execute(sharedSession::start);
     } else {
