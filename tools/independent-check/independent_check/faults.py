@@ -190,8 +190,17 @@ class FaultInjector:
             time.sleep(FAULT_DURATION_S + 3)
 
     def promote_standby(self, postgres: Postgres) -> None:
+        def promote_and_exclude() -> HistoryChange:
+            change = postgres.promote_standby()
+            self.exclude_delayed_standby()
+            return change
+
         with self.require_kept_caches():
-            self.change_history(postgres.promote_standby)
+            self.change_history(promote_and_exclude)
+
+    def exclude_delayed_standby(self) -> None:
+        """Commits wait for a candidate that is down or follows the old primary."""
+        self.cluster.run_command("postgres", "exclude", "replica-2")
 
     def restore_backup(self) -> HistoryChange:
         path = self.cluster.directory / "store.backup"
@@ -369,7 +378,7 @@ class FaultInjector:
         directory = postgres.directory / "delayed_standby"
         unreachable_directory = directory.rename(directory.with_suffix(".unreachable"))
         time.sleep(FAULT_DURATION_S)
-        self.cluster.run_command("postgres", "exclude", "replica-2")
+        self.exclude_delayed_standby()
         time.sleep(2)
         unreachable_directory.rename(directory)
         postgres.start_server("delayed_standby")
@@ -380,12 +389,15 @@ class FaultInjector:
         retained_before, lost_after = postgres.disconnect_standby()
         with self.keep_paused(self.origins):
             self.record.history_changes.append(postgres.run_promotion(retained_before, lost_after))
+            # Its origin would do this if only the others were paused.
+            postgres.run_sql("standby", "SELECT fencecache.confirm_primary()")
             postgres.stop_server("standby", "immediate")
         time.sleep(FAULT_DURATION_S + 3)
         # A new origin process has no memory of the standby's last answer.
         self.kill_processes(self.members)
         time.sleep(FAULT_DURATION_S)
         postgres.start_server("standby")
+        self.exclude_delayed_standby()
         time.sleep(FAULT_DURATION_S)
 
     def change_history(self, cause_change: Callable[[], HistoryChange]) -> None:

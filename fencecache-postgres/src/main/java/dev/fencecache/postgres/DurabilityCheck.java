@@ -9,7 +9,7 @@ import java.sql.SQLException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Reports whether a failover can lose acknowledged commits. */
+/** Reports whether a failover can lose commits in plain SQL, which wait for no candidate. */
 final class DurabilityCheck {
   /** Without this prefix, {@code synchronous_standby_names} requires one confirmation. */
   private static final Pattern CONFIRMATION_COUNT =
@@ -46,7 +46,7 @@ final class DurabilityCheck {
               Severity.OK, "no standby is a failover candidate, so no promotion can lose commits")
           : new Finding(
               Severity.WARNING,
-              "synchronous_standby_names is empty: a failover can lose acknowledged commits");
+              "synchronous_standby_names is empty: a failover can lose acknowledged commits in plain SQL");
     }
     String label = "synchronous_standby_names=" + Sql.quoteLiteral(standbyNames);
     Matcher matcher = CONFIRMATION_COUNT.matcher(standbyNames);
@@ -61,7 +61,7 @@ final class DurabilityCheck {
     if (confirmationCount < receiverCount) {
       return new Finding(
           Severity.WARNING,
-          ("%s waits for %d of %d receivers: a failover can lose acknowledged commits unless it"
+          ("%s waits for %d of %d receivers: in plain SQL, a failover can lose acknowledged commits unless it"
                   + " promotes a standby that confirmed them all%s")
               .formatted(label, confirmationCount, receiverCount, sqlWarning));
     }

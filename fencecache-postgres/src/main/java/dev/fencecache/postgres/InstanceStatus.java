@@ -1,19 +1,22 @@
 package dev.fencecache.postgres;
 
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.postgres.failover.PrimaryConfirmation;
 import dev.fencecache.postgres.failover.ServerStatus;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The role and progress of an origin's own instance.
  *
  * @param timeline the result of {@link ServerStatus#getWritableTimeline}
  * @param head the last batch that the instance shows
+ * @param unconfirmedServer the server, if it has been promoted and not confirmed as the primary
  */
-record InstanceStatus(long timeline, LogPosition head) {
+record InstanceStatus(long timeline, LogPosition head, @Nullable ServerStatus unconfirmedServer) {
   private static final String QUERY =
       Sql.wrapInTransaction(
           """
@@ -34,8 +37,14 @@ record InstanceStatus(long timeline, LogPosition head) {
     if (!row.getString("definition_id").equals(catalogCache.getCatalog().definitionId())) {
       catalogCache.reloadCatalog(connection);
     }
+    var head = new LogPosition(row.getLong("history_id"), row.getLong("position"));
+    if (row.isTrue("is_standby")) {
+      return new InstanceStatus(0, head, null);
+    }
+    ServerStatus server = ServerStatus.fetch(connection);
     return new InstanceStatus(
-        row.isTrue("is_standby") ? 0 : ServerStatus.fetch(connection).getWritableTimeline(),
-        new LogPosition(row.getLong("history_id"), row.getLong("position")));
+        server.getWritableTimeline(),
+        head,
+        PrimaryConfirmation.isNeeded(connection) ? server : null);
   }
 }

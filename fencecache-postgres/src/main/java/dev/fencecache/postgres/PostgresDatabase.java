@@ -16,7 +16,9 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
 import dev.fencecache.postgres.failover.Exclusion;
 import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.failover.PrimaryConfirmation;
 import dev.fencecache.postgres.failover.PromotionGuard;
+import dev.fencecache.postgres.failover.WalPosition;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
@@ -24,6 +26,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,6 +68,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private final CatalogCache catalogCache = new CatalogCache();
   private final Sequencer sequencer;
   private final PromotionGuard guard;
+  private final PrimaryConfirmation confirmation;
   private final RowReader reader;
   private final CommitQueue commitQueue;
   private final LogCleaner cleaner;
@@ -75,7 +79,13 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private long timeline;
 
   private List<Timer> timers = List.of();
-  private List<Callback<LogPosition>> unsentVerifications = new ArrayList<>();
+  private final List<Callback<LogPosition>> unsentVerifications = new ArrayList<>();
+  private final List<Callback<LogPosition>> unsentReplicationChecks = new ArrayList<>();
+
+  /** As of the last round, so it follows every commit that is in the log. */
+  private WalPosition walPosition = WalPosition.NONE;
+
+  private boolean hasReplicationFailed;
   private long verifiedUntilNanos;
   private boolean isPolling;
   private @Nullable String loggedProblem;
@@ -96,7 +106,10 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     url = settings.getInstance(instanceId).url();
     kind = settings.getInstance(instanceId).kind();
     executor = new SqlExecutor(url, SOCKET_TIMEOUT, context);
-    sequencer = new Sequencer(context, executor, instanceId, new RoundListener());
+    sequencer =
+        new Sequencer(context, executor, instanceId, settings.instances(), new RoundListener());
+    confirmation =
+        new PrimaryConfirmation(context, guard, settings.getInstance(instanceId), executor);
     reader = new RowReader(context, executor, sequencer, catalogCache);
     commitQueue = new CommitQueue(context, executor, catalogCache, settings.requestRetention());
     tableMonitor = new TableMonitor(context, executor);
@@ -148,7 +161,9 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
             error -> rejectCommit(error, callback));
     var commit = new PendingCommit(transaction, resultCallback, sequencer, context.getClock());
     Runnable enqueueAction = () -> commitQueue.addCommit(commit);
-    if (context.getClock().readNanos() - verifiedUntilNanos < 0) {
+    if (hasReplicationFailed || guard.hasUnreachableCandidate(instanceId)) {
+      verifyReplication(Callback.of(_ -> enqueueAction.run(), callback::onFailure));
+    } else if (context.getClock().readNanos() - verifiedUntilNanos < 0) {
       enqueueAction.run();
     } else {
       verifyPrimary(Callback.of(_ -> enqueueAction.run(), callback::onFailure));
@@ -157,12 +172,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
 
   @Override
   public void probe(Callback<LogPosition> callback) {
-    if (checkPrimary(callback)) {
-      sequencer.awaitSequencing(
-          () -> false,
-          () -> verifyPrimary(callback),
-          detail -> callback.onFailure(createError(ErrorCode.UNAVAILABLE, detail)));
-    }
+    awaitRound(() -> verifyPrimary(callback), callback);
   }
 
   @Override
@@ -218,23 +228,36 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     return false;
   }
 
-  /** A commit that ran after a promotion is not in the new history, so it gets no receipt. */
+  private void awaitRound(Runnable nextAction, Callback<?> callback) {
+    if (checkPrimary(callback)) {
+      sequencer.awaitSequencing(
+          () -> false,
+          nextAction,
+          detail -> callback.onFailure(createError(ErrorCode.UNAVAILABLE, detail)));
+    }
+  }
+
+  /** A commit gets a receipt only once no candidate's promotion can lose it. */
   private void acknowledgeCommit(Receipt receipt, Callback<Receipt> callback) {
-    verifyPrimary(
+    verifyReplication(
         Callback.of(
             _ -> callback.onSuccess(receipt),
             error ->
                 callback.onFailure(
                     createError(
                         ErrorCode.INDETERMINATE,
-                        "the commit ran on a server that may no longer be the primary: "
-                            + error.detail()))));
+                        "the commit ran, but a failover can lose it: " + error.detail()))));
   }
 
-  /** A conflict or a constraint violation is a read of rows, which a promotion can outdate. */
+  /**
+   * A conflict or a constraint violation is a read of rows, which a promotion can outdate. It is
+   * also the stored outcome of the request id, which a promotion must not lose.
+   */
   private void rejectCommit(RequestError error, Callback<Receipt> callback) {
     if (error.code() == ErrorCode.CONFLICT || error.code() == ErrorCode.INVALID_REQUEST) {
-      probe(Callback.of(_ -> callback.onFailure(error), callback::onFailure));
+      awaitRound(
+          () -> verifyReplication(Callback.of(_ -> callback.onFailure(error), callback::onFailure)),
+          callback);
     } else {
       callback.onFailure(error);
     }
@@ -251,20 +274,41 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     unsentVerifications.add(callback);
   }
 
+  /** Like {@link #verifyPrimary}, and waits until each candidate has flushed the last round. */
+  private void verifyReplication(Callback<LogPosition> callback) {
+    if (unsentReplicationChecks.isEmpty()) {
+      context.execute(this::sendReplicationChecks);
+    }
+    unsentReplicationChecks.add(callback);
+  }
+
   private void sendVerifications() {
-    List<Callback<LogPosition>> callbacks = unsentVerifications;
-    unsentVerifications = new ArrayList<>();
-    long startNanos = context.getClock().readNanos();
-    guard.verifyPrimary(
+    guard.verifyPrimary(instanceId, walPosition, takeCallbacks(unsentVerifications));
+  }
+
+  private void sendReplicationChecks() {
+    Consumer<@Nullable String> handler = takeCallbacks(unsentReplicationChecks);
+    guard.verifyReplication(
         instanceId,
-        timeline,
+        walPosition,
         problem -> {
-          verifiedUntilNanos = startNanos + (problem == null ? MAX_VERIFICATION_AGE.toNanos() : 0);
-          if (isPrimary()) {
-            publishWritableState();
-          }
-          callbacks.forEach(callback -> completeVerification(callback, problem));
+          hasReplicationFailed = problem != null;
+          handler.accept(problem);
         });
+  }
+
+  /** Empties {@code queue}, and returns the handler that completes its callbacks. */
+  private Consumer<@Nullable String> takeCallbacks(List<Callback<LogPosition>> queue) {
+    List<Callback<LogPosition>> callbacks = List.copyOf(queue);
+    queue.clear();
+    long startNanos = context.getClock().readNanos();
+    return problem -> {
+      verifiedUntilNanos = startNanos + (problem == null ? MAX_VERIFICATION_AGE.toNanos() : 0);
+      if (isPrimary()) {
+        publishWritableState();
+      }
+      callbacks.forEach(callback -> completeVerification(callback, problem));
+    };
   }
 
   private void completeVerification(Callback<LogPosition> callback, @Nullable String problem) {
@@ -295,7 +339,21 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     }
   }
 
+  private void finishConfirmation(@Nullable String problem) {
+    if (problem == null) {
+      isPolling = false;
+    } else {
+      logProblem(problem);
+      publishState(Mode.UNAVAILABLE, guard.findSuccessorId(instanceId, timeline));
+      context.schedule(RECONNECT_DELAY.toNanos(), () -> isPolling = false);
+    }
+  }
+
   private void applyStatus(InstanceStatus status) {
+    if (status.unconfirmedServer() != null && kind != Instance.Kind.READ_ONLY) {
+      confirmation.confirmServer(status.unconfirmedServer(), this::finishConfirmation);
+      return;
+    }
     timeline = kind == Instance.Kind.READ_ONLY ? 0 : status.timeline();
     if (timeline == 0 && kind == Instance.Kind.WRITER_ENDPOINT) {
       // Only a new connection finds the server to which the endpoint has moved.
@@ -352,7 +410,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     if (timeline == 0) {
       guard.loadExclusions(instanceId);
     } else if (isPrimary()) {
-      guard.deleteEndedExclusions(executor);
+      guard.endExclusions(instanceId, walPosition);
       tableMonitor.pollTables();
       Outbox outbox = getOutbox();
       long expiredPosition = findRetainedPosition(OUTBOX_RETENTION);
@@ -369,13 +427,15 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
 
   private final class RoundListener implements Sequencer.Listener {
     @Override
-    public void onRoundSuccess(List<Exclusion> exclusions) {
+    public void onRoundSuccess(List<Exclusion> exclusions, WalPosition newWalPosition) {
+      walPosition = newWalPosition;
       guard.setExclusions(exclusions);
       if (sequencer.getLog().getHead().historyId() != head.historyId()) {
         clearOutboxSamples();
       }
       head = sequencer.getLog().getHead();
       if (timeline != 0) {
+        timeline = walPosition.timeline();
         publishWritableState();
       }
     }

@@ -6,6 +6,8 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.BatchLog.Cursor;
 import dev.fencecache.postgres.BatchLog.Page;
 import dev.fencecache.postgres.failover.Exclusion;
+import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.failover.WalPosition;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
@@ -32,37 +34,47 @@ final class Sequencer {
   private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(2);
 
   // This and CHECKPOINT_SQL read the exclusions last, after every write that they return.
+  // The WAL position follows the commit, and so covers the batch.
   private static final String ROUND_SQL =
       Sql.wrapInTransaction(
-          """
+              """
           SELECT history_id, position FROM fencecache.append_batch(?, ?, ?);
           SELECT * FROM fencecache.read_pages(?, ?);
+          SELECT fencecache.store_roles(?, ?);
           %s
           """
-              .formatted(Exclusion.QUERY),
-          "lock_timeout=1s");
+                  .formatted(Exclusion.QUERY),
+              "lock_timeout=1s")
+          + ";"
+          + WalPosition.QUERY;
   private static final String CHECKPOINT_SQL =
       Sql.wrapInTransaction(
-          """
+              """
           SELECT * FROM fencecache.history FOR SHARE;
           SELECT * FROM fencecache.read_pages((SELECT checkpoint_position FROM fencecache.history), '');
           SELECT max(position) AS position FROM fencecache.batch;
           %s
           """
-              .formatted(Exclusion.QUERY),
-          "lock_timeout=1s",
-          "synchronous_commit=local");
+                  .formatted(Exclusion.QUERY),
+              "lock_timeout=1s",
+              "synchronous_commit=local")
+          + ";"
+          + WalPosition.QUERY;
 
   /** Receives the outcome of each round before any waiter does. */
   interface Listener {
-    void onRoundSuccess(List<Exclusion> exclusions);
+    void onRoundSuccess(List<Exclusion> exclusions, WalPosition walPosition);
 
     void onRoundFailure(SQLException exception);
   }
 
   /** {@code pages} follow the cursor of {@code newLog}, or of the current log if that is null. */
   private record Round(
-      @Nullable BatchLog newLog, long headPosition, List<Page> pages, List<Exclusion> exclusions) {}
+      @Nullable BatchLog newLog,
+      long headPosition,
+      List<Page> pages,
+      List<Exclusion> exclusions,
+      WalPosition walPosition) {}
 
   private record Waiter(
       long roundNumber,
@@ -73,6 +85,7 @@ final class Sequencer {
   private final NodeContext context;
   private final SqlExecutor executor;
   private final String instanceId;
+  private final String[] promotableIds;
   private final Listener listener;
   private List<Waiter> waiters = new ArrayList<>();
   private BatchLog log = new BatchLog(Lineage.NONE, 0, new long[0]);
@@ -80,7 +93,17 @@ final class Sequencer {
   private long roundNumber;
   private long roundStartNanos;
 
-  Sequencer(NodeContext context, SqlExecutor executor, String instanceId, Listener listener) {
+  Sequencer(
+      NodeContext context,
+      SqlExecutor executor,
+      String instanceId,
+      List<Instance> instances,
+      Listener listener) {
+    this.promotableIds =
+        instances.stream()
+            .filter(Instance::isPromotable)
+            .map(Instance::nodeId)
+            .toArray(String[]::new);
     this.instanceId = instanceId;
     this.context = context;
     this.executor = executor;
@@ -148,7 +171,9 @@ final class Sequencer {
             knownHead.historyId(),
             knownHead.position(),
             cursor.position(),
-            cursor.lastWrite());
+            cursor.lastWrite(),
+            instanceId,
+            promotableIds);
     Row head = results.get(1).getFirst();
     BatchLog newLog = null;
     if (head.getLong("history_id") != knownHead.historyId()
@@ -166,7 +191,8 @@ final class Sequencer {
         newLog,
         head.getLong("position"),
         results.get(2).stream().map(Page::decodeRow).toList(),
-        Exclusion.decodeRows(results.getLast()));
+        Exclusion.decodeRows(results.get(results.size() - 2)),
+        WalPosition.decodeRow(results.getLast().getFirst()));
   }
 
   private static Lineage decodeLineage(Row history) {
@@ -203,7 +229,7 @@ final class Sequencer {
       reportPrefixes(page);
     }
     log.advanceHead(round.headPosition);
-    listener.onRoundSuccess(round.exclusions);
+    listener.onRoundSuccess(round.exclusions, round.walPosition);
     for (Waiter waiter : takeWaiters()) {
       if (waiter.roundNumber <= roundNumber || waiter.isSequenced.getAsBoolean()) {
         waiter.successHandler.run();

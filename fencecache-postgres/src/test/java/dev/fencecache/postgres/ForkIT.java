@@ -214,7 +214,7 @@ class ForkIT extends PostgresFixture {
   }
 
   private TestOrigin promoteServer(LocalServer standby, String... statementsBeforeFirstRound) {
-    standby.runSql("SELECT pg_promote()");
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
     standby.runSql(statementsBeforeFirstRound);
     return startOrigin("replica-1", Mode.PRIMARY, List.of(createInstance("replica-1", standby)));
   }

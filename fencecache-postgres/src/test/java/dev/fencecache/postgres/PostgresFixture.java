@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 abstract class PostgresFixture {
   static final double READS_PER_SECOND = 1e6;
   static final String PRIMARY_ID = "primary-1";
+  static final String CONFIRM_SQL = "SELECT fencecache.confirm_primary()";
 
   @AutoClose static LocalServer server;
 
@@ -99,6 +100,36 @@ abstract class PostgresFixture {
   static long queryLong(Connection session, String query) {
     try {
       return Sql.queryRow(session, "SELECT (" + query + ")::bigint AS value").getLong("value");
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Waits until {@code standby} has replayed the WAL that {@code primary} has flushed. */
+  static void waitForReplay(LocalServer standby, LocalServer primary) {
+    try (Connection source = primary.openConnection();
+        Connection target = standby.openConnection()) {
+      long lsn = queryLong(source, "pg_current_wal_flush_lsn() - '0/0'");
+      TestOrigin.waitUntil(() -> queryLong(target, "pg_last_wal_replay_lsn() - '0/0'") >= lsn);
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Crashes a primary and starts it as a standby that follows no server. */
+  static void restartInRecovery(LocalServer primary) throws IOException {
+    primary.changeSetting("primary_conninfo", "");
+    primary.crash();
+    Files.createFile(primary.getDirectory().resolve("data/standby.signal"));
+    primary.start();
+  }
+
+  /** Makes {@code standby} receive no more WAL. */
+  static void stopStreaming(LocalServer standby) {
+    standby.changeSetting("primary_conninfo", "");
+    try (Connection session = standby.openConnection()) {
+      TestOrigin.waitUntil(
+          () -> queryLong(session, "SELECT count(*) FROM pg_stat_wal_receiver") == 0);
     } catch (SQLException e) {
       throw new IllegalStateException(e);
     }

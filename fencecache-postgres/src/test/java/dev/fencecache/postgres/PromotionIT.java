@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.FailoverCandidates;
 import dev.fencecache.postgres.failover.Instance;
@@ -39,11 +38,12 @@ class PromotionIT extends PostgresFixture {
   void refusesFirstProbeAfterPromotionOfLaggingStandby() {
     TestOrigin oldPrimary = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
     TestOrigin newPrimary = startOrigin(STANDBY_ID, Mode.REPLICA, instances);
-    standby.changeSetting("primary_conninfo", "");
-    TestOrigin.waitUntil(
-        () -> queryLong(connection, "SELECT count(*) FROM pg_stat_replication") == 0);
-    server.runSql("INSERT INTO product SELECT generate_series(3, 1000)");
-    Receipt lostReceipt = oldPrimary.commit(TestOrigin.createWrite("product:1", null));
+    waitForReplay(standby, server);
+    stopStreaming(standby);
+    server.runSql(
+        "INSERT INTO product SELECT generate_series(3, 1000)",
+        "UPDATE product SET price = 11 WHERE id = 1");
+    long lostVersion = oldPrimary.read("product:1").version();
     LogPosition lostPosition = oldPrimary.probe();
 
     standby.runSql("SELECT pg_promote()", "UPDATE product SET price = 12");
@@ -54,7 +54,7 @@ class PromotionIT extends PostgresFixture {
     assertThat(oldPrimary.getState().primaryId()).isEqualTo(STANDBY_ID);
     TestOrigin.waitUntil(newPrimary::canProbe);
     assertThat(newPrimary.readText("product:1")).contains("12");
-    assertThat(newPrimary.read("product:1").version()).isGreaterThan(lostReceipt.versions()[0]);
+    assertThat(newPrimary.read("product:1").version()).isGreaterThan(lostVersion);
     assertThatThrownBy(() -> newPrimary.readOutbox(lostPosition))
         .hasMessageContaining("HISTORY_MISMATCH");
 
@@ -106,7 +106,7 @@ class PromotionIT extends PostgresFixture {
 
     origin.runWhilePaused(
         () -> {
-          standby.runSql("SELECT pg_promote()", "UPDATE product SET price = 12");
+          standby.runSql("SELECT pg_promote()", CONFIRM_SQL, "UPDATE product SET price = 12");
           if (isCleanStop) {
             standby.stop();
           } else {
@@ -128,7 +128,7 @@ class PromotionIT extends PostgresFixture {
 
     origin.runWhilePaused(
         () -> {
-          standby.runSql("SELECT pg_promote()", "UPDATE product SET price = 12");
+          standby.runSql("SELECT pg_promote()", CONFIRM_SQL, "UPDATE product SET price = 12");
           standby.crash();
           runShell("touch '" + standby.getDirectory().resolve("data/standby.signal") + "'");
         });
@@ -148,7 +148,7 @@ class PromotionIT extends PostgresFixture {
     standby.start();
     instances = List.of(instances.getFirst(), createInstance(STANDBY_ID, standby));
     TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
-    standby.runSql("SELECT pg_promote()", "UPDATE product SET price = 12");
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL, "UPDATE product SET price = 12");
     assertThat(origin.canProbe()).isFalse();
 
     standby.stop();
@@ -185,8 +185,9 @@ class PromotionIT extends PostgresFixture {
     standby.crash();
 
     assertThat(origin.probe().historyId()).isEqualTo(start.historyId());
-    assertThat(origin.commit(TestOrigin.createWrite("product:1", null)).historyId())
-        .isEqualTo(start.historyId());
+    assertThatThrownBy(() -> origin.commit(TestOrigin.createWrite("product:1", null)))
+        .hasMessageContaining("lacks the primary's WAL");
+    assertThat(origin.canProbe()).isTrue();
   }
 
   @Test
@@ -216,7 +217,9 @@ class PromotionIT extends PostgresFixture {
     runShell("kill -STOP " + pids + " || true");
     try {
       assertThat(origin.canProbe()).isTrue();
-      assertThat(origin.commit(TestOrigin.createWrite("product:1", null)).versions()).hasSize(1);
+      assertThatThrownBy(() -> origin.commit(TestOrigin.createWrite("product:1", null)))
+          .hasMessageContaining("lacks the primary's WAL");
+      assertThat(origin.canProbe()).isTrue();
     } finally {
       runShell("kill -CONT " + pids + " || true");
     }
@@ -272,6 +275,61 @@ class PromotionIT extends PostgresFixture {
     assertThat(countExclusions()).isZero();
   }
 
+  @Test
+  void endsExclusionAfterOutageWithoutRestart() throws Exception {
+    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+    startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    Connection session = registerResource(standby.openConnection());
+
+    // Each termination makes one query of the origin fail.
+    TestOrigin.waitUntil(
+        () -> {
+          queryLong(
+              session,
+              """
+          SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity
+           WHERE backend_type = 'client backend' AND pid <> pg_backend_pid()
+             AND backend_start < now() - interval '2 s'
+          """);
+          return countExclusions() == 0;
+        });
+  }
+
+  @Test
+  void excludesNoCandidateThatHasPrimaryIdOfEarlierCluster() throws Exception {
+    closeResource(
+        startOrigin(
+            STANDBY_ID,
+            Mode.PRIMARY,
+            List.of(createInstance(STANDBY_ID, server), createInstance(PRIMARY_ID, standby))));
+    standby.crash();
+    server.stop();
+    server.start();
+
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+
+    assertThatThrownBy(origin::probe).hasMessageContaining("postgres exclude " + STANDBY_ID);
+  }
+
+  /** Without a shared archive, both promotions choose timeline 2. */
+  @Test
+  void refusesProbesAfterCandidateWasPrimaryOnTimelineWithSameNumber() throws Exception {
+    LocalServer other = startStandby();
+    other.runSql("SELECT pg_promote()", CONFIRM_SQL);
+    closeResource(
+        startOrigin("replica-2", Mode.PRIMARY, List.of(createInstance("replica-2", other))));
+    restartInRecovery(other);
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
+
+    TestOrigin origin =
+        startOrigin(
+            STANDBY_ID,
+            Mode.PRIMARY,
+            List.of(instances.getLast(), createInstance("replica-2", other)));
+
+    assertThatThrownBy(origin::probe).hasMessageContaining("postgres exclude replica-2");
+  }
+
   /**
    * Returns the outcome of a write to {@code product:1} that {@code origin} accepts before the
    * standby's promotion, and that PostgreSQL runs once the promoted standby is down.
@@ -285,7 +343,7 @@ class PromotionIT extends PostgresFixture {
     waitForBlockedSession();
     origin.runWhilePaused(
         () -> {
-          standby.runSql("SELECT pg_promote()", "DELETE FROM product");
+          standby.runSql("SELECT pg_promote()", CONFIRM_SQL, "DELETE FROM product");
           standby.crash();
         });
     blocker.commit();

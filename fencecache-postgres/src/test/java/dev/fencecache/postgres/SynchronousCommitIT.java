@@ -38,7 +38,9 @@ class SynchronousCommitIT extends PostgresFixture {
     installTable("product");
     standby = startStandby();
     instances = List.of(createInstance(PRIMARY_ID, server), createInstance("replica-1", standby));
-    origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    // The origin's own wait for a candidate would hide a missing wait in PostgreSQL.
+    var unpromotable = new Instance("replica-1", instances.getLast().url(), false);
+    origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(instances.getFirst(), unpromotable));
     primaryConninfo =
         Sql.queryRow(registerResource(standby.openConnection()), "SHOW primary_conninfo")
             .getString("primary_conninfo");

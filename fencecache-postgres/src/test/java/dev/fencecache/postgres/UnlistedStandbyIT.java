@@ -50,7 +50,7 @@ class UnlistedStandbyIT extends PostgresFixture {
     origin.probe();
     origin.commit(createWrite("product:1", null));
 
-    standby.runSql("SELECT pg_promote()", "UPDATE product SET price = 12");
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL, "UPDATE product SET price = 12");
 
     assertThat(origin.canProbe()).as("probe after an unlisted promotion").isFalse();
     assertThatThrownBy(() -> origin.commit(createWrite("product:2", null)))

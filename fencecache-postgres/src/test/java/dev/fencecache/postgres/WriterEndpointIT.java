@@ -5,11 +5,14 @@ import static dev.fencecache.postgres.TestOrigin.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.database.Database;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.DeploymentCheck.Severity;
+import dev.fencecache.postgres.failover.FailoverCandidates;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.local.LocalServer;
+import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,7 +57,8 @@ class WriterEndpointIT extends PostgresFixture {
     waitUntil(() -> replica.getState().position() >= start.position());
 
     server.crash();
-    standby.runSql("SELECT pg_promote()", "UPDATE product SET price = 12 WHERE id = 1");
+    standby.runSql(
+        "SELECT pg_promote()", CONFIRM_SQL, "UPDATE product SET price = 12 WHERE id = 1");
     endpoint.setTarget(standby);
 
     waitUntil(origin::canProbe);
@@ -64,6 +68,51 @@ class WriterEndpointIT extends PostgresFixture {
     waitUntil(() -> replica.getState().historyId() == historyId);
     assertThat(replica.getState().mode()).isEqualTo(Mode.REPLICA);
     assertThat(replica.readText("product:2")).isNull();
+  }
+
+  @Test
+  void missesNoWriteAfterEndpointLeavesRunningPrimary() throws Exception {
+    var endpoint = registerResource(new EndpointProxy(server, true));
+    TestOrigin origin =
+        startOrigin(
+            PRIMARY_ID,
+            Mode.PRIMARY,
+            List.of(new Instance(PRIMARY_ID, endpoint.getUrl(), Instance.Kind.WRITER_ENDPOINT)));
+    long oldHistoryId = origin.probe().historyId();
+
+    standby.runSql("SELECT pg_promote()");
+    endpoint.setTarget(standby);
+    Connection session = registerResource(standby.openConnection());
+    waitUntil(
+        () -> {
+          boolean acceptsWrites =
+              queryLong(session, "fencecache.needs_confirmation()::integer") == 0;
+          long historyId =
+              origin
+                  .<LogPosition>startCall(Database::probe)
+                  .thenApply(LogPosition::historyId)
+                  .exceptionally(_ -> LogPosition.NO_HISTORY)
+                  .join();
+          assertThat(acceptsWrites && historyId == oldHistoryId)
+              .as("probe of the old primary")
+              .isFalse();
+          return historyId != oldHistoryId && historyId != LogPosition.NO_HISTORY;
+        });
+
+    standby.runSql("UPDATE product SET price = 12");
+    assertThat(origin.readText("product:1")).contains("12");
+  }
+
+  @Test
+  void refusesProbesUntilPromotedReaderIsExcluded() throws Exception {
+    var endpoint = registerResource(new EndpointProxy(server, true));
+    TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
+
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
+
+    waitUntil(() -> !origin.canProbe());
+    new FailoverCandidates(listInstances(endpoint)).excludeInstance(STANDBY_ID);
+    waitUntil(origin::canProbe);
   }
 
   @Test
@@ -78,11 +127,12 @@ class WriterEndpointIT extends PostgresFixture {
   }
 
   private TestOrigin startEndpointOrigin(String nodeId, Mode expectedMode, EndpointProxy endpoint) {
-    return startOrigin(
-        nodeId,
-        expectedMode,
-        List.of(
-            new Instance(PRIMARY_ID, endpoint.getUrl(), Instance.Kind.WRITER_ENDPOINT),
-            new Instance(STANDBY_ID, new JdbcUrl(standby.getUrl()), Instance.Kind.READ_ONLY)));
+    return startOrigin(nodeId, expectedMode, listInstances(endpoint));
+  }
+
+  private List<Instance> listInstances(EndpointProxy endpoint) {
+    return List.of(
+        new Instance(PRIMARY_ID, endpoint.getUrl(), Instance.Kind.WRITER_ENDPOINT),
+        new Instance(STANDBY_ID, new JdbcUrl(standby.getUrl()), Instance.Kind.READ_ONLY));
   }
 }

@@ -28,12 +28,12 @@ final class AcknowledgementCheck {
   private final NodeContext context;
   private final Map<String, SqlExecutor> executorsByNodeId;
   private final List<UnlistedStandby> standbys;
-  private final long timeline;
+  private final WalPosition position;
   private final Consumer<@Nullable String> handler;
   private final long startNanos;
 
   /**
-   * Creates a check for a primary on {@code timeline}.
+   * Creates a check for a primary whose WAL the standbys must have flushed up to {@code position}.
    *
    * @param handler receives null on success, and otherwise the reason
    */
@@ -41,12 +41,12 @@ final class AcknowledgementCheck {
       NodeContext context,
       Map<String, SqlExecutor> executorsByNodeId,
       List<UnlistedStandby> standbys,
-      long timeline,
+      WalPosition position,
       Consumer<@Nullable String> handler) {
     this.context = context;
     this.executorsByNodeId = executorsByNodeId;
     this.standbys = standbys;
-    this.timeline = timeline;
+    this.position = position;
     this.handler = handler;
     this.startNanos = context.getClock().readNanos();
   }
@@ -81,7 +81,8 @@ final class AcknowledgementCheck {
               "its acknowledgements are hidden; GRANT pg_read_all_stats to the origin's role");
           return;
         }
-        if (Objects.requireNonNull(senders.get(senderId)).acknowledgedLsn() > sentLsn) {
+        if (Objects.requireNonNull(senders.get(senderId)).acknowledgedLsn()
+            >= Math.max(sentLsn + 1, position.lsn())) {
           continue;
         }
         if (elapsedNanos > TIMEOUT.toNanos()) {
@@ -108,7 +109,7 @@ final class AcknowledgementCheck {
         snapshot -> {
           var senders = new HashMap<String, Sender>();
           for (ReplicationStatus status : snapshot.statuses().values()) {
-            if (status.timeline() == timeline) {
+            if (status.timeline() == position.timeline()) {
               status.senders().forEach(sender -> senders.put(sender.id(), sender));
             }
           }

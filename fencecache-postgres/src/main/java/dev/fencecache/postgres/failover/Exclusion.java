@@ -7,23 +7,30 @@ import java.sql.SQLException;
 import java.util.List;
 
 /**
- * The primary's record that an instance is no failover candidate until it has restarted as a
- * standby. A new history excludes the primary that it replaces, and an operator any other instance.
+ * The primary's record that an instance is no failover candidate until it has returned as a
+ * standby. A promotion excludes the primary that it replaces, and an operator any other instance.
+ *
+ * <p>An exclusion is first marked as ending, and is deleted once every candidate has flushed the
+ * mark. A server whose own copy lacks the exclusion thus has every acknowledged commit, and is
+ * watched by any candidate that is promoted before it.
  *
  * @param declarationId differs for each of an operator's declarations; empty for a replaced primary
  * @param startTime the {@link ServerStatus#startTime} if the instance was running, and else empty
+ * @param isEnding whether probes and commits already wait for the instance
  */
-public record Exclusion(String nodeId, String declarationId, String startTime) {
+public record Exclusion(String nodeId, String declarationId, String startTime, boolean isEnding) {
   private static final String ROW_PREFIX = "excluded/";
 
   /** Lists the exclusions for {@link #decodeRows}, with the declarations first. */
   public static final String QUERY =
       """
-      SELECT substr(name, length('%1$s') + 1) AS node_id, xmin::text AS declaration_id,
-             encode(value, 'escape') AS start_time
-        FROM fencecache.reserved_row WHERE starts_with(name, '%1$s')
-      UNION ALL
-      SELECT unnest(former_primary_ids), '', '' FROM fencecache.history
+      SELECT e.*, node_id || '/' || declaration_id = ANY (ending_exclusions) AS is_ending
+        FROM fencecache.history, LATERAL (
+          SELECT substr(name, length('%1$s') + 1) AS node_id, r.xmin::text AS declaration_id,
+                 encode(value, 'escape') AS start_time
+            FROM fencecache.reserved_row r WHERE starts_with(name, '%1$s')
+          UNION ALL
+          SELECT unnest(former_primary_ids), '', '') e
       ORDER BY declaration_id DESC
       """
           .formatted(ROW_PREFIX);
@@ -38,8 +45,14 @@ public record Exclusion(String nodeId, String declarationId, String startTime) {
       wrapStatements(
           """
           DELETE FROM fencecache.reserved_row WHERE name = ? AND xmin::text = ?;
-          UPDATE fencecache.history SET former_primary_ids = array_remove(former_primary_ids, ?::text)
+          UPDATE fencecache.history
+             SET former_primary_ids = array_remove(former_primary_ids, ?::text),
+                 ending_exclusions = ARRAY(SELECT mark FROM unnest(ending_exclusions) mark
+                                            WHERE split_part(mark, '/', 1) <> ?)
           """);
+  private static final String MARK_SQL =
+      wrapStatements(
+          "UPDATE fencecache.history SET ending_exclusions = ending_exclusions || ?::text");
 
   public static List<Exclusion> loadAll(Connection connection) throws SQLException {
     return decodeRows(Sql.queryRows(connection, wrapStatements(QUERY)));
@@ -52,7 +65,8 @@ public record Exclusion(String nodeId, String declarationId, String startTime) {
                 new Exclusion(
                     row.getString("node_id"),
                     row.getString("declaration_id"),
-                    row.getString("start_time")))
+                    row.getString("start_time"),
+                    row.isTrue("is_ending")))
         .toList();
   }
 
@@ -62,15 +76,15 @@ public record Exclusion(String nodeId, String declarationId, String startTime) {
   }
 
   void deleteRecord(Connection connection) throws SQLException {
-    Sql.runStatements(connection, DELETE_SQL, ROW_PREFIX + nodeId, declarationId, nodeId);
+    Sql.runStatements(connection, DELETE_SQL, ROW_PREFIX + nodeId, declarationId, nodeId, nodeId);
+  }
+
+  void markAsEnding(Connection connection) throws SQLException {
+    Sql.runStatements(connection, MARK_SQL, nodeId + "/" + declarationId);
   }
 
   boolean isDeclared() {
     return !declarationId.isEmpty();
-  }
-
-  boolean isEndedBy(ServerStatus status) {
-    return status.isStandby() && !status.startTime().equals(startTime);
   }
 
   /** The commit must not wait for a synchronous standby, which can be the one that is down. */

@@ -31,7 +31,8 @@ public final class FailoverCandidates {
       try (Connection connection = instance.url().openConnection(SOCKET_TIMEOUT)) {
         ServerStatus status = ServerStatus.fetch(connection);
         statusesByNodeId.put(instance.nodeId(), status);
-        if (status.getWritableTimeline() > newestTimeline) {
+        if (instance.kind() != Instance.Kind.READ_ONLY
+            && status.getWritableTimeline() > newestTimeline) {
           newest = instance;
           newestTimeline = status.timeline();
         }

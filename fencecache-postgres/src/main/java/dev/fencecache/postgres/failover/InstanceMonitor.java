@@ -22,10 +22,15 @@ final class InstanceMonitor implements AutoCloseable {
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration SLOW_QUERY_TIME = Duration.ofMillis(20);
 
-  /** Covers two consecutive queries that time out. */
-  private static final Duration MAX_QUERY_AGE = SOCKET_TIMEOUT.multipliedBy(2).plusMillis(500);
-
-  private record Reply(ServerStatus status, @Nullable DataDirectory directory) {}
+  /**
+   * One answer of the server.
+   *
+   * @param wasPrimary whether it is a standby whose last history is its own. It can then have
+   *     writes that the primary lacks on any timeline, because two promotions can choose one
+   *     number.
+   */
+  private record Reply(
+      ServerStatus status, @Nullable DataDirectory directory, boolean wasPrimary) {}
 
   private record Waiter(long requestNumber, LongConsumer handler) {}
 
@@ -52,14 +57,15 @@ final class InstanceMonitor implements AutoCloseable {
   private boolean isReadingDirectory;
 
   private @Nullable Exclusion exclusion;
-  private boolean hasExclusionEnded;
+  private boolean hasFailedWhileExcluded;
+  private boolean hasReturned;
 
   InstanceMonitor(NodeContext context, Instance instance, Member origin) {
     this.context = context;
     this.instance = instance;
     this.executor = new SqlExecutor(instance.url(), SOCKET_TIMEOUT, context);
     this.directoryReader = new DirectoryReader(context, origin);
-    this.completedQueryStartNanos = context.getClock().readNanos() - MAX_QUERY_AGE.toNanos();
+    this.completedQueryStartNanos = context.getClock().readNanos();
     this.replacedServerNanos = context.getClock().readNanos();
   }
 
@@ -102,25 +108,42 @@ final class InstanceMonitor implements AutoCloseable {
   void setExclusion(@Nullable Exclusion newExclusion) {
     if (!Objects.equals(exclusion, newExclusion)) {
       exclusion = newExclusion;
-      hasExclusionEnded = false;
-      if (newExclusion != null && newExclusion.isDeclared()) {
+      hasFailedWhileExcluded = false;
+      hasReturned = false;
+      if (newExclusion != null && newExclusion.isDeclared() && !newExclusion.isEnding()) {
         highestStatus = null;
         lastReply = queryFailure == null ? lastReply : null;
       }
     }
   }
 
-  @Nullable Exclusion findEndedExclusion() {
-    return hasExclusionEnded ? exclusion : null;
+  @Nullable Exclusion getExclusion() {
+    return exclusion;
   }
 
-  /** An exclusion may have ended while this process was paused or not yet running. */
+  /**
+   * Returns whether the server answers as a standby after a restart or an outage under its
+   * exclusion.
+   */
+  boolean hasReturned() {
+    return hasReturned && queryFailure == null;
+  }
+
   boolean isCandidate() {
-    return instance.isPromotable()
-        && (exclusion == null
-            || hasExclusionEnded
-            || context.getClock().readNanos() - completedQueryStartNanos
-                >= MAX_QUERY_AGE.toNanos());
+    return instance.isPromotable() && (exclusion == null || exclusion.isEnding());
+  }
+
+  /** Returns the result of the last query, or null if it failed. */
+  @Nullable ServerStatus findStatus() {
+    return lastReply == null || queryFailure != null ? null : lastReply.status;
+  }
+
+  boolean wasPrimary() {
+    return lastReply != null && lastReply.wasPrimary;
+  }
+
+  boolean hasFlushed(WalPosition position) {
+    return lastReply != null && lastReply.status.hasFlushed(position);
   }
 
   /**
@@ -166,15 +189,19 @@ final class InstanceMonitor implements AutoCloseable {
           lastReply = reply;
           queryFailure = null;
           directoryReader.setDirectory(reply.directory);
-          hasExclusionEnded |=
+          hasReturned =
               exclusion != null
                   && exclusion.equals(startExclusion)
-                  && exclusion.isEndedBy(reply.status);
+                  && reply.status.isStandby()
+                  && !reply.wasPrimary
+                  && (hasFailedWhileExcluded
+                      || !reply.status.startTime().equals(exclusion.startTime()));
           completeWaiters(startNumber, reply.status.isStandby() ? reply.status.timeline() : 0);
           finishQuery(slowTimer, startNanos);
         },
         exception -> {
           queryFailure = Sql.describeFailure(exception);
+          hasFailedWhileExcluded = exclusion != null;
           finishQuery(slowTimer, startNanos);
         });
   }
@@ -186,12 +213,20 @@ final class InstanceMonitor implements AutoCloseable {
   }
 
   /** Runs on a JDBC thread. A restarted server can have another data directory. */
-  private static Reply queryServer(Connection connection, @Nullable Reply previous)
-      throws SQLException {
+  private Reply queryServer(Connection connection, @Nullable Reply previous) throws SQLException {
     ServerStatus status = ServerStatus.fetch(connection);
-    return previous != null && previous.status.equals(status)
-        ? previous
-        : new Reply(status, status.isStandby() ? DataDirectory.find(connection) : null);
+    if (!status.isStandby()) {
+      return new Reply(status, null, false);
+    }
+    if (previous != null && previous.status.startTime().equals(status.startTime())) {
+      return new Reply(
+          status, previous.directory, previous.wasPrimary && hasOwnHistory(connection));
+    }
+    return new Reply(status, DataDirectory.find(connection), hasOwnHistory(connection));
+  }
+
+  private boolean hasOwnHistory(Connection connection) throws SQLException {
+    return instance.nodeId().equals(StoredRoles.load(connection).primaryId());
   }
 
   private void finishQuery(Timer slowTimer, long startNanos) {
@@ -230,7 +265,7 @@ final class InstanceMonitor implements AutoCloseable {
 
   private void completeWaiters(long startNumber, long timeline) {
     while (!waiters.isEmpty() && waiters.getFirst().requestNumber <= startNumber) {
-      waiters.removeFirst().handler.accept(timeline);
+      waiters.removeFirst().handler.accept(wasPrimary() ? 0 : timeline);
     }
   }
 }

@@ -26,12 +26,19 @@ import org.slf4j.LoggerFactory;
 public final class PromotionGuard implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PromotionGuard.class);
   private static final Duration QUERY_INTERVAL = Duration.ofMillis(250);
+  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration MIN_FLUSH_POLL_DELAY = Duration.ofMillis(1);
 
   private final NodeContext context;
   private final Map<String, InstanceMonitor> monitors = new LinkedHashMap<>();
 
   /** Each is used only while its instance is the primary that this origin serves. */
   private final Map<String, UnlistedStandbyMonitor> unlistedMonitors = new HashMap<>();
+
+  private final Map<String, EndpointMonitor> endpointMonitors = new HashMap<>();
+
+  /** The primary's position at the previous call of {@link #endExclusions}. */
+  private WalPosition catchUpPosition = WalPosition.NONE;
 
   private boolean isTaskRunning;
   private volatile int exclusionCount;
@@ -48,6 +55,9 @@ public final class PromotionGuard implements AutoCloseable {
       monitors.put(
           instance.nodeId(),
           new InstanceMonitor(context, instance, originsByNodeId.apply(instance.nodeId())));
+      if (instance.kind() == Instance.Kind.WRITER_ENDPOINT) {
+        endpointMonitors.put(instance.nodeId(), new EndpointMonitor(context, instance.url()));
+      }
     }
   }
 
@@ -63,6 +73,7 @@ public final class PromotionGuard implements AutoCloseable {
   @Override
   public void close() {
     monitors.values().forEach(InstanceMonitor::close);
+    endpointMonitors.values().forEach(EndpointMonitor::close);
   }
 
   /** Returns the node whose instance was last seen writable on the highest timeline. */
@@ -79,7 +90,11 @@ public final class PromotionGuard implements AutoCloseable {
    * Connections to the instance that were opened before this time lead to a server that is gone.
    */
   public long getReplacedServerNanos(String nodeId) {
-    return getMonitor(nodeId).getReplacedServerNanos();
+    long replacedNanos = getMonitor(nodeId).getReplacedServerNanos();
+    EndpointMonitor endpoint = endpointMonitors.get(nodeId);
+    return endpoint != null && endpoint.getMovedAtNanos() - replacedNanos > 0
+        ? endpoint.getMovedAtNanos()
+        : replacedNanos;
   }
 
   public boolean isReachable(String nodeId) {
@@ -94,28 +109,25 @@ public final class PromotionGuard implements AutoCloseable {
 
   /**
    * Verifies that at some moment after this call, each failover candidate other than {@code nodeId}
-   * was a standby on {@code timeline} or an earlier one.
+   * was a standby on the timeline of {@code position} or an earlier one.
    *
    * @param handler receives null on success, and otherwise the reason
    */
-  public void verifyPrimary(String nodeId, long timeline, Consumer<@Nullable String> handler) {
-    if (isWriterEndpoint(nodeId)) {
-      handler.accept(null);
-      return;
-    }
-    var verification = new Verification(handler);
-    for (InstanceMonitor monitor :
-        streamOtherMonitors(nodeId).filter(InstanceMonitor::isCandidate).toList()) {
-      verification.pendingCount++;
-      monitor.fetchStandbyTimeline(
-          standbyTimeline -> {
-            collectPromotions(nodeId, timeline);
-            String problem = findProblem(monitor, standbyTimeline, timeline);
-            verification.addResult(
-                problem == null ? getUnlistedMonitor(nodeId).findDisconnectionProblem() : problem);
-          });
-    }
-    getUnlistedMonitor(nodeId).verifyCandidates(timeline, verification::addResult);
+  public void verifyPrimary(
+      String nodeId, WalPosition position, Consumer<@Nullable String> handler) {
+    new Verification(nodeId, position, /* requiresFlush= */ false, handler).start();
+  }
+
+  /** Like {@link #verifyPrimary}, and waits until each candidate has flushed {@code position}. */
+  public void verifyReplication(
+      String nodeId, WalPosition position, Consumer<@Nullable String> handler) {
+    new Verification(nodeId, position, /* requiresFlush= */ true, handler).start();
+  }
+
+  /** Returns whether the last query of a failover candidate other than {@code nodeId} failed. */
+  public boolean hasUnreachableCandidate(String nodeId) {
+    return streamOtherMonitors(nodeId)
+        .anyMatch(monitor -> monitor.isCandidate() && monitor.getQueryFailure() != null);
   }
 
   /**
@@ -123,7 +135,10 @@ public final class PromotionGuard implements AutoCloseable {
    * isServing} it, the standbys that are not listed.
    */
   public void pollStandbys(String primaryId, long timeline, boolean isServing) {
-    if (!isWriterEndpoint(primaryId)) {
+    EndpointMonitor endpoint = endpointMonitors.get(primaryId);
+    if (endpoint != null) {
+      getMonitor(primaryId).getExecutor().abortConnectionsOpenedBefore(endpoint.getMovedAtNanos());
+    } else {
       collectPromotions(primaryId, timeline);
       UnlistedStandbyMonitor monitor = getUnlistedMonitor(primaryId);
       if (isServing || monitor.hasUnrecordedPromotions()) {
@@ -144,8 +159,7 @@ public final class PromotionGuard implements AutoCloseable {
 
   /**
    * Loads the exclusions on an origin that runs no rounds: from its own instance, or from the
-   * primary while that is down. After a promotion, a standby's origin thus knows which exclusions
-   * of its lagging copy have ended.
+   * primary while that is down.
    */
   public void loadExclusions(String nodeId) {
     String sourceId = isReachable(nodeId) ? nodeId : findSuccessorId(nodeId, 0);
@@ -154,17 +168,31 @@ public final class PromotionGuard implements AutoCloseable {
     }
   }
 
-  public void deleteEndedExclusions(SqlExecutor primary) {
+  /**
+   * Advances the exclusion of each instance that has returned. Commits wait for an instance from
+   * the mark on, so it must first have caught up with the position of the previous call.
+   */
+  public void endExclusions(String primaryId, WalPosition position) {
+    WalPosition previousPosition = catchUpPosition;
+    catchUpPosition = position;
     for (InstanceMonitor monitor : monitors.values()) {
-      Exclusion exclusion = monitor.findEndedExclusion();
-      if (exclusion != null) {
-        submitIfIdle(
-            primary,
-            connection -> {
-              exclusion.deleteRecord(connection);
-              return exclusion;
-            },
-            _ -> LOGGER.info("node_id={} is a failover candidate again", exclusion.nodeId()));
+      Exclusion exclusion = monitor.getExclusion();
+      if (exclusion != null && exclusion.isEnding()) {
+        verifyReplication(
+            primaryId,
+            position,
+            problem -> {
+              if (problem == null) {
+                advanceExclusion(primaryId, exclusion);
+              }
+            });
+      } else if (exclusion != null && monitor.hasReturned()) {
+        monitor.fetchStandbyTimeline(
+            _ -> {
+              if (monitor.hasFlushed(previousPosition)) {
+                advanceExclusion(primaryId, exclusion);
+              }
+            });
       }
     }
   }
@@ -179,6 +207,31 @@ public final class PromotionGuard implements AutoCloseable {
                     .filter(exclusion -> exclusion.nodeId().equals(nodeId))
                     .findFirst()
                     .orElse(null)));
+  }
+
+  /** Returns null if the instance is not listed, or its last query failed or found a standby. */
+  @Nullable SqlExecutor findWritableExecutor(@Nullable String nodeId) {
+    InstanceMonitor monitor = monitors.get(nodeId);
+    if (monitor == null || monitor.getQueryFailure() != null) {
+      return null;
+    }
+    ServerStatus status = monitor.findStatus();
+    return status != null && status.isStandby() ? null : monitor.getExecutor();
+  }
+
+  private void advanceExclusion(String primaryId, Exclusion exclusion) {
+    submitIfIdle(
+        getMonitor(primaryId).getExecutor(),
+        connection -> {
+          if (exclusion.isEnding()) {
+            exclusion.deleteRecord(connection);
+            LOGGER.info("node_id={} is a failover candidate again", exclusion.nodeId());
+          } else {
+            exclusion.markAsEnding(connection);
+          }
+          return exclusion;
+        },
+        _ -> {});
   }
 
   private void collectPromotions(String primaryId, long timeline) {
@@ -207,8 +260,22 @@ public final class PromotionGuard implements AutoCloseable {
     return Objects.requireNonNull(monitors.get(nodeId));
   }
 
-  private boolean isWriterEndpoint(String nodeId) {
-    return getMonitor(nodeId).getInstance().kind() == Instance.Kind.WRITER_ENDPOINT;
+  /** Describes a reader behind a writer endpoint that accepts writes on a later timeline. */
+  private @Nullable String findPromotedReader(String primaryId, long timeline) {
+    ServerStatus primary = getMonitor(primaryId).findStatus();
+    for (InstanceMonitor monitor : streamOtherMonitors(primaryId).toList()) {
+      ServerStatus status = monitor.findStatus();
+      if (primary != null
+          && status != null
+          && monitor.getExclusion() == null
+          && status.systemId() == primary.systemId()
+          && status.getWritableTimeline() > timeline) {
+        return ("the PostgreSQL server of node_id=%1$s has been promoted; move the writer endpoint, or if it is"
+                + " not the primary run \"fencecache postgres exclude %1$s\"")
+            .formatted(monitor.getInstance().nodeId());
+      }
+    }
+    return null;
   }
 
   private UnlistedStandbyMonitor getUnlistedMonitor(String primaryId) {
@@ -243,7 +310,11 @@ public final class PromotionGuard implements AutoCloseable {
     }
     String cause =
         standbyTimeline == 0
-            ? Objects.requireNonNullElse(monitor.getQueryFailure(), "it accepts writes")
+            ? Objects.requireNonNullElse(
+                monitor.getQueryFailure(),
+                monitor.wasPrimary()
+                    ? "it has been the primary since it last followed another server"
+                    : "it accepts writes")
             : "it is on timeline=%d and the primary on timeline=%d"
                 .formatted(standbyTimeline, primaryTimeline);
     return ("the PostgreSQL server of node_id=%1$s at %2$s may have been promoted (%3$s); start it,"
@@ -252,19 +323,90 @@ public final class PromotionGuard implements AutoCloseable {
   }
 
   /** Calls its handler once: with the first problem, or after the last result. */
-  private static final class Verification {
+  private final class Verification {
+    private final String nodeId;
+    private final WalPosition position;
+    private final boolean requiresFlush;
     private final Consumer<@Nullable String> handler;
+    private final long startNanos = context.getClock().readNanos();
     private int pendingCount = 1;
+    private @Nullable String unlistedProblem;
     private boolean isComplete;
 
-    Verification(Consumer<@Nullable String> handler) {
+    Verification(
+        String nodeId,
+        WalPosition position,
+        boolean requiresFlush,
+        Consumer<@Nullable String> handler) {
+      this.nodeId = nodeId;
+      this.position = position;
+      this.requiresFlush = requiresFlush;
       this.handler = handler;
     }
 
-    void addResult(@Nullable String problem) {
+    void start() {
+      EndpointMonitor endpoint = endpointMonitors.get(nodeId);
+      if (endpoint != null) {
+        endpoint.verifyServer(
+            position.startTime(),
+            problem ->
+                addResult(
+                    problem == null ? findPromotedReader(nodeId, position.timeline()) : problem));
+        return;
+      }
+      for (InstanceMonitor monitor :
+          streamOtherMonitors(nodeId).filter(InstanceMonitor::isCandidate).toList()) {
+        pendingCount++;
+        queryCandidate(monitor);
+      }
+      getUnlistedMonitor(nodeId).verifyCandidates(position, this::addUnlistedResult);
+    }
+
+    /** Leaves the listed candidates time to answer, because they can show the new primary. */
+    private void addUnlistedResult(@Nullable String problem) {
+      unlistedProblem = problem;
+      addResult(null);
+    }
+
+    private void queryCandidate(InstanceMonitor monitor) {
+      monitor.fetchStandbyTimeline(
+          standbyTimeline -> {
+            collectPromotions(nodeId, position.timeline());
+            String problem = findProblem(monitor, standbyTimeline, position.timeline());
+            if (problem == null) {
+              problem = getUnlistedMonitor(nodeId).findDisconnectionProblem();
+            }
+            if (problem == null && requiresFlush && !monitor.hasFlushed(position)) {
+              awaitFlush(monitor);
+            } else {
+              addResult(problem);
+            }
+          });
+    }
+
+    private void awaitFlush(InstanceMonitor monitor) {
+      long elapsedNanos = context.getClock().readNanos() - startNanos;
+      if (monitor.getQueryFailure() != null || elapsedNanos > FLUSH_TIMEOUT.toNanos()) {
+        addResult(
+            ("the failover candidate node_id=%1$s at %2$s lacks the primary's WAL (%3$s); make it stream"
+                    + " from the primary, or run \"fencecache postgres exclude %1$s\"")
+                .formatted(
+                    monitor.getInstance().nodeId(),
+                    monitor.getInstance().url(),
+                    Objects.requireNonNullElse(
+                        monitor.getQueryFailure(),
+                        "timeout=" + FLUSH_TIMEOUT.toSeconds() + "s expired")));
+      } else if (!isComplete) {
+        context.schedule(
+            Math.max(MIN_FLUSH_POLL_DELAY.toNanos(), elapsedNanos / 4),
+            () -> queryCandidate(monitor));
+      }
+    }
+
+    private void addResult(@Nullable String problem) {
       if ((--pendingCount == 0 || problem != null) && !isComplete) {
         isComplete = true;
-        handler.accept(problem);
+        handler.accept(problem == null ? unlistedProblem : problem);
       }
     }
   }

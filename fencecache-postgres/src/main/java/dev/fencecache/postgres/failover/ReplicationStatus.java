@@ -90,7 +90,7 @@ record ReplicationStatus(
                       - '0/0', -1) AS start_lsn,
              coalesce(CASE WHEN s.state IS NOT NULL OR slot_name IS NOT NULL
                            THEN coalesce(s.sent_lsn, %s) END - '0/0', -1) AS sent_lsn,
-             coalesce(coalesce(s.write_lsn, restart_lsn) - '0/0', -1) AS acknowledged_lsn,
+             coalesce(coalesce(s.flush_lsn, restart_lsn) - '0/0', -1) AS acknowledged_lsn,
              CASE WHEN s.replay_lsn IS NOT NULL OR a.application_name = 'walreceiver' THEN 'STANDBY'
                   WHEN a.application_name IN ('pg_basebackup', 'pg_receivewal', 'barman_receive_wal')
                     OR a.application_name IN (

@@ -8,12 +8,16 @@ import java.sql.SQLException;
 /**
  * What one PostgreSQL server says about its role.
  *
- * @param timeline the timeline that it writes or replays; each promotion starts a higher one
+ * @param timeline the timeline that it writes, receives or replays; each promotion starts a higher
+ *     one
  * @param startTime differs after each restart
  * @param systemId is the same for all physical copies, whose timelines alone are comparable
+ * @param flushedLsn a promotion of the standby keeps the WAL before it
  */
-public record ServerStatus(boolean isStandby, long timeline, String startTime, long systemId) {
-  // A standby refuses SERIALIZABLE, which can be the role's default.
+public record ServerStatus(
+    boolean isStandby, long timeline, String startTime, long systemId, long flushedLsn) {
+  // A standby refuses SERIALIZABLE, which can be the role's default. Its control file shows a new
+  // timeline only after a page has been written. The receiver's fields need pg_read_all_stats.
   private static final String QUERY =
       """
       BEGIN ISOLATION LEVEL READ COMMITTED;
@@ -21,9 +25,11 @@ public record ServerStatus(boolean isStandby, long timeline, String startTime, l
              (pg_control_system()).system_identifier,
              CASE WHEN is_standby
                   THEN to_hex(greatest((pg_control_recovery()).min_recovery_end_timeline,
-                                       (pg_control_checkpoint()).timeline_id))
-                  ELSE left(pg_walfile_name(pg_current_wal_lsn()), 8) END AS timeline
-        FROM pg_is_in_recovery() is_standby;
+                                       (pg_control_checkpoint()).timeline_id, received_tli))
+                  ELSE left(pg_walfile_name(pg_current_wal_lsn()), 8) END AS timeline,
+             greatest(CASE WHEN pid IS NOT NULL THEN coalesce(flushed_lsn, pg_last_wal_receive_lsn()) END,
+                      pg_last_wal_replay_lsn(), '0/0') - '0/0' AS flushed_lsn
+        FROM pg_is_in_recovery() is_standby LEFT JOIN pg_stat_wal_receiver ON is_standby;
       COMMIT
       """;
 
@@ -33,7 +39,8 @@ public record ServerStatus(boolean isStandby, long timeline, String startTime, l
         row.isTrue("is_standby"),
         Long.parseLong(row.getString("timeline"), 16),
         row.getString("start_time"),
-        row.getLong("system_identifier"));
+        row.getLong("system_identifier"),
+        row.getLong("flushed_lsn"));
   }
 
   /** Returns the timeline on which the server accepts writes, or 0 for a standby. */
@@ -44,6 +51,10 @@ public record ServerStatus(boolean isStandby, long timeline, String startTime, l
   /** Returns whether the server can have writes that a primary on {@code primaryTimeline} lacks. */
   boolean isPromotedFrom(long primaryTimeline) {
     return timeline > primaryTimeline || (timeline == primaryTimeline && !isStandby);
+  }
+
+  boolean hasFlushed(WalPosition position) {
+    return isStandby && timeline == position.timeline() && flushedLsn >= position.lsn();
   }
 
   boolean isSuccessorOf(ServerStatus primary) {

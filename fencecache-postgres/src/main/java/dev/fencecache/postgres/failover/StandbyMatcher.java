@@ -33,6 +33,7 @@ final class StandbyMatcher {
   /** The last snapshot in which every sender was accounted for. */
   private @Nullable ReplicationSnapshot baseline;
 
+  private Map<String, Failure> previousFailures = Map.of();
   private Set<String> recordedSenderIds = Set.of();
 
   /** Returns {@code records} as updated by {@code snapshot}, which covers every listed instance. */
@@ -68,6 +69,7 @@ final class StandbyMatcher {
             !standby.isConnected()
                 && !(records.isCandidate(standby) && disconnectedNames.add(standby.name())));
     recordedSenderIds = collectRecordedIds(standbys);
+    previousFailures = snapshot.failures();
     return List.copyOf(standbys);
   }
 
@@ -228,8 +230,7 @@ final class StandbyMatcher {
     return switch (failure) {
       case STOPPED -> false;
       case STARTING -> true;
-      case UNREACHABLE ->
-          baseline == null || baseline.failures().get(nodeId) != Failure.UNREACHABLE;
+      case UNREACHABLE -> previousFailures.get(nodeId) != Failure.UNREACHABLE;
     };
   }
 

@@ -33,7 +33,7 @@ final class UnlistedStandbyMonitor {
   private record Poll(
       StandbyRecords records, List<String> senderIds, Map<String, Long> lsnsBySlotName) {}
 
-  private record Waiter(long timeline, Consumer<@Nullable String> handler) {}
+  private record Waiter(WalPosition position, Consumer<@Nullable String> handler) {}
 
   private final NodeContext context;
   private final Map<String, SqlExecutor> executorsByNodeId;
@@ -125,12 +125,12 @@ final class UnlistedStandbyMonitor {
   }
 
   /**
-   * Verifies that no recorded candidate was promoted before this call.
+   * Verifies that no recorded candidate was promoted before this call, or lacks {@code position}.
    *
    * @param handler receives null on success, and otherwise the reason
    */
-  void verifyCandidates(long timeline, Consumer<@Nullable String> handler) {
-    waiters.add(new Waiter(timeline, handler));
+  void verifyCandidates(WalPosition position, Consumer<@Nullable String> handler) {
+    waiters.add(new Waiter(position, handler));
     if (context.getClock().readNanos() - recordsExpireAtNanos < 0) {
       startCheck();
     } else {
@@ -167,7 +167,7 @@ final class UnlistedStandbyMonitor {
               context,
               executorsByNodeId,
               candidates,
-              checkedWaiters.getLast().timeline,
+              checkedWaiters.getLast().position,
               problem -> {
                 isChecking = false;
                 checkedWaiters.forEach(waiter -> waiter.handler.accept(problem));

@@ -91,7 +91,8 @@ final class TriggerFunction {
         view_key pg_catalog.text;
         matched_id pg_catalog.oid;
       BEGIN
-        IF pg_catalog.texteq(pg_catalog.current_setting('fencecache.has_bulk_write', true), 'on') THEN
+        IF fencecache.require_confirmation()
+           AND pg_catalog.texteq(pg_catalog.current_setting('fencecache.has_bulk_write', true), 'on') THEN
           IF fencecache.has_bulk_write(%1$s) THEN
             RETURN NULL;
           END IF;

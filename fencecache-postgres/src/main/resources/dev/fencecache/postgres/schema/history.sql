@@ -14,6 +14,53 @@ BEGIN
                     AND database_identity = fencecache.get_database_identity());
 END $$;
 
+-- The high half is a hash of the database's identity, and the low half is the timeline. Triggers
+-- call this and the next function under require_confirmation's search_path.
+CREATE OR REPLACE FUNCTION fencecache.get_timeline_stamp() RETURNS bigint LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN ('x0' || left(encode(sha256(fencecache.get_database_identity()::bytea), 'hex'), 7)
+               || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(64)::bigint;
+END $$;
+
+-- Whether this is a promoted physical copy that is not confirmed as the primary. A restart keeps the
+-- timeline, and a restored dump or pg_upgrade changes the identity.
+CREATE OR REPLACE FUNCTION fencecache.needs_confirmation() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+  RETURN ((pg_sequence_last_value('fencecache.confirmed_timeline') # fencecache.get_timeline_stamp())
+          BETWEEN 1 AND (1::bigint << 32) - 1) IS TRUE;
+END $$;
+
+-- States that the old primary answers no more, or that this copy does not replace it.
+CREATE OR REPLACE FUNCTION fencecache.confirm_primary() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  PERFORM set_config('synchronous_commit', 'local', true),
+          setval('fencecache.confirmed_timeline', fencecache.get_timeline_stamp());
+END $$;
+
+-- Returns true once the server needs no confirmation. It is declared IMMUTABLE so that it runs only
+-- when a trigger is planned: a session that can write never sees another timeline.
+CREATE OR REPLACE FUNCTION fencecache.require_confirmation() RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  FOR attempt IN 1 .. 500 LOOP
+    IF NOT fencecache.needs_confirmation() THEN
+      RETURN true;
+    END IF;
+    PERFORM pg_sleep(0.02);
+  END LOOP;
+  RAISE read_only_sql_transaction USING MESSAGE =
+    'this server was promoted, and fencecache may still serve the old primary''s rows; once the old primary is'
+    ' stopped, or if this copy does not replace it, run "SELECT fencecache.confirm_primary()"';
+END $$;
+
+-- The stored node ids can be those of an earlier cluster or configuration.
+CREATE OR REPLACE FUNCTION fencecache.store_roles(node_id text, configured_ids text[]) RETURNS void
+LANGUAGE plpgsql AS $$
+BEGIN
+  UPDATE fencecache.history SET primary_id = node_id, promotable_ids = configured_ids
+   WHERE (primary_id, promotable_ids) IS DISTINCT FROM (node_id, configured_ids);
+END $$;
+
 -- Raises the versions of the writes that follow head, and of no other: caches keep the earlier ones.
 -- Every key with one of changed_prefixes has such a write, whatever its write number.
 CREATE OR REPLACE FUNCTION fencecache.fork_history(
@@ -60,9 +107,16 @@ CREATE OR REPLACE FUNCTION fencecache.assign_history(
 LANGUAGE plpgsql AS $$
 DECLARE
   max_fork_count CONSTANT integer := 1000;
+  stamp CONSTANT bigint := fencecache.get_timeline_stamp();
   history record;
   version_increase bigint;
 BEGIN
+  IF stamp IS DISTINCT FROM pg_sequence_last_value('fencecache.confirmed_timeline') THEN
+    IF fencecache.needs_confirmation() THEN
+      RAISE read_only_sql_transaction USING MESSAGE = 'this server was promoted and is not confirmed as the primary';
+    END IF;
+    PERFORM fencecache.confirm_primary();
+  END IF;
   IF head.history_id = (SELECT id FROM fencecache.history) AND fencecache.has_current_history()
      AND (known_history_id <> head.history_id OR known_position <= head.position) THEN
     RETURN;
@@ -90,9 +144,15 @@ BEGIN
      SET id = appended.history_id, database_identity = fencecache.get_database_identity(),
          server_started_at = pg_postmaster_start_time(), primary_id = node_id,
          version_base = version_base + version_increase,
-         former_primary_ids =
-           array_remove(array_remove(former_primary_ids || primary_id, node_id), NULL);
+         timeline_stamp = stamp, ending_exclusions = array_remove(ending_exclusions, node_id || '/'),
+         -- Only a promotion replaces a primary. After a restart, primary_id can be of an earlier cluster.
+         former_primary_ids = array_remove(array_remove(
+           former_primary_ids || CASE WHEN timeline_stamp <> stamp THEN primary_id END, node_id), NULL);
   DELETE FROM fencecache.crash_marker;
   INSERT INTO fencecache.crash_marker VALUES (appended.history_id);
   DELETE FROM fencecache.unlisted_standby WHERE NOT history.is_same_database;
 END $$;
+
+-- A copy that is taken before the first round needs a confirmation too.
+SELECT setval('fencecache.confirmed_timeline', fencecache.get_timeline_stamp())
+ WHERE NOT fencecache.needs_confirmation();

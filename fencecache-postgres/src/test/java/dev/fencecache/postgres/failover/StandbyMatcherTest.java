@@ -51,6 +51,16 @@ class StandbyMatcherTest {
   }
 
   @Test
+  void recordsSenderOfFirstScanUntilUnreachableHostClaimsIt() {
+    scanWithFailure(Failure.UNREACHABLE, "sender");
+    scanWithFailure(Failure.UNREACHABLE, "sender");
+    assertThat(listSenderIds()).containsExactly(Set.of("sender"));
+
+    scanWithReceiver("receiver", "sender");
+    assertThat(standbys).isEmpty();
+  }
+
+  @Test
   void attributesEndedSenderByCount() {
     scanWithReceiver("receiver", "first", "second");
     scanWithFailure(Failure.STOPPED, "second");

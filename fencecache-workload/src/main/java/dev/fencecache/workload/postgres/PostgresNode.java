@@ -2,7 +2,10 @@ package dev.fencecache.workload.postgres;
 
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.launcher.process.Signals;
+import dev.fencecache.postgres.failover.FailoverCandidates;
+import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.local.LocalServer;
@@ -115,6 +118,7 @@ final class PostgresNode implements ManagedProcess {
       SqlWriter.redirectWriters(deployment, server.getUrl());
       long lossStartMicros =
           clock.readMicros() - Sql.queryRow(connection, REPLAY_AGE_QUERY).getLong("age_micros");
+      excludeOtherStandbys(oldPrimaryUrl);
       return Stream.concat(
               Stream.of(new EndedHistory(historyId, lossStartMicros)),
               findHistoryId(oldPrimaryUrl)
@@ -142,6 +146,19 @@ final class PostgresNode implements ManagedProcess {
   public void close() {
     setServerPaused(false);
     origin.close();
+  }
+
+  /** They still follow the old primary, and commits would wait for them. */
+  private void excludeOtherStandbys(JdbcUrl oldPrimaryUrl) {
+    List<Instance> instances =
+        PostgresConfig.loadInstances(deployment).stream()
+            .filter(instance -> !instance.url().toString().equals(oldPrimaryUrl.toString()))
+            .toList();
+    var candidates = new FailoverCandidates(instances);
+    instances.stream()
+        .map(Instance::nodeId)
+        .filter(nodeId -> !nodeId.equals(candidates.getPrimary().nodeId()))
+        .forEach(candidates::excludeInstance);
   }
 
   private static Optional<Long> findHistoryId(JdbcUrl url) {

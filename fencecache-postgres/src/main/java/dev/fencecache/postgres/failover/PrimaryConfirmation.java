@@ -1,0 +1,122 @@
+package dev.fencecache.postgres.failover;
+
+import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.jdbc.SqlExecutor;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Confirms a promoted server as the primary, before which its triggers refuse writes. That is safe
+ * if the old primary needs evidence about the server, and so has stopped answering. Confined to the
+ * event loop.
+ */
+public final class PrimaryConfirmation {
+  /** What an operator does where no origin may confirm the server. */
+  public static final String REMEDY =
+      "once the old primary is stopped, run \"SELECT fencecache.confirm_primary()\" on this server";
+
+  /** A URL can lead to another server by now. */
+  private static final String CONFIRM_SQL =
+      Exclusion.wrapStatements(
+          "SELECT fencecache.confirm_primary() FROM (%s) server WHERE start_time = ?"
+              .formatted(WalPosition.QUERY));
+
+  private final NodeContext context;
+  private final PromotionGuard guard;
+  private final Instance instance;
+  private final SqlExecutor executor;
+
+  public PrimaryConfirmation(
+      NodeContext context, PromotionGuard guard, Instance instance, SqlExecutor executor) {
+    this.context = context;
+    this.guard = guard;
+    this.instance = instance;
+    this.executor = executor;
+  }
+
+  /** Returns whether the writable server has been promoted and not confirmed. */
+  public static boolean isNeeded(Connection connection) throws SQLException {
+    return Sql.queryRow(connection, "SELECT fencecache.needs_confirmation()")
+        .isTrue("needs_confirmation");
+  }
+
+  /**
+   * Confirms the server that has just answered with {@code status}, if that is safe.
+   *
+   * @param handler receives null on success, and otherwise the reason
+   */
+  public void confirmServer(ServerStatus status, Consumer<@Nullable String> handler) {
+    Consumer<SQLException> failureHandler =
+        exception -> handler.accept(Sql.describeFailure(exception));
+    Consumer<@Nullable String> resultHandler =
+        problem -> {
+          if (problem == null) {
+            executor.submitTask(
+                connection -> Sql.runStatements(connection, CONFIRM_SQL, status.startTime()),
+                _ -> handler.accept(null),
+                failureHandler);
+          } else {
+            handler.accept("it was promoted, but " + problem + "; " + REMEDY);
+          }
+        };
+    // A standby that already follows the server is on its timeline.
+    var position = new WalPosition(status.startTime(), status.timeline(), 0);
+    Runnable verifyAction = () -> guard.verifyPrimary(instance.nodeId(), position, resultHandler);
+    if (instance.kind() == Instance.Kind.WRITER_ENDPOINT) {
+      context.schedule(EndpointMonitor.CONFIRMATION_DELAY.toNanos(), verifyAction);
+      return;
+    }
+    executor.submitTask(
+        StoredRoles::load,
+        roles -> {
+          if (instance.nodeId().equals(roles.primaryId())) {
+            // A candidate that replaced this server in the meantime has excluded it.
+            guard.setExclusions(roles.exclusions());
+            verifyAction.run();
+          } else {
+            verifyCandidate(roles, status, resultHandler);
+          }
+        },
+        failureHandler);
+  }
+
+  private void verifyCandidate(
+      StoredRoles roles, ServerStatus status, Consumer<@Nullable String> handler) {
+    String nodeId = instance.nodeId();
+    if (roles.isExcluded(nodeId)) {
+      handler.accept("node_id=" + nodeId + " is excluded");
+    } else if (!instance.isPromotable() || !roles.promotableIds().contains(nodeId)) {
+      handler.accept("its data does not list node_id=" + nodeId + " as a failover candidate");
+    } else {
+      SqlExecutor oldPrimary = guard.findWritableExecutor(roles.primaryId());
+      if (oldPrimary == null) {
+        handler.accept(null);
+      } else {
+        oldPrimary.submitTask(
+            connection -> tryRecordPromotion(connection, status),
+            isCandidate ->
+                handler.accept(
+                    isCandidate ? null : "the old primary has excluded node_id=" + nodeId),
+            _ -> handler.accept(null));
+      }
+    }
+  }
+
+  /**
+   * Returns false if the old primary has an exclusion that did not reach the promoted server. The
+   * record keeps the old primary from serving if a copy takes over that server's URL.
+   */
+  private boolean tryRecordPromotion(Connection oldPrimary, ServerStatus status)
+      throws SQLException {
+    if (StoredRoles.load(oldPrimary).isExcluded(instance.nodeId())) {
+      return false;
+    }
+    if (status.isSuccessorOf(ServerStatus.fetch(oldPrimary))) {
+      StandbyRecords.storePromotion(oldPrimary, instance.nodeId());
+    }
+    return true;
+  }
+}

@@ -1,0 +1,50 @@
+package dev.fencecache.postgres.failover;
+
+import dev.fencecache.postgres.jdbc.Row;
+import dev.fencecache.postgres.jdbc.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The roles of the instances according to one server's copy of the data, which can lag.
+ *
+ * @param promotableIds the promotable instances in the configuration of the primary's origin
+ */
+record StoredRoles(
+    @Nullable String primaryId, List<String> promotableIds, List<Exclusion> exclusions) {
+  private static final String QUERY =
+      Exclusion.wrapStatements(
+          "SELECT primary_id, promotable_ids FROM fencecache.history; " + Exclusion.QUERY);
+
+  /** A missing schema, table, column or privilege. */
+  private static final String[] NO_INSTALLATION_STATES = {"3F", "42"};
+
+  private static final StoredRoles NONE = new StoredRoles(null, List.of(), List.of());
+
+  /** Returns no roles from a server that has not replayed the installation. */
+  static StoredRoles load(Connection connection) throws SQLException {
+    try {
+      List<List<Row>> results = Sql.runStatements(connection, QUERY);
+      List<Exclusion> exclusions = Exclusion.decodeRows(results.getLast());
+      return results.get(1).stream()
+          .map(
+              row ->
+                  new StoredRoles(
+                      row.findString("primary_id"), row.getStrings("promotable_ids"), exclusions))
+          .findFirst()
+          .orElse(NONE);
+    } catch (SQLException e) {
+      if (!Sql.hasState(e, NO_INSTALLATION_STATES)) {
+        throw e;
+      }
+      Sql.runStatements(connection, "ROLLBACK");
+      return NONE;
+    }
+  }
+
+  boolean isExcluded(String nodeId) {
+    return exclusions.stream().anyMatch(exclusion -> exclusion.nodeId().equals(nodeId));
+  }
+}

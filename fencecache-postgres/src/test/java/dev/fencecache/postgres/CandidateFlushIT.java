@@ -1,0 +1,83 @@
+package dev.fencecache.postgres;
+
+import static dev.fencecache.postgres.TestOrigin.createTransaction;
+import static dev.fencecache.postgres.TestOrigin.createWrite;
+import static dev.fencecache.postgres.TestOrigin.getOutcome;
+import static dev.fencecache.postgres.TestOrigin.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.postgres.failover.FailoverCandidates;
+import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.local.LocalServer;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A commit is acknowledged only once every failover candidate has flushed it. */
+class CandidateFlushIT extends PostgresFixture {
+  private static final String STANDBY_ID = "replica-1";
+
+  private final Transaction transaction =
+      createTransaction(createWrite("product:1", "{\"price\": 11}"));
+  private LocalServer standby;
+  private List<Instance> instances;
+
+  @BeforeEach
+  void installAndStartStandby() throws Exception {
+    installTable("product");
+    standby = startStandby();
+    instances = List.of(createInstance(PRIMARY_ID, server), createInstance(STANDBY_ID, standby));
+  }
+
+  @Test
+  void acknowledgesNoAttemptUntilLaggingCandidateIsExcluded() {
+    stopStreaming(standby);
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+
+    assertThat(getOutcome(origin.startCommit(transaction)))
+        .as("commit that a candidate lacks")
+        .isEqualTo("INDETERMINATE");
+
+    TestOrigin other = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    var repeated = other.startCommit(transaction);
+    assertThatThrownBy(() -> origin.commit(createWrite("product:2", null)))
+        .hasMessageContainingAll("UNAVAILABLE", "postgres exclude " + STANDBY_ID);
+    assertThat(getOutcome(repeated)).isEqualTo("INDETERMINATE");
+    assertThat(origin.readText("product:2")).isNotNull();
+    assertThat(origin.canProbe()).isTrue();
+    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+    origin.probe();
+    assertThat(getOutcome(origin.startCommit(transaction))).isEqualTo("OK");
+  }
+
+  @Test
+  void acknowledgesCommitThatCandidateHasNotReplayed() throws Exception {
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    waitForReplay(standby, server);
+    standby.runSql("SELECT pg_wal_replay_pause()");
+
+    waitUntil(() -> getOutcome(origin.startCommit(transaction)).equals("OK"));
+
+    server.crash();
+    standby.runSql("SELECT pg_promote()");
+    assertThat(
+            queryLong(
+                registerResource(standby.openConnection()),
+                "SELECT price FROM product WHERE id = 1"))
+        .isEqualTo(11);
+  }
+
+  @Test
+  void doesNotWaitForUnpromotableStandby() {
+    stopStreaming(standby);
+    var unpromotable = new Instance(STANDBY_ID, instances.getLast().url(), false);
+
+    TestOrigin origin =
+        startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(instances.getFirst(), unpromotable));
+
+    assertThat(getOutcome(origin.startCommit(transaction))).isEqualTo("OK");
+  }
+}

@@ -1,0 +1,161 @@
+package dev.fencecache.postgres;
+
+import static dev.fencecache.postgres.TestOrigin.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.postgres.failover.FailoverCandidates;
+import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.local.LocalServer;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A promoted server accepts writes only once its origin or an operator has confirmed it. */
+class ConfirmationIT extends PostgresFixture {
+  private static final String STANDBY_ID = "replica-1";
+  private static final String WRITE_SQL =
+      "INSERT INTO product SELECT coalesce(max(id), 0) + 1 FROM product";
+
+  private LocalServer standby;
+  private List<Instance> instances;
+
+  @BeforeEach
+  void installAndStartStandby() throws Exception {
+    installTable("product");
+    standby = startStandby();
+    instances = List.of(createInstance(PRIMARY_ID, server), createInstance(STANDBY_ID, standby));
+  }
+
+  @Test
+  void refusesWritesOnUnseenCopyUntilOperatorConfirmsIt() throws SQLException {
+    standby.runSql("SELECT pg_promote()");
+    Connection session = registerResource(standby.openConnection());
+
+    assertThatThrownBy(() -> Sql.runStatements(session, WRITE_SQL))
+        .hasMessageContaining(CONFIRM_SQL);
+
+    Sql.runStatements(session, "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE product");
+    standby.runSql(CONFIRM_SQL);
+    Sql.runStatements(session, WRITE_SQL + "; COMMIT");
+    assertThat(queryLong(session, "SELECT count(*) FROM product")).isEqualTo(3);
+  }
+
+  @Test
+  void confirmsNoServerThatOldPrimaryDoesNotList() {
+    startPrimaryOrigin();
+    waitForReplay(standby, server);
+    startOrigin(STANDBY_ID, Mode.REPLICA, instances);
+
+    standby.runSql("SELECT pg_promote()");
+
+    assertWriteWaits(standby, WRITE_SQL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void confirmsNoExcludedServer(boolean hasReceivedExclusion) {
+    startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    TestOrigin origin = startOrigin(STANDBY_ID, Mode.REPLICA, instances);
+    waitForReplay(standby, server);
+    if (!hasReceivedExclusion) {
+      stopStreaming(standby);
+    }
+    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+    if (hasReceivedExclusion) {
+      waitForReplay(standby, server);
+      server.crash();
+    }
+
+    standby.runSql("SELECT pg_promote()");
+
+    origin.waitForMode(Mode.UNAVAILABLE);
+    assertWriteWaits(standby, WRITE_SQL);
+    server.crash();
+    standby.runSql(CONFIRM_SQL);
+    waitUntil(origin::canProbe);
+  }
+
+  @Test
+  void confirmsPrimaryThatIsPromotedAgainOnlyWithEvidenceAboutItsCandidates() throws Exception {
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
+    LocalServer candidate = registerResource(standby.createStandby(findFreePort()));
+    instances = List.of(createInstance(PRIMARY_ID, standby), createInstance(STANDBY_ID, candidate));
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    restartInRecovery(standby);
+    origin.waitForMode(Mode.REPLICA);
+
+    standby.runSql("SELECT pg_promote()");
+
+    assertWriteWaits(standby, WRITE_SQL);
+    candidate.start();
+    waitUntil(origin::canProbe);
+    assertWriteSucceeds(standby);
+  }
+
+  @Test
+  void acceptsWritesAfterRestartAndCrash() throws Exception {
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
+
+    standby.crash();
+    standby.start();
+    assertWriteSucceeds(standby);
+    standby.stop();
+    standby.start();
+    assertWriteSucceeds(standby);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--format=plain", "--schema-only"})
+  void acceptsWritesAfterDumpIsRestoredOnLaterTimeline(String option) throws SQLException {
+    String fileOption = "--file=" + standby.getDirectory().resolve("dump.sql");
+    server.runProgram("pg_dump", option, fileOption);
+    standby.runSql("SELECT pg_promote()", "DROP TABLE product; DROP SCHEMA fencecache CASCADE");
+
+    standby.runProgram("psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", fileOption);
+
+    assertWriteSucceeds(standby);
+  }
+
+  @Test
+  void acceptsWritesAfterPgUpgradeResetsTimeline() throws Exception {
+    String programDirectory =
+        Sql.queryRow(connection, "SELECT setting FROM pg_config WHERE name = 'BINDIR'")
+            .getString("setting");
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
+    standby.stop();
+    String password = server.getUrl().substring(server.getUrl().lastIndexOf('=') + 1);
+    LocalServer upgraded =
+        registerResource(
+            LocalServer.createPrimary(ProcessBuilder::start, findFreePort(), List.of(), password));
+
+    upgraded.runProgram(
+        "pg_upgrade",
+        "--no-sync",
+        "--old-bindir=" + programDirectory,
+        "--old-datadir=" + standby.getDirectory().resolve("data"),
+        "--new-datadir=" + upgraded.getDirectory().resolve("data"));
+    upgraded.start();
+
+    assertWriteSucceeds(upgraded);
+  }
+
+  private static void assertWriteWaits(LocalServer target, String statement) {
+    assertThatThrownBy(
+            () -> target.runSql("SET statement_timeout = '1s'", statement),
+            "write on an unconfirmed server")
+        .hasMessageContaining("statement timeout");
+  }
+
+  private void assertWriteSucceeds(LocalServer target) throws SQLException {
+    assertThat(
+            Sql.queryRows(registerResource(target.openConnection()), WRITE_SQL + " RETURNING id"))
+        .hasSize(1);
+  }
+}
