@@ -82,6 +82,14 @@ public final class ViewCheck {
     return views.size() < members.size() || !views.stream().allMatch(expectedView::equals);
   }
 
+  /** Returns whether a running node lacks one of the deployment's uncached prefixes. */
+  public static boolean lacksUncachedPrefix(Deployment deployment) {
+    List<String> prefixes = deployment.config().uncachedPrefixes();
+    return !prefixes.isEmpty()
+        && fetchRunningViews(deployment).stream()
+            .anyMatch(view -> !view.uncachedPrefixes().containsAll(prefixes));
+  }
+
   /** Returns the views of the nodes that answer within a second. */
   static List<ClusterView> fetchRunningViews(Deployment deployment) {
     List<Member> members =

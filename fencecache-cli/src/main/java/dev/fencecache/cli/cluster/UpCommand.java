@@ -209,6 +209,7 @@ public final class UpCommand implements Runnable {
     List<String> earlierIds =
         cluster.getNodeIds().stream().filter(id -> !stoppedIds.contains(id)).toList();
     if (cluster.getConfig().publishedVersion() > 0
+        || ViewCheck.lacksUncachedPrefix(cluster.getDeployment())
         || ViewCheck.hasOtherView(cluster.getDeployment(), earlierIds)) {
       Membership.publishConfig(cluster.getDeployment(), cluster.getConfig());
     }

@@ -8,6 +8,7 @@ import dev.fencecache.client.ReadOptions;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.Membership;
+import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.process.Polling;
 import java.nio.file.Path;
@@ -42,6 +43,20 @@ class ViewPublicationIT {
 
       assertThat(isCached(client, "stock:1")).isFalse();
       assertThat(Polling.waitUntil(TIMEOUT, () -> isCached(client, "title:1"))).isTrue();
+    }
+  }
+
+  @Test
+  void failsStartIfRowRemovesConfiguredPrefix(@TempDir Path directory) {
+    try (var cluster =
+        TestCluster.start(
+            directory, "--replicas=0", "--relays=1", "--caches=1", "--uncached-prefix=stock:")) {
+      Deployment original = cluster.loadDeployment();
+      publishPrefixes(original);
+      cluster.runCommand("down").assertSuccess();
+      ConfigFile.write(original.configFile(), original.config());
+
+      cluster.runCommand("up").assertError(1, "published_version=1 to overwrite");
     }
   }
 
