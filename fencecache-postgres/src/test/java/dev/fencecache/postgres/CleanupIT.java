@@ -35,6 +35,36 @@ class CleanupIT extends PostgresFixture {
   }
 
   @Test
+  void trimsOutboxWhileNoOriginRuns() throws Exception {
+    LogPosition start = origin.probe();
+    long version = origin.read("product:1").version();
+    closeResource(origin);
+    TestOrigin.waitUntil(
+        () ->
+            queryLong(
+                    connection,
+                    "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend'")
+                == 1);
+    runSql("INSERT INTO product SELECT generate_series(3, 1000)");
+    changeOwnSchema(
+        """
+        CREATE OR REPLACE FUNCTION fencecache.get_max_outbox_bytes() RETURNS bigint RETURN 0;
+        UPDATE fencecache.history SET checkpoint_at = now() - interval '1 hour'
+        """);
+
+    for (int price = 1; price <= 60; price++) {
+      runSql("UPDATE product SET price = " + price);
+    }
+
+    assertThat(queryLong(connection, "SELECT count(*) FROM fencecache.outbox")).isLessThan(50_000);
+    assertThat(queryLong(connection, "SELECT count(*) FROM fencecache.bulk_write")).isPositive();
+    origin = startPrimaryOrigin();
+    assertThat(origin.getLineage().containsPosition(start)).isFalse();
+    assertThat(origin.readText("product:1")).contains("60");
+    assertThat(origin.read("product:1").version()).isGreaterThan(version);
+  }
+
+  @Test
   void keepsOnlyVersionsOfLiveRowsEvenUnderHeldSnapshot() throws SQLException {
     beginTransaction("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ; TABLE product");
     runSql("INSERT INTO product SELECT generate_series(3, 3000); DELETE FROM product WHERE id > 2");

@@ -77,7 +77,7 @@ final class TriggerFunction {
    * PL/pgSQL keeps a field's type in its cached plan, which the {@code regclass} constant lets
    * {@code ALTER TABLE} invalidate. If the table was renamed first, the session takes the exception
    * handler, with an {@code internal_error} if the type was dropped. One row in about 100,000
-   * checks the size of its transaction.
+   * checks the size of its transaction, and one in about 1,000 that of the outbox.
    *
    * @param columnNumbers the {@code attnum} of each of {@link #listColumnNames}
    */
@@ -112,6 +112,9 @@ final class TriggerFunction {
         IF pg_catalog.int4eq(pg_catalog.int4mod(pg_catalog.int4(
              pg_catalog.date_part('microseconds', pg_catalog.clock_timestamp())), 100003), 0) THEN
           PERFORM fencecache.detect_bulk_write(%1$s, %6$s);
+        ELSIF pg_catalog.int4eq(pg_catalog.int4mod(pg_catalog.int4(
+             pg_catalog.date_part('microseconds', pg_catalog.clock_timestamp())), 1009), 0) THEN
+          PERFORM fencecache.trim_outbox();
         END IF;
         RETURN NULL;
       END

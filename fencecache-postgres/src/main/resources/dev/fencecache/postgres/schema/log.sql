@@ -95,7 +95,8 @@ BEGIN
 END $$;
 
 -- Returns the pages that follow after_position, up to about two pages' worth of writes, or no row
--- if the log was truncated there. A batch's last page has the batch's position, and its other pages
+-- if the log was truncated there or may have lost rows (see guard.sql).
+-- A batch's last page has the batch's position, and its other pages
 -- have the positions after the previous batch, which leaves a position for each changed prefix.
 -- next_cursor is NULL on a last page, and otherwise is the after_cursor of the next call.
 CREATE OR REPLACE FUNCTION fencecache.read_pages(after_position bigint, after_cursor text)
@@ -109,6 +110,7 @@ DECLARE
   write_count integer := 0;
 BEGIN
   SELECT * INTO previous FROM fencecache.batch WHERE position <= after_position
+     AND NOT EXISTS (SELECT FROM fencecache.bulk_write WHERE key_prefix = '')
    ORDER BY position DESC LIMIT 1;
   page_position := after_position;
   WHILE previous.position IS NOT NULL AND write_count < 2 * fencecache.get_page_size() LOOP
