@@ -33,33 +33,35 @@ final class Sequencer {
   /** Bounds the rounds' share of the primary's CPU under a high commit rate. */
   private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(2);
 
-  // This and CHECKPOINT_SQL read the exclusions last, after every write that they return.
-  // The WAL position follows the commit, and so covers the batch.
+  // The exclusions are as recent as the pages, and the WAL position covers the last batch.
+  private static final String HEAD_QUERIES =
+      "SELECT max(position) AS position FROM fencecache.batch; %s; %s"
+          .formatted(Exclusion.QUERY, WalPosition.QUERY);
+
+  // A send to a lost origin blocks, so no transaction that reads pages holds the log's lock.
   private static final String ROUND_SQL =
       Sql.wrapInTransaction(
               """
-          SELECT history_id, position FROM fencecache.append_batch(?, ?, ?);
-          SELECT * FROM fencecache.read_pages(?, ?);
-          SELECT fencecache.store_roles(?, ?);
-          %s
-          """
-                  .formatted(Exclusion.QUERY),
+          SELECT position FROM fencecache.append_batch(?, ?, ?);
+          SELECT fencecache.store_roles(?, ?)
+          """,
               "lock_timeout=1s")
           + ";"
-          + WalPosition.QUERY;
+          + Sql.wrapInSnapshot(
+              "SELECT id FROM fencecache.history; SELECT * FROM fencecache.read_pages(?, ?);"
+                  + HEAD_QUERIES,
+              "lock_timeout=1s");
   private static final String CHECKPOINT_SQL =
-      Sql.wrapInTransaction(
-              """
-          SELECT * FROM fencecache.history FOR SHARE;
-          SELECT * FROM fencecache.read_pages((SELECT checkpoint_position FROM fencecache.history), '');
-          SELECT max(position) AS position FROM fencecache.batch;
-          %s
+      Sql.wrapInSnapshot(
           """
-                  .formatted(Exclusion.QUERY),
-              "lock_timeout=1s",
-              "synchronous_commit=local")
-          + ";"
-          + WalPosition.QUERY;
+          SELECT * FROM fencecache.history;
+          SELECT * FROM fencecache.read_pages((SELECT checkpoint_position FROM fencecache.history), '');
+          """
+              + HEAD_QUERIES,
+          "lock_timeout=1s");
+
+  /** The result sets of the first transaction of ROUND_SQL, that of its settings included. */
+  private static final int APPEND_RESULT_COUNT = 3;
 
   /** Receives the outcome of each round before any waiter does. */
   interface Listener {
@@ -157,7 +159,10 @@ final class Sequencer {
     LogPosition knownHead = log.getHead();
     Cursor cursor = log.getCursor();
     executor.submitTask(
-        connection -> runRound(connection, knownHead, cursor), this::finishRound, this::failRound);
+        connection -> runRound(connection, knownHead, cursor),
+        /* isProbeTask= */ true,
+        this::finishRound,
+        this::failRound);
   }
 
   /** Runs on a JDBC thread. */
@@ -170,13 +175,14 @@ final class Sequencer {
             instanceId,
             knownHead.historyId(),
             knownHead.position(),
-            cursor.position(),
-            cursor.lastWrite(),
             instanceId,
-            promotableIds);
-    Row head = results.get(1).getFirst();
+            promotableIds,
+            cursor.position(),
+            cursor.lastWrite());
+    results = results.subList(APPEND_RESULT_COUNT, results.size());
+    Row head = results.get(3).getFirst();
     BatchLog newLog = null;
-    if (head.getLong("history_id") != knownHead.historyId()
+    if (results.get(1).getFirst().getLong("id") != knownHead.historyId()
         || (results.get(2).isEmpty() && head.getLong("position") != cursor.position())) {
       results = Sql.runStatements(connection, CHECKPOINT_SQL);
       Row history = results.get(1).getFirst();

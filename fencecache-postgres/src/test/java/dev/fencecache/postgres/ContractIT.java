@@ -13,9 +13,6 @@ import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
-import dev.fencecache.postgres.local.Programs;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -75,7 +72,9 @@ class ContractIT extends PostgresFixture {
         FOR EACH ROW EXECUTE FUNCTION audit_write()
         """);
     installTable("product", "price");
-    var url = new JdbcUrl(usesPooler ? startPooler() : server.getUrl());
+    var url =
+        new JdbcUrl(
+            usesPooler ? registerResource(new TestPooler(server)).getUrl() : server.getUrl());
     TestOrigin primary =
         startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(new Instance(PRIMARY_ID, url, true)));
     TestOrigin standby = startStandbyOrigin(startStandby());
@@ -191,34 +190,5 @@ class ContractIT extends PostgresFixture {
       }
     }
     return false;
-  }
-
-  /** Starts PgBouncer in transaction mode and returns its URL. */
-  private String startPooler() throws IOException {
-    int port = findFreePort();
-    Files.writeString(
-        server.getDirectory().resolve("pgbouncer.ini"),
-        """
-        [databases]
-        postgres = host=127.0.0.1 port=%d user=postgres password=%s
-        [pgbouncer]
-        listen_addr = 127.0.0.1
-        listen_port = %d
-        unix_socket_dir =
-        auth_type = any
-        pool_mode = transaction
-        server_round_robin = 1
-        ignore_startup_parameters = extra_float_digits
-        """
-            .formatted(
-                new JdbcUrl(server.getUrl()).getPort(),
-                server.getUrl().replaceAll(".*=", ""),
-                port));
-    Process pooler =
-        Programs.createCommand(server.getDirectory(), "pgbouncer", "pgbouncer.ini")
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .start();
-    this.<AutoCloseable>registerResource(pooler::destroyForcibly);
-    return "jdbc:postgresql://127.0.0.1:" + port + "/postgres?user=postgres&prepareThreshold=0";
   }
 }

@@ -15,6 +15,7 @@ final class EndpointProxy implements AutoCloseable {
   private final List<Socket> sockets = new CopyOnWriteArrayList<>();
   private final boolean forwardsClose;
   private volatile LocalServer target;
+  private volatile long maxByteCount = Long.MAX_VALUE;
 
   /**
    * Without {@code forwardsClose}, a stopped server's connections go silent as if its host failed.
@@ -31,6 +32,11 @@ final class EndpointProxy implements AutoCloseable {
 
   void setTarget(LocalServer newTarget) {
     target = newTarget;
+  }
+
+  /** Makes each direction of a connection stop reading after {@code byteCount} bytes. */
+  void stallAfterBytes(long byteCount) {
+    maxByteCount = byteCount;
   }
 
   @Override
@@ -63,9 +69,16 @@ final class EndpointProxy implements AutoCloseable {
     }
   }
 
-  private static void copyBytes(Socket source, Socket destination, boolean closesDestination) {
+  private void copyBytes(Socket source, Socket destination, boolean closesDestination) {
     try {
-      source.getInputStream().transferTo(destination.getOutputStream());
+      var buffer = new byte[16_384];
+      long byteCount = 0;
+      for (int length; (length = source.getInputStream().read(buffer)) >= 0; byteCount += length) {
+        if (byteCount > maxByteCount) {
+          return;
+        }
+        destination.getOutputStream().write(buffer, 0, length);
+      }
     } catch (IOException e) {
       // A reset ends the connection like the end of its stream.
     }

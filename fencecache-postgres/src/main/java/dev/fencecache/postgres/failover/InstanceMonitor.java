@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class InstanceMonitor implements AutoCloseable {
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration MAX_PROBE_INTERVAL = Duration.ofSeconds(5);
   private static final Duration SLOW_QUERY_TIME = Duration.ofMillis(20);
 
   /**
@@ -42,6 +43,7 @@ final class InstanceMonitor implements AutoCloseable {
   // Invariant: a check that began at requestNumber=n completes only the waiters up to n.
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private long requestNumber;
+  private long probedUntilNanos;
 
   /** Survives failures, so that a promoted server stays promoted until it replies otherwise. */
   private @Nullable Reply lastReply;
@@ -66,6 +68,7 @@ final class InstanceMonitor implements AutoCloseable {
     this.executor = new SqlExecutor(instance.url(), SOCKET_TIMEOUT, context);
     this.directoryReader = new DirectoryReader(context, origin);
     this.completedQueryStartNanos = context.getClock().readNanos();
+    this.probedUntilNanos = context.getClock().readNanos();
     this.replacedServerNanos = context.getClock().readNanos();
   }
 
@@ -81,9 +84,9 @@ final class InstanceMonitor implements AutoCloseable {
     return directoryReader;
   }
 
-  /** Returns the timeline on which the server last accepted writes, or 0. */
-  long getWritableTimeline() {
-    return lastReply == null ? 0 : lastReply.status.getWritableTimeline();
+  /** Returns the last reply's status, even if later queries have failed. */
+  @Nullable ServerStatus findLastStatus() {
+    return lastReply == null ? null : lastReply.status;
   }
 
   /** Returns the reply with the highest timeline since the last call or declared exclusion. */
@@ -151,6 +154,7 @@ final class InstanceMonitor implements AutoCloseable {
    * this call, or 0 if there is no evidence that it was one.
    */
   void fetchStandbyTimeline(LongConsumer handler) {
+    probedUntilNanos = context.getClock().readNanos() + MAX_PROBE_INTERVAL.toNanos();
     waiters.add(new Waiter(++requestNumber, handler));
     startChecks();
   }
@@ -173,6 +177,7 @@ final class InstanceMonitor implements AutoCloseable {
             });
     executor.submitTask(
         connection -> queryServer(connection, previous),
+        /* isProbeTask= */ startNanos - probedUntilNanos < 0,
         reply -> {
           if (previous != null && !previous.status.startTime().equals(reply.status.startTime())) {
             replacedServerNanos = completedQueryStartNanos;

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -76,14 +77,24 @@ public final class PromotionGuard implements AutoCloseable {
     endpointMonitors.values().forEach(EndpointMonitor::close);
   }
 
-  /** Returns the node whose instance was last seen writable on the highest timeline. */
+  /** Returns the node whose instance is most likely the primary. */
   public @Nullable String findPrimaryId() {
-    return findWritableId(monitors.values().stream(), 1);
+    return findWritableId(monitors.values().stream(), _ -> true);
   }
 
-  /** Returns another node whose instance was last seen writable on {@code timeline} or later. */
+  /**
+   * Returns another node whose instance has replaced that of {@code nodeId}.
+   *
+   * @param timeline the one on which the instance of {@code nodeId} accepts writes, or 0
+   */
   public @Nullable String findSuccessorId(String nodeId, long timeline) {
-    return findWritableId(streamOtherMonitors(nodeId), Math.max(1, timeline));
+    ServerStatus own = getMonitor(nodeId).findLastStatus();
+    return findWritableId(
+        streamOtherMonitors(nodeId),
+        other ->
+            (timeline == 0 || own == null)
+                ? other.isPromotedFrom(timeline)
+                : other.isSuccessorOf(own.withWritableTimeline(timeline)));
   }
 
   /**
@@ -293,13 +304,31 @@ public final class PromotionGuard implements AutoCloseable {
         .filter(monitor -> !monitor.getInstance().nodeId().equals(nodeId));
   }
 
+  /**
+   * Prefers a server that still answers, and then the newest. A system identifier starts with its
+   * creation time, and {@code pg_upgrade} starts again at timeline 1.
+   */
   private static @Nullable String findWritableId(
-      Stream<InstanceMonitor> candidates, long minTimeline) {
+      Stream<InstanceMonitor> candidates, Predicate<ServerStatus> filter) {
+    record Primary(String nodeId, boolean isReachable, long systemId, long timeline) {}
     return candidates
         .filter(monitor -> monitor.getInstance().kind() != Instance.Kind.READ_ONLY)
-        .filter(monitor -> monitor.getWritableTimeline() >= minTimeline)
-        .max(Comparator.comparingLong(InstanceMonitor::getWritableTimeline))
-        .map(monitor -> monitor.getInstance().nodeId())
+        .flatMap(
+            monitor ->
+                Stream.ofNullable(monitor.findLastStatus())
+                    .filter(status -> !status.isStandby() && filter.test(status))
+                    .map(
+                        status ->
+                            new Primary(
+                                monitor.getInstance().nodeId(),
+                                monitor.getQueryFailure() == null,
+                                status.systemId(),
+                                status.timeline())))
+        .max(
+            Comparator.comparing(Primary::isReachable)
+                .thenComparing(Primary::systemId, Long::compareUnsigned)
+                .thenComparingLong(Primary::timeline))
+        .map(Primary::nodeId)
         .orElse(null);
   }
 

@@ -57,6 +57,10 @@ public record ServerStatus(
     return isStandby && timeline == position.timeline() && flushedLsn >= position.lsn();
   }
 
+  ServerStatus withWritableTimeline(long newTimeline) {
+    return new ServerStatus(false, newTimeline, startTime, systemId, flushedLsn);
+  }
+
   boolean isSuccessorOf(ServerStatus primary) {
     return !primary.isStandby
         && systemId == primary.systemId

@@ -106,6 +106,7 @@ final class UnlistedStandbyMonitor {
     Map<String, ServerStatus> promotionsByNodeId = Map.copyOf(unrecordedPromotionsByNodeId);
     primary.submitTask(
         connection -> runPoll(connection, promotionsByNodeId),
+        /* isProbeTask= */ true,
         poll -> {
           unrecordedPromotionsByNodeId.keySet().removeAll(promotionsByNodeId.keySet());
           isPolling = false;

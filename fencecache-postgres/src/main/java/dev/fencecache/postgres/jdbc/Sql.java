@@ -39,7 +39,8 @@ public final class Sql {
   /** Runs one or more statements in one round trip and returns their result sets. */
   public static List<List<Row>> runStatements(
       Connection connection, String sql, Object... parameters) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+    try (PreparedStatement statement =
+        connection.prepareStatement(PoolerReservation.extendStatements(connection, sql))) {
       return executeStatement(statement, parameters);
     }
   }
@@ -101,12 +102,22 @@ public final class Sql {
    * @param settings each as {@code name=value}
    */
   public static String wrapInTransaction(String statements, String... settings) {
+    return createTransaction("READ COMMITTED", statements, settings);
+  }
+
+  /** Like {@link #wrapInTransaction}, with one snapshot for all {@code statements}. */
+  public static String wrapInSnapshot(String statements, String... settings) {
+    return createTransaction("REPEATABLE READ", statements, settings);
+  }
+
+  private static String createTransaction(
+      String isolationLevel, String statements, String[] settings) {
     String setCalls =
         Stream.concat(PLANNER_SETTINGS.stream(), Stream.of(settings))
             .map(setting -> "set_config('" + setting.replace("=", "', '") + "', true)")
             .collect(Collectors.joining(" || "));
-    return "BEGIN ISOLATION LEVEL READ COMMITTED; SELECT %s; %s; COMMIT"
-        .formatted(setCalls, statements);
+    return "BEGIN ISOLATION LEVEL %s; SELECT %s; %s; COMMIT"
+        .formatted(isolationLevel, setCalls, statements);
   }
 
   public static String quoteIdentifier(String name) {

@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
@@ -68,7 +69,10 @@ public final class SqlExecutor implements AutoCloseable {
           Thread.ofPlatform().daemon().name("postgres-", 1).factory(),
           new ThreadPoolExecutor.DiscardPolicy());
 
+  private final AtomicReference<@Nullable PoolerReservation> idleReservation =
+      new AtomicReference<>();
   private volatile boolean isPooling = true;
+  private volatile boolean isBehindPooler;
 
   /** Creates an executor whose tasks fail after {@code timeout}, which includes a login. */
   public SqlExecutor(JdbcUrl url, Duration timeout, NodeContext context) {
@@ -84,13 +88,27 @@ public final class SqlExecutor implements AutoCloseable {
   /** Runs {@code task}, then one of the handlers on the event loop, unless closed by then. */
   public <T> void submitTask(
       Task<T> task, Consumer<T> successHandler, Consumer<SQLException> failureHandler) {
+    submitTask(task, /* isProbeTask= */ false, successHandler, failureHandler);
+  }
+
+  /**
+   * Like the other form.
+   *
+   * @param isProbeTask whether the task recurs and probes depend on it. Behind a pooler, such tasks
+   *     share one {@link PoolerReservation}, so they should not overlap.
+   */
+  public <T> void submitTask(
+      Task<T> task,
+      boolean isProbeTask,
+      Consumer<T> successHandler,
+      Consumer<SQLException> failureHandler) {
     threads.execute(
         () -> {
           var deadline =
               new TaskDeadline(timeout, connection -> abandonTask(connection, failureHandler));
           Runnable completion;
           try {
-            T result = runTask(task, deadline);
+            T result = runTask(task, isProbeTask && isBehindPooler, deadline);
             completion = () -> successHandler.accept(result);
           } catch (SQLException e) {
             completion = () -> failureHandler.accept(e);
@@ -160,28 +178,40 @@ public final class SqlExecutor implements AutoCloseable {
     }
   }
 
-  private <T> T runTask(Task<T> task, TaskDeadline deadline) throws SQLException {
-    Connection connection = acquireConnection();
+  private <T> T runTask(Task<T> task, boolean reservesServer, TaskDeadline deadline)
+      throws SQLException {
+    closeUnusedReservation();
+    PoolerReservation reservation = reservesServer ? idleReservation.getAndSet(null) : null;
+    Connection connection = reservation == null ? acquireConnection() : reservation.getConnection();
     if (!deadline.tryStart(connection)) {
       // The next task uses it, so a server with slow logins is still reached.
-      releaseConnection(connection, true);
+      releaseConnection(connection, reservation, true);
       throw createTimeoutException(false);
+    }
+    if (reservesServer && reservation == null) {
+      reservation = new PoolerReservation(connection);
     }
     boolean isReusable = false;
     try {
-      T result = task.run(connection);
+      T result = reservation == null ? task.run(connection) : reservation.runTask(task);
       isReusable = true;
       return result;
     } catch (SQLException e) {
+      reservation = null;
       isReusable = tryRollback(connection);
       throw e;
     } finally {
-      releaseConnection(connection, deadline.tryCancel() && isReusable);
+      releaseConnection(connection, reservation, deadline.tryCancel() && isReusable);
     }
   }
 
-  private void releaseConnection(Connection connection, boolean isReusable) {
-    idleConnections.addFirst(new IdleConnection(connection, System.nanoTime()));
+  private void releaseConnection(
+      Connection connection, @Nullable PoolerReservation reservation, boolean isReusable) {
+    if (reservation == null || !isReusable) {
+      idleConnections.addFirst(new IdleConnection(connection, System.nanoTime()));
+    } else if (!idleReservation.compareAndSet(null, reservation)) {
+      closeConnection(connection);
+    }
     // What broke one connection, such as a server restart, usually broke the others.
     if (!isReusable || !isPooling) {
       closeIdleConnections();
@@ -198,8 +228,12 @@ public final class SqlExecutor implements AutoCloseable {
     Connection connection = url.openConnection(timeout);
     openedAtNanosByConnection.put(connection, context.getClock().readNanos());
     try {
-      Sql.runStatements(
-          connection, SESSION_TIMEOUTS_SQL, connection.unwrap(PGConnection.class).getBackendPID());
+      isBehindPooler =
+          Sql.queryRows(
+                  connection,
+                  SESSION_TIMEOUTS_SQL,
+                  connection.unwrap(PGConnection.class).getBackendPID())
+              .isEmpty();
     } catch (SQLException e) {
       closeConnection(connection);
       throw e;
@@ -216,7 +250,20 @@ public final class SqlExecutor implements AutoCloseable {
     }
   }
 
+  /** A reservation outlasts the failure of other connections, which a full pool causes. */
+  private void closeUnusedReservation() {
+    PoolerReservation reservation = idleReservation.get();
+    if (reservation != null
+        && (!isPooling
+            || reservation.isUnused()
+            || !openedAtNanosByConnection.containsKey(reservation.getConnection()))
+        && idleReservation.compareAndSet(reservation, null)) {
+      closeConnection(reservation.getConnection());
+    }
+  }
+
   private void closeIdleConnections() {
+    closeUnusedReservation();
     for (IdleConnection idle; (idle = idleConnections.pollFirst()) != null; ) {
       closeConnection(idle.connection);
     }

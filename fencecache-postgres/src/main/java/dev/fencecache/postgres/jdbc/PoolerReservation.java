@@ -1,0 +1,73 @@
+package dev.fencecache.postgres.jdbc;
+
+import dev.fencecache.postgres.jdbc.SqlExecutor.Task;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+
+/**
+ * Keeps a transaction pooler's server connection between tasks, so that they run while other
+ * clients fill the pool. The connection waits in an empty transaction, which has no snapshot and no
+ * lock. Used by one thread at a time.
+ */
+final class PoolerReservation {
+  /** A pooler that pauses or reloads waits until each server connection has been returned. */
+  private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(250);
+
+  private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(2);
+  private static final String RESERVE_SQL =
+      "BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL idle_in_transaction_session_timeout = '10s'";
+  private static final String BLOCKED_SESSION_QUERY =
+      Sql.wrapInTransaction(
+          """
+          SELECT pid FROM pg_stat_activity
+           WHERE wait_event_type = 'Lock' AND usename = session_user AND datname = current_database()
+             AND client_addr IS NOT DISTINCT FROM inet_client_addr() LIMIT 1
+          """);
+  private static final ScopedValue<Connection> RESERVED_CONNECTION = ScopedValue.newInstance();
+
+  private final Connection connection;
+  private volatile long renewedAtNanos = System.nanoTime();
+  private boolean isReserved;
+
+  PoolerReservation(Connection connection) {
+    this.connection = connection;
+  }
+
+  /** The pooler takes its connection back after any round trip that ends outside a transaction. */
+  static String extendStatements(Connection connection, String sql) {
+    // The second COMMIT ends an implicit transaction of sql.
+    return RESERVED_CONNECTION.isBound() && RESERVED_CONNECTION.get().equals(connection)
+        ? "COMMIT; " + sql + "; BEGIN; COMMIT; " + RESERVE_SQL
+        : sql;
+  }
+
+  Connection getConnection() {
+    return connection;
+  }
+
+  <T> T runTask(Task<T> task) throws SQLException {
+    if (isReserved && System.nanoTime() - renewedAtNanos > RENEWAL_INTERVAL.toNanos()) {
+      renewedAtNanos = System.nanoTime();
+      // While sessions of this pool wait for a lock, another of them could take the connection.
+      if (runReservedTask(_ -> Sql.queryRows(connection, BLOCKED_SESSION_QUERY)).isEmpty()) {
+        Sql.runStatements(connection, "COMMIT");
+        isReserved = false;
+      }
+    }
+    if (!isReserved) {
+      Sql.runStatements(connection, RESERVE_SQL);
+      isReserved = true;
+    }
+    return runReservedTask(task);
+  }
+
+  /** Thread-safe. */
+  boolean isUnused() {
+    return System.nanoTime() - renewedAtNanos > MAX_IDLE_TIME.toNanos();
+  }
+
+  private <T> T runReservedTask(Task<T> task) throws SQLException {
+    return ScopedValue.where(RESERVED_CONNECTION, connection).call(() -> task.run(connection));
+  }
+}

@@ -1,0 +1,85 @@
+package dev.fencecache.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.jdbc.Sql;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The origin and the application share one pool of PgBouncer. */
+class SharedPoolIT extends PostgresFixture {
+  private TestPooler pooler;
+  private JdbcUrl url;
+  private TestOrigin origin;
+
+  @BeforeEach
+  void installAndStart() throws Exception {
+    installTable("product");
+    pooler = registerResource(new TestPooler(server));
+    url = new JdbcUrl(pooler.getUrl());
+    origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(new Instance(PRIMARY_ID, url, true)));
+  }
+
+  @Test
+  void answersProbesWhileApplicationFillsPool() throws Exception {
+    runSql("CREATE TABLE seller ()");
+    beginTransaction("LOCK seller");
+    var sessions = new ArrayList<Connection>();
+    while (sessions.size() <= TestPooler.POOL_SIZE) {
+      sessions.add(url.openConnection(Duration.ZERO));
+    }
+    startBlockedQuery(sessions.removeFirst());
+    waitForBlockedSession();
+    runProbes();
+    LogPosition start = origin.probe();
+
+    sessions.forEach(SharedPoolIT::startBlockedQuery);
+    TestOrigin.waitUntil(
+        () ->
+            queryLong(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted")
+                >= TestPooler.POOL_SIZE - 2);
+    runProbes();
+
+    runSql("DELETE FROM product WHERE id = 1");
+    assertThat(origin.listInvalidations(start)).containsExactly("product:1");
+  }
+
+  @Test
+  void letsPoolerPause() throws InterruptedException {
+    runProbes();
+
+    assertThat(CompletableFuture.runAsync(() -> pooler.runCommand("PAUSE")))
+        .succeedsWithin(Duration.ofSeconds(30));
+
+    pooler.runCommand("RESUME");
+    TestOrigin.waitUntil(origin::canProbe);
+  }
+
+  /** Each probe follows the expiry of the previous one's evidence. */
+  private void runProbes() throws InterruptedException {
+    for (int probeCount = 0; probeCount < 3; probeCount++) {
+      Thread.sleep(Duration.ofMillis(600));
+      origin.probe();
+    }
+  }
+
+  private static void startBlockedQuery(Connection session) {
+    Thread.startVirtualThread(
+        new FutureTask<>(
+            () -> {
+              try (session) {
+                return Sql.runStatements(session, "TABLE seller");
+              }
+            }));
+  }
+}
