@@ -19,11 +19,13 @@ On these links the group committed about 22,000 of the 25,000 offered writes a s
 
 The queue is now bounded by waiting time, replicas feed each other, and heartbeats are echoed on an idle connection. Acknowledged writes rose from 1.84 to 5.04 million of the 5.2 million offered. The three changes and the removal of the double kill were measured together, so their separate gains are unknown.
 
-## The violations that were not
+## Violations that were put down to the audit
 
 All 43,471 came from the read-back after the run, and none from the 65.7 million answers during it. The 80 that were printed had versions within the last 10,000 positions. The runner ended its audit of the outbox before the read-back, while timed-out writes were still in the queue above. Their values were then in the database but not in the audit, and the "lost" row read as absent, as after a late delete. The raw logs were gone by then, so that row's delete is inferred, not seen.
 
 The audit now ends at a probe taken after the read-back. The rerun had the same workload and fault plan, warned that writes were indeed still committing, and passed.
+
+That explanation is less certain than it seemed. A member that restarted with a long log [applied entries twice](../CHANGELOG.md#fixed-lost-data-and-wrong-answers), which reverts rows and shifts versions, and this run restarted members with far more log than that needs. The defect would also have shown in answers during the run, and in older versions, so the audit remains the likelier cause of the 43,471. The one lost write cannot be assigned to either without the logs.
 
 ## A replica with an outdated member list
 

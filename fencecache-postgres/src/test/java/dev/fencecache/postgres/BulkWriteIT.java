@@ -81,6 +81,27 @@ class BulkWriteIT extends PostgresFixture {
   }
 
   @Test
+  void stopsRecordingWhenTriggerFindsTooManyWrites() throws SQLException {
+    // Makes the trigger check the transaction after each row, with a limit of ten.
+    String lowerLimits =
+        """
+        DO $$ BEGIN
+          EXECUTE (SELECT replace(replace(pg_get_functiondef(tgfoid), '100003', '1'), '3000000', '10')
+                     FROM pg_trigger
+                    WHERE tgrelid = 'product'::regclass AND tgname = 'fencecache_record_write');
+        END $$;
+        """;
+
+    Connection bulk = beginTransaction(lowerLimits + "UPDATE product SET price = 77");
+
+    assertThat(queryLong(bulk, "SELECT count(*) FROM fencecache.outbox")).isEqualTo(11);
+    assertThat(
+            queryLong(
+                bulk, "SELECT count(*) FROM fencecache.bulk_write WHERE key_prefix = 'product:'"))
+        .isOne();
+  }
+
+  @Test
   void invalidatesUnrecordedRowsAndFailsConditionsOnThem() throws SQLException {
     LogPosition start = origin.probe();
     Answer before = origin.read(UNRECORDED_KEY);

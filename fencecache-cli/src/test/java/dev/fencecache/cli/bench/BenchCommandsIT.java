@@ -1,6 +1,5 @@
 package dev.fencecache.cli.bench;
 
-import static dev.fencecache.cli.ExternalPrograms.assumeAnyInstalled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,7 +15,6 @@ class BenchCommandsIT {
 
   @Test
   void writesEveryPeerComparison() throws Exception {
-    assumeAnyInstalled("valkey-server", "micromamba");
     CommandResult.runCommand(
             "bench",
             "peers",

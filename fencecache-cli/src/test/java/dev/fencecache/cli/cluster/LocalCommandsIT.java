@@ -1,6 +1,5 @@
 package dev.fencecache.cli.cluster;
 
-import static dev.fencecache.cli.ExternalPrograms.assumeAnyInstalled;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.cli.CommandResult;
@@ -184,7 +183,6 @@ class LocalCommandsIT {
   @Test
   @Timeout(180)
   void rendersKeysAsTextOnTheStatusPage() throws Exception {
-    assumeAnyInstalled("chromium");
     String key = "<img src=x>";
     cluster.runCommand("put", key, "v".repeat(50_000)).assertSuccess();
     waitUntilCached(key);

@@ -1,6 +1,5 @@
 package dev.fencecache.cli.gateway;
 
-import static dev.fencecache.cli.ExternalPrograms.assumeSuccess;
 import static dev.fencecache.cli.ExternalPrograms.runProgram;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -159,7 +158,6 @@ class GatewayClientsIT {
 
   @Test
   void servesRedisPy() throws Exception {
-    assumeSuccess(PYTHON, "-c", "import redis");
 
     checkScenario(
         (port, key) -> runProgram(PYTHON, SCRIPT_DIRECTORY.resolve("scenario.py"), port, key));
@@ -168,7 +166,6 @@ class GatewayClientsIT {
   @ParameterizedTest
   @ValueSource(strings = {"ioredis", "node-redis"})
   void servesNodeClient(String library) throws Exception {
-    assumeSuccess("test", "-d", SCRIPT_DIRECTORY.resolve("node_modules"));
 
     checkScenario(
         (port, key) ->

@@ -2,7 +2,6 @@ package dev.fencecache.examples;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.fencecache.cli.FenceCacheCommand;
 import dev.fencecache.core.runtime.Permission;
@@ -138,14 +137,12 @@ class ExamplesIT {
 
   @Test
   void pythonRecipeMissesNoOwnEdit() throws Exception {
-    assumeTrue(new ProcessBuilder(PYTHON, "-c", "import psycopg, redis").start().waitFor() == 0);
 
     assertThat(runRecipe(PYTHON, "src/test/recipes/count_misses.py")).isEqualTo("0");
   }
 
   @Test
   void nodeRecipeMissesNoOwnEdit() throws Exception {
-    assumeTrue(Files.exists(Path.of("src/test/recipes/node_modules")));
     String script = "src/test/recipes/count-misses.js";
 
     String missCount = runRecipe("node", script);
