@@ -34,6 +34,10 @@ final class ConnectionCommands {
     return permissions.contains(permission);
   }
 
+  boolean isLettuce() {
+    return libraryName.startsWith("Lettuce");
+  }
+
   String describeClient() {
     return "lib-name=%s name=%s"
         .formatted(

@@ -13,7 +13,7 @@ import java.util.Objects;
  */
 final class MultiBlock {
   private static final int OPERATION_OVERHEAD_BYTES = 64;
-  private static final long MAX_BYTES = 20L << 20;
+  static final long MAX_BYTES = 20L << 20;
 
   private final List<Operation> operations = new ArrayList<>();
   private long byteCount;

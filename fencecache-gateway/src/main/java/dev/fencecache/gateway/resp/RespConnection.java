@@ -22,6 +22,7 @@ public final class RespConnection extends GatewayConnection {
 
   private final List<Key> getKeys = new ArrayList<>();
   private final RespWriter writer;
+  private final LeadingCommits leadingCommits;
   private final RespDispatcher dispatcher;
   private RespParser parser = new RespParser();
   private ByteBuf input = Unpooled.EMPTY_BUFFER;
@@ -29,7 +30,9 @@ public final class RespConnection extends GatewayConnection {
   private RespConnection(ConnectionRegistry registry, Channel channel, RedisWriteMode mode) {
     super(registry, channel);
     writer = new RespWriter(channel.alloc(), this::writeMessage);
-    dispatcher = new RespDispatcher(registry, mode, queue, writer, this::closeAfterReplies);
+    leadingCommits = new LeadingCommits(queue, channel.eventLoop());
+    dispatcher =
+        new RespDispatcher(registry, mode, queue, leadingCommits, writer, this::closeAfterReplies);
   }
 
   public static void initializeChannel(
@@ -106,6 +109,7 @@ public final class RespConnection extends GatewayConnection {
   protected void releaseInput() {
     releaseBuffer();
     parser = new RespParser();
+    leadingCommits.discardCommits();
   }
 
   @Override

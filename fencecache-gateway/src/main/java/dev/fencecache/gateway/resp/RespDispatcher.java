@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Authorizes one connection's RESP commands and adds them to its queue. */
 final class RespDispatcher {
+  private static final String INTERRUPTED_BLOCK_ERROR =
+      "INDETERMINATE the MULTI block began on an earlier connection, which committed all of it or none; repeat the whole block with the same ID";
+
   private final ConnectionRegistry registry;
+  private final LeadingCommits leadingCommits;
   private final CommandQueue queue;
   private final RespWriter writer;
   private final Runnable quitHandler;
@@ -26,10 +30,12 @@ final class RespDispatcher {
       ConnectionRegistry registry,
       RedisWriteMode mode,
       CommandQueue queue,
+      LeadingCommits leadingCommits,
       RespWriter writer,
       Runnable quitHandler) {
     this.registry = registry;
     this.queue = queue;
+    this.leadingCommits = leadingCommits;
     this.writer = writer;
     this.quitHandler = quitHandler;
     connection =
@@ -43,7 +49,7 @@ final class RespDispatcher {
 
   /** Returns the size of the commands that wait for {@code EXEC}. */
   long getByteCount() {
-    return multiBlock == null ? 0 : multiBlock.getByteCount();
+    return multiBlock == null ? leadingCommits.getByteCount() : multiBlock.getByteCount();
   }
 
   /** Queues the request's reply, or throws {@link IllegalArgumentException} and queues nothing. */
@@ -132,17 +138,41 @@ final class RespDispatcher {
     return switch (request.getName()) {
       case "CLIENT" -> connection.handleClient(request);
       case "MULTI" -> {
+        leadingCommits.releaseCommits();
         multiBlock = new MultiBlock();
         yield Operation.OK;
       }
       case "EXEC", "DISCARD" ->
-          new Operation.Refusal("ERR " + request.getName() + " without MULTI");
+          canContinueEarlierBlock()
+              ? refuseEarlierBlock()
+              : new Operation.Refusal("ERR " + request.getName() + " without MULTI");
       default -> ServerCommands.translateRequest(request, registry);
     };
   }
 
+  private boolean canContinueEarlierBlock() {
+    return !leadingCommits.isResolved() && connection.isLettuce();
+  }
+
+  /** Refuses the leading commits, and returns the reply to the command that ends their block. */
+  private Operation refuseEarlierBlock() {
+    for (int count = leadingCommits.discardCommits(); count > 0; count--) {
+      refuseRequest(INTERRUPTED_BLOCK_ERROR);
+    }
+    return new Operation.Refusal(INTERRUPTED_BLOCK_ERROR);
+  }
+
   private void enqueueOperation(Operation operation) {
-    queue.add(createCommand(operation));
+    Command command = createCommand(operation);
+    if (operation instanceof Operation.Commit && canContinueEarlierBlock()) {
+      leadingCommits.addCommit(command, operation.countBytes());
+      return;
+    }
+    // A block of commits has no other command.
+    if (operation instanceof Operation.Read || !leadingCommits.isEmpty()) {
+      leadingCommits.releaseCommits();
+    }
+    queue.add(command);
   }
 
   private Command createCommand(Operation operation) {

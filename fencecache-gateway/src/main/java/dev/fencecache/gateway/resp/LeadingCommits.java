@@ -1,0 +1,70 @@
+package dev.fencecache.gateway.resp;
+
+import dev.fencecache.gateway.command.Command;
+import dev.fencecache.gateway.command.CommandQueue;
+import java.util.ArrayDeque;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Delays the commits with which a Lettuce connection begins. If Lettuce reconnects within a {@code
+ * MULTI} block, it sends the remaining commands without {@code MULTI}, and only the {@code EXEC} or
+ * {@code DISCARD} that follows distinguishes them from separate commits. Confined to the event
+ * loop.
+ */
+final class LeadingCommits {
+  private static final long DELAY_MILLIS = 200;
+
+  private final CommandQueue queue;
+  private final ScheduledExecutorService eventLoop;
+  private final ArrayDeque<Command> commits = new ArrayDeque<>(0);
+  private long byteCount;
+  private boolean resolved;
+
+  LeadingCommits(CommandQueue queue, ScheduledExecutorService eventLoop) {
+    this.queue = queue;
+    this.eventLoop = eventLoop;
+  }
+
+  /** Returns whether later commands are known not to belong to an earlier connection's block. */
+  boolean isResolved() {
+    return resolved;
+  }
+
+  boolean isEmpty() {
+    return commits.isEmpty();
+  }
+
+  long getByteCount() {
+    return byteCount;
+  }
+
+  void addCommit(Command commit, long commitBytes) {
+    if (commits.isEmpty()) {
+      var _ = eventLoop.schedule(this::releaseCommits, DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+    commits.add(commit);
+    byteCount += commitBytes;
+    if (byteCount > MultiBlock.MAX_BYTES) {
+      releaseCommits();
+    }
+  }
+
+  /** Queues the commits as separate commands. */
+  void releaseCommits() {
+    resolved = true;
+    byteCount = 0;
+    while (!commits.isEmpty()) {
+      queue.add(commits.remove());
+    }
+  }
+
+  /** Discards the commits and returns their count. */
+  int discardCommits() {
+    int commitCount = commits.size();
+    resolved = true;
+    byteCount = 0;
+    commits.clear();
+    return commitCount;
+  }
+}

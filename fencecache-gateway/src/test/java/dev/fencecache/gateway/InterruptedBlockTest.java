@@ -1,0 +1,62 @@
+package dev.fencecache.gateway;
+
+import static dev.fencecache.gateway.EmbeddedGateway.joinLines;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.gateway.EmbeddedGateway.Caller;
+import dev.fencecache.gateway.resp.RedisWriteMode;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A {@code MULTI} block whose connection ends before its {@code EXEC}. */
+class InterruptedBlockTest {
+  private final EmbeddedGateway gateway = new EmbeddedGateway(EmbeddedGateway.ANONYMOUS);
+  private final Caller caller = gateway.openResp(RedisWriteMode.REJECT);
+
+  @BeforeEach
+  void announceLettuce() {
+    caller.channel().freezeTime();
+    caller.sendCommands("CLIENT SETINFO lib-name Lettuce(spring-data-redis_v4)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"EXEC", "DISCARD"})
+  void commitsNoRemainderOfBlockFromEarlierConnection(String lastCommand) {
+    caller.sendCommands("DB.PUT b 1", "DB.DELETE c");
+    advanceTime(100);
+
+    assertThat(caller.sendCommands(lastCommand).lines())
+        .hasSize(3)
+        .allMatch(reply -> reply.startsWith("-INDETERMINATE"));
+    advanceTime(1000);
+    assertThat(gateway.client.transactions).isEmpty();
+    assertThat(caller.sendCommands("DB.PUT b 2")).isEqualTo(joinLines(":1"));
+  }
+
+  @Test
+  void reportsUnknownOutcomeForResentExec() {
+    assertThat(caller.sendCommands("EXEC")).startsWith("-INDETERMINATE");
+    assertThat(caller.sendCommands("EXEC")).startsWith("-ERR EXEC without MULTI");
+  }
+
+  @Test
+  void delaysOnlyFirstCommitsOfConnection() {
+    caller.sendCommands("DB.PUT a 1");
+    advanceTime(200);
+
+    assertThat(caller.sendCommands("DB.PUT a 2")).endsWith(joinLines(":2"));
+  }
+
+  @Test
+  void releasesFirstCommitWhenReadFollows() {
+    assertThat(caller.sendCommands("DB.PUT a 1", "GET a")).isEqualTo(joinLines(":1", "$1", "1"));
+  }
+
+  private void advanceTime(long durationMillis) {
+    caller.channel().advanceTimeBy(durationMillis, TimeUnit.MILLISECONDS);
+    caller.channel().runPendingTasks();
+  }
+}
