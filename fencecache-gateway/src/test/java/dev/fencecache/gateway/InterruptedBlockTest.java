@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fencecache.gateway.EmbeddedGateway.Caller;
 import dev.fencecache.gateway.resp.RedisWriteMode;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +21,18 @@ class InterruptedBlockTest {
   void announceLettuce() {
     caller.channel().freezeTime();
     caller.sendCommands("CLIENT SETINFO lib-name Lettuce(spring-data-redis_v4)");
+  }
+
+  @Test
+  void completesOpenBlockBeforeDrainCompletes() {
+    var drained = new AtomicBoolean();
+    caller.sendCommands("MULTI", "DB.PUT a 1");
+
+    gateway.registry.drain(() -> drained.set(true));
+
+    assertThat(caller.sendCommands("DB.PUT b 1", "EXEC", "MULTI"))
+        .isEqualTo(joinLines("+QUEUED", "*2", ":1", ":1"));
+    assertThat(drained).isTrue();
   }
 
   @ParameterizedTest

@@ -231,4 +231,19 @@ class ResourceLimitTest {
 
     assertThat(guest.isOpen()).isFalse();
   }
+
+  @Test
+  void replacesOldestUnauthenticatedConnectionAtConnectionLimit() {
+    var secured = new EmbeddedGateway(EmbeddedGateway.AUTHENTICATED);
+    Caller authenticated = secured.openResp(RedisWriteMode.REJECT);
+    authenticated.sendCommands("AUTH reader");
+    Caller oldest = secured.openHttp();
+    Caller newest = secured.openResp(RedisWriteMode.REJECT);
+
+    assertThat(secured.registry.tryAccept()).isTrue();
+
+    assertThat(oldest.isOpen()).isFalse();
+    assertThat(authenticated.isOpen()).isTrue();
+    assertThat(newest.isOpen()).isTrue();
+  }
 }

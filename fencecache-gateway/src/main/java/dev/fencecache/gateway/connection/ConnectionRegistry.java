@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,8 @@ public final class ConnectionRegistry {
   private final ConnectionLimits limits;
   private final Metrics metrics;
   private final Set<GatewayConnection> connections = new LinkedHashSet<>();
+  // Oldest first. A connection that has authenticated is removed when tryAccept reaches it.
+  private final SequencedSet<GatewayConnection> evictionCandidates = new LinkedHashSet<>();
   private final ReadWindow.Total readTotal = new ReadWindow.Total();
   private final YieldQueue yieldQueue = new YieldQueue();
   private final Counter requestCounter;
@@ -62,8 +65,17 @@ public final class ConnectionRegistry {
     return requestCounter.getCount();
   }
 
-  /** Returns whether another connection may open, and counts a refusal. */
+  /**
+   * Returns whether another connection may open, and counts a refusal. At the limit, it closes the
+   * oldest unauthenticated connection.
+   */
   public boolean tryAccept() {
+    while (connections.size() >= limits.maxConnectionCount() && !evictionCandidates.isEmpty()) {
+      GatewayConnection oldest = evictionCandidates.removeFirst();
+      if (!oldest.isAuthenticated()) {
+        oldest.abort("connection_limit");
+      }
+    }
     if (connections.size() >= limits.maxConnectionCount()) {
       countDisconnect("connection_limit");
       return false;
@@ -87,7 +99,7 @@ public final class ConnectionRegistry {
   /** Closes each connection once its accepted requests are answered, then runs {@code listener}. */
   public void drain(Runnable listener) {
     drainListener = listener;
-    List.copyOf(connections).forEach(GatewayConnection::closeAfterReplies);
+    List.copyOf(connections).forEach(GatewayConnection::closeAfterBlock);
     completeDrainIfEmpty();
   }
 
@@ -106,10 +118,12 @@ public final class ConnectionRegistry {
   void add(GatewayConnection connection) {
     acceptedCounter.increment();
     connections.add(connection);
+    evictionCandidates.add(connection);
   }
 
   void remove(GatewayConnection connection) {
     if (connections.remove(connection)) {
+      evictionCandidates.remove(connection);
       bufferedBytes -= connection.getReportedBytes();
       completeDrainIfEmpty();
     }

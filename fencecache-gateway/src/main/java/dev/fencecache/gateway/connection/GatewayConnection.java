@@ -48,6 +48,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   protected final CommandQueue queue;
   private State state = State.OPEN;
   private boolean inputEnded;
+  private boolean closesAfterBlock;
   private boolean runPending;
   private boolean yielded;
   private boolean serving;
@@ -83,6 +84,11 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   protected abstract boolean shouldReadAhead();
 
   protected abstract boolean isAuthenticated();
+
+  /** Returns whether later requests can be in one transaction with those already parsed. */
+  protected boolean hasOpenBlock() {
+    return false;
+  }
 
   @Override
   public final void handlerAdded(ChannelHandlerContext context) {
@@ -184,6 +190,12 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
     }
   }
 
+  /** Like {@link #closeAfterReplies}, but first parses the remainder of an open block. */
+  final void closeAfterBlock() {
+    closesAfterBlock = true;
+    closeIfBlockEnded();
+  }
+
   final void resumeRequests() {
     yielded = false;
     serveRequests();
@@ -235,6 +247,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
 
   /** Returns whether parsing stopped for lack of input. */
   private boolean consumeInput() {
+    closeIfBlockEnded();
     int totalCount = 0;
     while (state == State.OPEN && !yielded && canQueueRequest() && isWritable()) {
       if (totalCount >= registry.getYieldQueue().getRunLimit()) {
@@ -247,8 +260,15 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
       }
       totalCount += requestCount;
       registry.getYieldQueue().recordRequests(this, requestCount);
+      closeIfBlockEnded();
     }
     return false;
+  }
+
+  private void closeIfBlockEnded() {
+    if (closesAfterBlock && !hasOpenBlock()) {
+      closeAfterReplies();
+    }
   }
 
   /** Stops reading and parsing until the {@link YieldQueue} resumes this connection. */

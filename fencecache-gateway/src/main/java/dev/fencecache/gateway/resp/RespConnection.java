@@ -113,6 +113,11 @@ public final class RespConnection extends GatewayConnection {
   }
 
   @Override
+  protected boolean hasOpenBlock() {
+    return dispatcher.hasOpenBlock();
+  }
+
+  @Override
   protected boolean shouldReadAhead() {
     return !isWritable() && isAuthenticated() && input.readableBytes() < MAX_READ_AHEAD_BYTES;
   }

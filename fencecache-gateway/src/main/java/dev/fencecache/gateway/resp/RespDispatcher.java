@@ -52,6 +52,10 @@ final class RespDispatcher {
     return multiBlock == null ? leadingCommits.getByteCount() : multiBlock.getByteCount();
   }
 
+  boolean hasOpenBlock() {
+    return multiBlock != null || !leadingCommits.isEmpty();
+  }
+
   /** Queues the request's reply, or throws {@link IllegalArgumentException} and queues nothing. */
   void dispatchRequest(RespRequest request) {
     MultiBlock block = multiBlock;
