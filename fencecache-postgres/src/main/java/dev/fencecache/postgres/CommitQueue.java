@@ -35,6 +35,9 @@ final class CommitQueue {
   private static final long MAX_QUEUED_BYTES = 64L * 1024 * 1024;
   private static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(2);
 
+  /** A group plans each ordered write anew, which for more rows could outlast a timeout. */
+  private static final int MAX_SHARING_ROW_COUNT = 1000;
+
   /** After this time a group finds out again whether a table's commits must run alone. */
   private static final Duration EXCLUSIVE_PREFIX_LIFETIME = Duration.ofSeconds(10);
 
@@ -119,7 +122,8 @@ final class CommitQueue {
       return;
     }
     var entry = new Entry(commit, context.getClock().readNanos());
-    entry.mustRunAlone = hasExclusivePrefix(commit);
+    entry.mustRunAlone =
+        commit.getKeys().size() > MAX_SHARING_ROW_COUNT || hasExclusivePrefix(commit);
     entries.add(entry);
     queuedBytes += entry.byteCount;
     if (entry.mustRunAlone) {

@@ -109,6 +109,16 @@ class CommitDifferentialIT extends PostgresFixture {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void commitsHaveEffectOfPlainSql(int seed) throws SQLException {
+    compareWithPlainSql(seed, 1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void largeCommitsHaveEffectOfPlainSql(int seed) throws SQLException {
+    compareWithPlainSql(seed, 64);
+  }
+
+  private void compareWithPlainSql(int seed, int commonKeyCount) throws SQLException {
     var random = new SplittableRandom(seed);
     String schema = generateSchema(random);
     runSql("DROP SCHEMA IF EXISTS reference CASCADE; CREATE SCHEMA reference");
@@ -122,7 +132,7 @@ class CommitDifferentialIT extends PostgresFixture {
       var transactions = Stream.generate(() -> generateWrites(random)).limit(BATCH_SIZE).toList();
       var commits =
           origin.startCommits(
-              transactions.stream().map(CommitDifferentialIT::toTransaction).toList());
+              transactions.stream().map(writes -> toTransaction(writes, commonKeyCount)).toList());
       for (int index = 0; index < BATCH_SIZE; index++) {
         String outcome = TestOrigin.getOutcome(commits.get(index));
         // On a stalled machine a commit can exceed its queue time, and must then have no effect.
@@ -172,11 +182,13 @@ class CommitDifferentialIT extends PostgresFixture {
     return writes;
   }
 
-  /** The common key fixes the order of the concurrent transactions. */
-  private static Transaction toTransaction(List<RowWrite> writes) {
+  /** The common keys fix the order of the concurrent transactions. */
+  private static Transaction toTransaction(List<RowWrite> writes, int commonKeyCount) {
     return createTransaction(
         Stream.concat(
-                Stream.of(createWrite("product:1", "{}")), writes.stream().map(RowWrite::toWrite))
+                IntStream.rangeClosed(1, commonKeyCount)
+                    .mapToObj(id -> createWrite("product:" + id, "{}")),
+                writes.stream().map(RowWrite::toWrite))
             .toArray(Write[]::new));
   }
 

@@ -19,6 +19,7 @@ import dev.fencecache.postgres.schema.TableCatalog;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -300,7 +301,6 @@ class CommitIT extends PostgresFixture {
 
     commitRanks("item", IntStream.range(1, 300), 0);
     assertThat(queryLong(connection, "SELECT count(DISTINCT ordinal - id) FROM item")).isEqualTo(1);
-    assertThat(queryLong(connection, "SELECT count(DISTINCT cmin::text) FROM item")).isEqualTo(1);
 
     // The first write of each is valid only after the others.
     assertThatThrownBy(
@@ -311,6 +311,72 @@ class CommitIT extends PostgresFixture {
 
     commitRanks("item", IntStream.range(1, 300).map(id -> 300 - id), 1);
     assertThat(queryLong(connection, "SELECT sum(rank - id) FROM item")).isEqualTo(299);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"integer UNIQUE", "timestamptz DEFAULT now()"})
+  void plansStatementOfLargeOrderedTransactionOnce(String columnDefinition) throws SQLException {
+    // The planner evaluates an immutable default.
+    runSql(
+        """
+        CREATE SEQUENCE plan_number;
+        CREATE FUNCTION count_plan() RETURNS bigint LANGUAGE plpgsql IMMUTABLE
+        AS $$ BEGIN RETURN nextval('plan_number'); END $$;
+        CREATE TABLE item (id integer PRIMARY KEY, plan_number bigint DEFAULT count_plan(), other %s)
+        """
+            .formatted(columnDefinition));
+    installTable("item");
+    origin.commit(createWrite("item:0", null));
+    // So many smaller commits precede it that no group is empty.
+    var transactions = new ArrayList<Transaction>();
+    IntStream.range(0, 12)
+        .forEach(id -> transactions.add(createTransaction(createWrite("product:" + id, "{}"))));
+    transactions.add(
+        createTransaction(
+            IntStream.range(0, 1200)
+                .mapToObj(id -> createWrite("item:" + id, "{}"))
+                .toArray(Write[]::new)));
+
+    origin.startCommits(transactions).getLast().join();
+
+    assertThat(queryLong(connection, "SELECT count(DISTINCT plan_number) FROM item")).isLessThan(9);
+  }
+
+  @Test
+  void commitsLargeOrderedTransactionWithOtherFieldsInEachRow() throws SQLException {
+    runSql("CREATE TABLE item (id integer PRIMARY KEY, rank integer UNIQUE)");
+    installTable("item");
+
+    Receipt receipt =
+        origin.commit(
+            IntStream.range(0, 300)
+                .mapToObj(
+                    id ->
+                        createWrite(
+                            "item:" + id, "{" + "\"rank\":0,".repeat(id) + "\"rank\":" + id + "}"))
+                .toArray(Write[]::new));
+
+    assertThat(queryLong(connection, "SELECT count(*) FROM item WHERE rank = id")).isEqualTo(300);
+    assertThat(origin.read("item:299").version()).isEqualTo(receipt.versions()[299]);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"RETURN NULL, suppressed the write", "NEW.id := -1, another primary key"})
+  void rejectsLargeTransactionIfTriggerDiscardsOneWrite(String statement, String message)
+      throws SQLException {
+    runSql(
+        """
+        CREATE TABLE item (id integer PRIMARY KEY, rank integer);
+        CREATE FUNCTION discard_write() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN IF NEW.id = 70 THEN %s; END IF; RETURN NEW; END $$;
+        CREATE TRIGGER discard_write BEFORE INSERT ON item FOR EACH ROW EXECUTE FUNCTION discard_write()
+        """
+            .formatted(statement));
+    installTable("item");
+
+    assertThatThrownBy(() -> commitRanks("item", IntStream.range(0, 100), 0))
+        .hasMessageContainingAll("INVALID_REQUEST", message);
+    assertThat(queryLong(connection, "SELECT count(*) FROM item")).isZero();
   }
 
   private void commitRanks(String table, IntStream ids, int rankOffset) {

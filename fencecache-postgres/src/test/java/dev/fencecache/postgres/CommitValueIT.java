@@ -7,12 +7,17 @@ import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.schema.TableCatalog;
+import java.security.GeneralSecurityException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Properties;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.ssl.NonValidatingFactory;
 
 /** How a commit converts JSON fields to column values. */
 class CommitValueIT extends PostgresFixture {
@@ -88,7 +93,8 @@ class CommitValueIT extends PostgresFixture {
   @CsvSource({
     "sslmode=disable",
     "sslmode=verify-full&channelBinding=require",
-    "sslmode=require&sslfactory=org.postgresql.ssl.NonValidatingFactory"
+    "sslmode=require&sslfactory=org.postgresql.ssl.NonValidatingFactory",
+    "sslfactory=dev.fencecache.postgres.CommitValueIT$ParameterizedTlsFactory&custom=1"
   })
   void parsesTimesInZoneOfServerConfiguration(String urlParameters) throws SQLException {
     runSql(
@@ -113,6 +119,31 @@ class CommitValueIT extends PostgresFixture {
         .commit(createWrite("item:1", "{\"starts_at\":\"2026-03-01T09:00\"}"));
 
     assertThat(readRow(1)).isEqualTo("(1,\"2026-03-01 03:15:00+00\")");
+  }
+
+  @Test
+  void ignoresDateOrderThatPooledSessionHasKept() throws SQLException {
+    runSql("CREATE TABLE item (id integer PRIMARY KEY, ends_on date); SET DateStyle = 'ISO, DMY'");
+    installTable("item");
+    startPrimaryOrigin().probe();
+    var transaction =
+        TestOrigin.createTransaction(createWrite("item:1", "{\"ends_on\":\"01/02/2026\"}"));
+
+    CommitStatement.applyTransactions(
+        connection,
+        TableCatalog.load(connection),
+        List.of(new CommitStatement.Request(transaction, Long.MAX_VALUE, null)),
+        0,
+        Duration.ofMinutes(1));
+
+    assertThat(readRow(1)).isEqualTo("(1,2026-01-02)");
+  }
+
+  /** Reads its parameter as a map entry, which excludes the defaults of {@link Properties}. */
+  public static final class ParameterizedTlsFactory extends NonValidatingFactory {
+    public ParameterizedTlsFactory(Properties properties) throws GeneralSecurityException {
+      super(properties.get("custom").toString());
+    }
   }
 
   private String readRow(int id) throws SQLException {

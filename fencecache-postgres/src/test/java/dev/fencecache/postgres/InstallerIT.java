@@ -304,6 +304,25 @@ class InstallerIT extends PostgresFixture {
   }
 
   @Test
+  void allowsTruncatingEveryTableOnlyInSchemaOnlyCopy() throws Exception {
+    installTable("product");
+    String truncate =
+        """
+        DO $$ BEGIN
+          EXECUTE (SELECT 'TRUNCATE ' || string_agg(relid::regclass::text, ',') FROM pg_stat_user_tables);
+        END $$
+        """;
+    assertThatThrownBy(() -> runSql(truncate)).hasMessageContaining("only fencecache may");
+    server.runProgram("pg_dump", "--schema-only", "--file=dump.sql");
+    runSql("DROP TABLE product; DROP SCHEMA fencecache CASCADE");
+    server.runProgram("psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file=dump.sql");
+
+    runSql("INSERT INTO product VALUES (1); DELETE FROM fencecache.installation; " + truncate);
+
+    assertThat(queryLong(connection, "SELECT count(*) FROM product")).isZero();
+  }
+
+  @Test
   void generatesValidSqlInLocaleWithOtherDigits() throws SQLException {
     Locale locale = Locale.getDefault(Locale.Category.FORMAT);
     registerResource(() -> Locale.setDefault(Locale.Category.FORMAT, locale));

@@ -110,6 +110,26 @@ class UserTriggerIT extends PostgresFixture {
   }
 
   @Test
+  void keepsForeignKeyDeferredInDeferredTrigger() throws SQLException {
+    runSql(
+        """
+        CREATE TABLE parent (id integer PRIMARY KEY);
+        CREATE TABLE child (id integer REFERENCES parent INITIALLY DEFERRED);
+        CREATE FUNCTION insert_rows() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO child VALUES (NEW.id); INSERT INTO parent VALUES (NEW.price); RETURN NULL;
+        END $$;
+        CREATE CONSTRAINT TRIGGER "Insert rows" AFTER INSERT ON product INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION insert_rows()
+        """);
+
+    origin.commit(createWrite("product:7", "{\"price\":7}"));
+
+    assertThatThrownBy(() -> origin.commit(createWrite("product:8", "{\"price\":9}")))
+        .hasMessageContainingAll("INVALID_REQUEST", "child_id_fkey");
+    assertThat(queryLong(connection, "SELECT sum(id) FROM child")).isEqualTo(7);
+  }
+
+  @Test
   void refusesCommitWhoseDeferredTriggerTruncatesWrittenTable() throws SQLException {
     runSql(
         """

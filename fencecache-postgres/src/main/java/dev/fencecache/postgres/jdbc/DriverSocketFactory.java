@@ -20,7 +20,7 @@ public final class DriverSocketFactory extends WrappedFactory {
   private final Properties properties;
 
   public DriverSocketFactory(Properties driverProperties) {
-    properties = new Properties(driverProperties);
+    properties = (Properties) driverProperties.clone();
     PGProperty.SSL_FACTORY.set(properties, properties.getProperty(TLS_FACTORY_PROPERTY));
   }
 

@@ -1,12 +1,28 @@
 -- Applies the settings of ALTER DATABASE and ALTER ROLE that the driver's startup message overrides.
 CREATE OR REPLACE FUNCTION fencecache.apply_role_settings() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
+  SET LOCAL DateStyle TO DEFAULT;  -- A pooler's session keeps the date order of its previous client.
   PERFORM set_config(part[1], part[2], true)
      FROM pg_db_role_setting, unnest(setconfig) setting,
           regexp_matches(setting, '^(DateStyle|TimeZone)=(.*)', 'i') part
     WHERE setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
       AND setrole IN (0, quote_ident(session_user)::regrole)
     ORDER BY setrole, setdatabase;
+END $$;
+
+-- Runs the deferred triggers while foreign keys and unique constraints stay deferred, as in a COMMIT.
+CREATE OR REPLACE FUNCTION fencecache.run_deferred_triggers() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  constraint_names CONSTANT text := (
+    SELECT string_agg(DISTINCT (
+             SELECT format('%s.%I', connamespace::regnamespace, conname) FROM pg_constraint c
+              WHERE c.oid = tgconstraint AND has_schema_privilege(connamespace, 'USAGE')
+                AND NOT pg_is_other_temp_schema(connamespace)), ', ')
+      FROM pg_trigger WHERE tgdeferrable AND NOT tgisinternal);
+BEGIN
+  IF constraint_names IS NOT NULL THEN
+    EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', constraint_names);
+  END IF;
 END $$;
 
 -- Whether a trigger, rule or cascade of this transaction also wrote a key of these applied writes.
@@ -76,13 +92,11 @@ CREATE OR REPLACE FUNCTION fencecache.apply_transactions(writes fencecache.api_w
 RETURNS TABLE (index integer, outcome text, write_numbers bigint[], versions bigint[],
                has_same_values boolean, detail text) LANGUAGE plpgsql SET DateStyle = ISO AS $$
 DECLARE
-  -- Keeps a transaction's subtransactions below the 64 that a backend caches.
-  min_run_length CONSTANT integer := 200;
+  large_write_count CONSTANT integer := 64;
   key_prefixes CONSTANT text[] := ARRAY(SELECT DISTINCT key_prefix FROM unnest(writes));
   is_shared CONSTANT boolean := writes[cardinality(writes)].transaction_index > 0;
   exclusive_prefixes text[];
   is_ordered boolean := true;
-  has_runs boolean;
   stage_writes fencecache.api_write[];
   refused_indexes integer[];
   skipped_indexes integer[] := '{}';
@@ -106,8 +120,6 @@ BEGIN
         FROM unnest(writes) GROUP BY 1;
     RETURN;
   END IF;
-  has_runs := is_ordered AND NOT is_shared AND exclusive_prefixes IS NULL
-              AND cardinality(writes) >= min_run_length;
   FOR stage_writes IN
     SELECT array_agg(write ORDER BY write_index)
       FROM (SELECT *, -- If the order matters, each transaction with a condition starts a stage.
@@ -156,19 +168,23 @@ BEGIN
     END IF;
     applied_writes := applied_writes || stage_writes;
     applied_numbers := applied_numbers
-      || CASE WHEN has_runs THEN fencecache.apply_runs(stage_writes, min_run_length)
+      || CASE WHEN is_ordered AND NOT is_shared AND cardinality(stage_writes) >= large_write_count
+              THEN fencecache.apply_large_transaction(stage_writes)
               ELSE fencecache.apply_writes(stage_writes, is_ordered) END;
   END LOOP;
 
   -- A migration can have committed since the classification. Now the written tables are locked.
-  IF is_shared OR has_runs OR NOT is_ordered THEN
+  IF is_shared OR NOT is_ordered THEN
     PERFORM FROM fencecache.classify_prefixes(key_prefixes) c (prefixes, needs_order)
-      WHERE ((is_shared OR has_runs) AND prefixes IS NOT NULL) OR (needs_order AND NOT is_ordered);
+      WHERE (is_shared AND prefixes IS NOT NULL) OR (needs_order AND NOT is_ordered);
     IF FOUND THEN
       RAISE serialization_failure USING MESSAGE = 'a table was altered during the commit';
     END IF;
   END IF;
-  SET CONSTRAINTS ALL IMMEDIATE;  -- Runs the deferred triggers.
+  IF cardinality(writes) = 1 OR exclusive_prefixes IS NOT NULL THEN
+    PERFORM fencecache.run_deferred_triggers();
+  END IF;
+  SET CONSTRAINTS ALL IMMEDIATE;
   IF fencecache.has_rewritten_key(applied_writes) THEN
     IF is_shared THEN
       RAISE serialization_failure USING MESSAGE =

@@ -9,6 +9,8 @@ BEGIN
   IF current_setting('fencecache.is_own_write', true) = 'on'
      OR (TG_NAME = 'guard_update' AND current_setting('fencecache.offset_sum', true) <> '') THEN
     RETURN NULL;
+  ELSIF NOT EXISTS (TABLE fencecache.installation) THEN
+    RETURN NULL;  -- A schema-only copy has nothing to protect.
   ELSIF TG_ARGV[0] = 'refuse' THEN
     RAISE insufficient_privilege USING MESSAGE = format(
       'only fencecache may %s table=fencecache.%I; "fencecache postgres uninstall" removes it',
@@ -112,7 +114,9 @@ BEGIN
   PERFORM fencecache.lock_log();
   ALTER SEQUENCE fencecache.write_number INCREMENT BY 2 CACHE 1 NO CYCLE;
   FOR guard IN
-    SELECT trigger_name, events, firing, action, c.oid::regclass AS table_id,
+    SELECT trigger_name, firing, action,
+           CASE WHEN action = 'refuse' AND firing = '' THEN 'BEFORE ' ELSE 'AFTER ' END || events AS events,
+           c.oid::regclass AS table_id,
            c.relpersistence <> 'p' OR c.relrowsecurity AS is_altered
       FROM (VALUES
         ('{outbox,batch,view_version,bulk_write,renumbered_write}'::text[],
@@ -127,7 +131,7 @@ BEGIN
       ) guards (table_names, trigger_name, events, firing, action), unnest(table_names) table_name
       JOIN pg_class c ON c.oid = ('fencecache.' || table_name)::regclass
   LOOP
-    EXECUTE format('CREATE OR REPLACE TRIGGER %1$s AFTER %2$s ON %3$s %4$s EXECUTE FUNCTION fencecache.guard_table(%5$L);
+    EXECUTE format('CREATE OR REPLACE TRIGGER %1$s %2$s ON %3$s %4$s EXECUTE FUNCTION fencecache.guard_table(%5$L);
                     ALTER TABLE %3$s ENABLE ALWAYS TRIGGER %1$s',
                    guard.trigger_name, guard.events, guard.table_id, guard.firing, guard.action);
     IF guard.is_altered THEN

@@ -20,10 +20,6 @@ BEGIN
   END LOOP;
 END $$;
 
-CREATE OR REPLACE FUNCTION fencecache.get_clock_version() RETURNS bigint LANGUAGE sql AS $$
-  SELECT (extract(epoch FROM clock_timestamp() - '2025-01-01Z') * 1e6)::bigint
-$$;
-
 -- Returns the first version_offset of a key prefix. No version may equal one from an earlier
 -- installation, of which nothing may remain in the database, so versions start at the clock.
 CREATE OR REPLACE FUNCTION fencecache.choose_version_offset() RETURNS bigint LANGUAGE sql AS $$

@@ -198,23 +198,32 @@ BEGIN
   END IF;
 END $$;
 
+-- Returns the number of rows with the key. locking_clause is empty or locks the rows t.
+CREATE OR REPLACE FUNCTION fencecache.count_rows(
+  cached fencecache.cached_table, primary_key text, locking_clause text, OUT result_count bigint)
+LANGUAGE plpgsql AS $$
+BEGIN
+  EXECUTE format('SELECT FROM %I.%I t, (SELECT $1) w (primary_key) WHERE %s %s',
+                 cached.schema_name, cached.table_name, fencecache.match_key(cached), locking_clause)
+  USING primary_key;
+  GET DIAGNOSTICS result_count = ROW_COUNT;
+END $$;
+
 -- Locks one row against writers and returns whether it exists.
 CREATE OR REPLACE FUNCTION fencecache.lock_row(cached fencecache.cached_table, primary_key text)
 RETURNS boolean LANGUAGE plpgsql AS $$
 DECLARE
   locked_row_count bigint;
-  visible_row_count bigint;
 BEGIN
   FOR attempt IN 1 .. 4 LOOP
-    EXECUTE format(
-      'SELECT (SELECT count(*) FROM (SELECT %1$s FOR NO KEY UPDATE OF t) locked), count(*) %1$s',
-      format('FROM %I.%I t, (SELECT $1) w (primary_key) WHERE %s',
-             cached.schema_name, cached.table_name, fencecache.match_key(cached)))
-    INTO locked_row_count, visible_row_count USING primary_key;
+    locked_row_count := fencecache.count_rows(cached, primary_key, 'FOR NO KEY UPDATE OF t');
+    IF locked_row_count > 0 THEN
+      PERFORM fencecache.require_unique_key(cached, locked_row_count);
+      RETURN true;
     -- A transaction that deleted the row meanwhile can also have inserted it again.
-    CONTINUE WHEN locked_row_count < visible_row_count;
-    PERFORM fencecache.require_unique_key(cached, locked_row_count);
-    RETURN locked_row_count > 0;
+    ELSIF fencecache.count_rows(cached, primary_key, '') = 0 THEN
+      RETURN false;
+    END IF;
   END LOOP;
   RAISE serialization_failure USING MESSAGE =
     format('a row of table=%I is visible but cannot be locked', cached.table_name);
@@ -229,25 +238,20 @@ BEGIN
              AND transaction_id = pg_current_xact_id());
 END $$;
 
--- Writes one row with exactly one INSERT, UPDATE or DELETE, which is all that triggers and rules see.
--- They may replace it by another write to the row, but a write that they discard is an error.
-CREATE OR REPLACE FUNCTION fencecache.write_row(
-  cached fencecache.cached_table, mapping fencecache.field_mapping, primary_key text, row_value bytea,
-  must_insert boolean, start_number bigint) RETURNS void LANGUAGE plpgsql AS $$
+-- Returns the one INSERT, UPDATE or DELETE that triggers and rules see of a write, or NULL if it sets no
+-- column of an existing row. arguments is the SQL for the primary key and the value.
+CREATE OR REPLACE FUNCTION fencecache.format_write(
+  cached fencecache.cached_table, mapping fencecache.field_mapping, arguments text,
+  is_delete boolean, is_present boolean, OUT statement text, OUT has_rules boolean)
+LANGUAGE plpgsql STABLE AS $$
 DECLARE
   target CONSTANT text := format('%I.%I', cached.schema_name, cached.table_name);
-  source CONSTANT text := concat('(SELECT $1, $2) w (primary_key, value)', mapping.from_item);
+  source CONSTANT text := concat('(SELECT ', arguments, ') w (primary_key, value)', mapping.from_item);
   selection CONSTANT text := source || ' WHERE ' || fencecache.match_key(cached);
-  is_present CONSTANT boolean :=
-    CASE WHEN must_insert THEN false ELSE fencecache.lock_row(cached, primary_key) END;
-  -- Rules can forbid RETURNING and ON CONFLICT.
-  has_rules CONSTANT boolean := (SELECT relhasrules FROM pg_class WHERE oid = target::regclass);
-  statement text;
-  stored_key text := primary_key;
-  written_row_count bigint;
-  has_values boolean;
 BEGIN
-  IF row_value IS NULL THEN
+  -- Rules can forbid RETURNING and ON CONFLICT.
+  has_rules := (SELECT relhasrules FROM pg_class WHERE oid = target::regclass);
+  IF is_delete THEN
     statement := format('DELETE FROM %s t USING %s', target, selection);
   ELSIF NOT is_present THEN
     statement := format(
@@ -255,29 +259,24 @@ BEGIN
         || CASE WHEN has_rules THEN '' ELSE ' ON CONFLICT (%2$s) DO NOTHING' END,
       target, fencecache.list_key_columns(cached, ''), ', ' || mapping.column_list,
       concat_ws(', ', cached.key_values, mapping.insert_list), source);
-  ELSIF mapping.column_list IS NULL THEN
-    RETURN;
-  ELSE
+  ELSIF mapping.column_list IS NOT NULL THEN
     statement := format('UPDATE %s t SET (%s) = ROW(%s) FROM %s',
                         target, mapping.column_list, mapping.update_list, selection);
   END IF;
-
   IF NOT has_rules THEN
-    EXECUTE statement || ' RETURNING ' || cached.key_expression
-    INTO stored_key USING primary_key, row_value;
-    GET DIAGNOSTICS written_row_count = ROW_COUNT;
-    PERFORM fencecache.require_unique_key(cached, written_row_count);
-  ELSE
-    BEGIN
-      EXECUTE statement USING primary_key, row_value;
-      GET DIAGNOSTICS written_row_count = ROW_COUNT;
-    EXCEPTION WHEN unique_violation THEN
-      IF is_present OR NOT fencecache.lock_row(cached, primary_key) THEN
-        RAISE;
-      END IF;
-    END;
+    statement := statement || ' RETURNING ' || cached.key_expression;
   END IF;
+END $$;
 
+-- Checks the result of a statement of format_write. Triggers and rules may replace it by another write
+-- to the row, but a write that they discard is an error.
+CREATE OR REPLACE FUNCTION fencecache.verify_write(
+  cached fencecache.cached_table, mapping fencecache.field_mapping, primary_key text, row_value bytea,
+  is_present boolean, start_number bigint, stored_key text, written_row_count bigint)
+RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  has_values boolean;
+BEGIN
   IF stored_key <> primary_key THEN
     RAISE invalid_parameter_value USING MESSAGE =
       format('table=%I stored a row under another primary key', cached.table_name);
@@ -288,13 +287,48 @@ BEGIN
   ELSIF NOT is_present AND fencecache.lock_row(cached, primary_key) THEN
     RAISE serialization_failure USING MESSAGE = 'a row was inserted concurrently';
   ELSIF is_present AND row_value IS NOT NULL THEN
-    EXECUTE format('SELECT (SELECT ROW(%s)::text FROM (SELECT t.*) t) = ROW(%s)::text FROM %s t, %s',
-                   mapping.column_list, mapping.update_list, target, selection)
+    EXECUTE format('SELECT (SELECT ROW(%s)::text FROM (SELECT t.*) t) = ROW(%s)::text
+                      FROM %I.%I t, (SELECT $1, $2) w (primary_key, value)%s WHERE %s',
+                   mapping.column_list, mapping.update_list, cached.schema_name, cached.table_name,
+                   mapping.from_item, fencecache.match_key(cached))
     INTO has_values USING primary_key, row_value;
   END IF;
   IF has_values IS NOT TRUE THEN
     RAISE invalid_parameter_value USING MESSAGE =
       format('a trigger or rule of table=%I suppressed the write', cached.table_name);
+  END IF;
+END $$;
+
+CREATE OR REPLACE FUNCTION fencecache.write_row(
+  cached fencecache.cached_table, mapping fencecache.field_mapping, primary_key text, row_value bytea,
+  must_insert boolean, start_number bigint) RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  is_present CONSTANT boolean :=
+    CASE WHEN must_insert THEN false ELSE fencecache.lock_row(cached, primary_key) END;
+  formatted CONSTANT record :=
+    fencecache.format_write(cached, mapping, '$1, $2', row_value IS NULL, is_present);
+  stored_key text;
+  written_row_count bigint;
+BEGIN
+  IF formatted.statement IS NULL THEN
+    RETURN;
+  ELSIF NOT formatted.has_rules THEN
+    EXECUTE formatted.statement INTO stored_key USING primary_key, row_value;
+    GET DIAGNOSTICS written_row_count = ROW_COUNT;
+    PERFORM fencecache.require_unique_key(cached, written_row_count);
+  ELSE
+    BEGIN
+      EXECUTE formatted.statement USING primary_key, row_value;
+      GET DIAGNOSTICS written_row_count = ROW_COUNT;
+    EXCEPTION WHEN unique_violation THEN
+      IF is_present OR NOT fencecache.lock_row(cached, primary_key) THEN
+        RAISE;
+      END IF;
+    END;
+  END IF;
+  IF stored_key IS DISTINCT FROM primary_key THEN
+    PERFORM fencecache.verify_write(
+      cached, mapping, primary_key, row_value, is_present, start_number, stored_key, written_row_count);
   END IF;
 END $$;
 
@@ -323,7 +357,7 @@ DECLARE
   write_number CONSTANT bigint :=
     fencecache.record_write(cached.key_prefix || primary_key, is_delete);
 BEGIN
-  IF is_delete AND fencecache.lock_row(cached, primary_key) THEN
+  IF is_delete AND fencecache.count_rows(cached, primary_key, '') > 0 THEN
     RAISE serialization_failure USING MESSAGE = 'a row was inserted concurrently';
   END IF;
   PERFORM set_config('fencecache.has_unknown_view_keys', 'on', true) FROM fencecache.source_table s
@@ -386,55 +420,103 @@ BEGIN
   RETURN write_numbers;
 END $$;
 
--- Thousands of single statements would outlast the caller's timeout. The next two functions let a
--- large transaction share statements although the order of its writes matters.
+-- Planning thousands of statements would outlast the caller's timeout. The next two functions generate a
+-- DO block instead, in which PL/pgSQL plans each distinct statement once.
 
--- Whether a foreign key can tell that it is checked after several writes to the table instead of after
--- each: it leads back to the table, or refers to columns that an update can change.
-CREATE OR REPLACE FUNCTION fencecache.needs_checks_per_row(prefix text) RETURNS boolean
-LANGUAGE plpgsql STABLE AS $$
-DECLARE
-  table_id CONSTANT oid := (SELECT to_regclass(format('%I.%I', schema_name, table_name))
-                              FROM fencecache.cached_table WHERE key_prefix = prefix);
-  table_ids CONSTANT oid[] := fencecache.list_affected_tables(table_id);
-BEGIN
-  RETURN EXISTS (
-    SELECT FROM pg_trigger JOIN pg_constraint c ON c.oid = tgconstraint
-      JOIN pg_index ON indexrelid = conindid
-     WHERE tgrelid = ANY (table_ids) AND confrelid = tgrelid
-       AND (NOT indisprimary OR coalesce(pg_partition_root(conrelid), conrelid)
-                              = coalesce(pg_partition_root(table_id), table_id)));
-END $$;
-
--- Has the effect of apply_writes in order, for one transaction on tables without triggers or rules. A
--- long run of writes to one table shares statements first, and is undone unless its write numbers show
--- that the rows were written in order.
-CREATE OR REPLACE FUNCTION fencecache.apply_runs(writes fencecache.api_write[], min_run_length integer)
-RETURNS bigint[] LANGUAGE plpgsql SET enable_hashjoin = off SET enable_mergejoin = off AS $$
-DECLARE
-  run fencecache.api_write[];
-  run_numbers bigint[];
-  write_numbers bigint[];
-BEGIN
-  FOR run IN
-    SELECT array_agg(write ORDER BY index)
-      FROM (SELECT *, index - row_number() OVER (PARTITION BY (write).key_prefix, (write).value IS NULL
-                                                 ORDER BY index) AS run_offset
-              FROM (SELECT unnest(writes), generate_subscripts(writes, 1)) w (write, index)) w
-     GROUP BY (write).key_prefix, (write).value IS NULL, run_offset ORDER BY min(index)
-  LOOP
-    run_numbers := NULL;
-    IF cardinality(run) >= min_run_length AND NOT fencecache.needs_checks_per_row(run[1].key_prefix) THEN
-      BEGIN
-        run_numbers := fencecache.apply_writes(run, false);
-        IF run_numbers <> ARRAY(SELECT unnest(run_numbers) ORDER BY 1) THEN
-          RAISE integrity_constraint_violation;
-        END IF;
-      EXCEPTION WHEN integrity_constraint_violation THEN
-        run_numbers := NULL;
-      END;
+-- Returns the equivalent of write_row for the block's variable item.
+CREATE OR REPLACE FUNCTION fencecache.format_write_branch(
+  cached fencecache.cached_table, mapping fencecache.field_mapping, is_delete boolean)
+RETURNS text LANGUAGE sql STABLE AS $$
+  SELECT format(
+    $sql$IF NOT item.is_absent THEN
+      PERFORM %1$s FOR NO KEY UPDATE OF t;
+      GET DIAGNOSTICS result_count = ROW_COUNT;
+      is_present := result_count = 1;
+      IF NOT is_present THEN
+        is_present := CASE WHEN EXISTS (SELECT %1$s)
+                           THEN fencecache.lock_row(tables[item.table_index], item.primary_key) ELSE false END;
+      END IF;
     END IF;
-    write_numbers := write_numbers || coalesce(run_numbers, fencecache.apply_writes(run, true));
-  END LOOP;
-  RETURN write_numbers;
+    IF is_present THEN %2$s; ELSE %3$s; END IF;
+    GET DIAGNOSTICS result_count = ROW_COUNT;
+    IF stored_key IS DISTINCT FROM item.primary_key THEN
+      PERFORM fencecache.verify_write(tables[item.table_index], %4$L, item.primary_key, item.value,
+                                      is_present, start_number, stored_key, result_count);
+    END IF;$sql$,
+    format('FROM %I.%I t, (SELECT item.primary_key) w (primary_key) WHERE %s',
+           cached.schema_name, cached.table_name, fencecache.match_key(cached)),
+    min(code) FILTER (WHERE is_present), min(code) FILTER (WHERE NOT is_present), mapping)
+    FROM unnest(ARRAY[true, false]) is_present,
+         fencecache.format_write(cached, mapping, 'item.primary_key, item.value', is_delete, is_present),
+         coalesce(statement || CASE WHEN has_rules THEN '' ELSE ' INTO stored_key' END, 'CONTINUE') code
+$$;
+
+-- Has the effect of apply_writes in order, for the writes of one transaction.
+CREATE OR REPLACE FUNCTION fencecache.apply_large_transaction(writes fencecache.api_write[])
+RETURNS bigint[] LANGUAGE plpgsql AS $$
+DECLARE
+  max_branch_count CONSTANT integer := 256;  -- The block tests them in turn for each write.
+  start_number CONSTANT bigint := nextval('fencecache.write_number');
+  key_prefixes CONSTANT text[] := ARRAY(SELECT DISTINCT key_prefix FROM unnest(writes));
+  item_cursor refcursor;
+  branches text;
+  branch_indexes bigint[];
+BEGIN
+  WITH shape AS (
+    SELECT key_prefix, w.value IS NULL AS is_delete,
+           CASE WHEN t.value_column IS NULL
+                THEN fencecache.list_fields(t.key_columns, t.key_types, w.primary_key, w.value)
+           END AS field_names, min(ordinality) AS branch_index, array_agg(ordinality) AS indexes
+      FROM unnest(writes) WITH ORDINALITY w JOIN fencecache.cached_table t USING (key_prefix)
+     GROUP BY 1, 2, 3)
+  SELECT string_agg(format('WHEN item.branch_index = %s THEN %s', branch_index,
+           fencecache.format_write_branch(t, fencecache.map_fields(t, field_names), is_delete)), ' '),
+         ARRAY(SELECT branch_index FROM shape, unnest(indexes) index ORDER BY index)
+    INTO branches, branch_indexes
+    FROM (TABLE shape ORDER BY cardinality(indexes) DESC LIMIT max_branch_count) frequent
+    JOIN fencecache.cached_table t USING (key_prefix);
+  IF cardinality(branch_indexes) < cardinality(writes) THEN
+    RAISE serialization_failure USING MESSAGE = 'the set of cached tables has changed';
+  END IF;
+
+  OPEN item_cursor NO SCROLL FOR
+    SELECT array_position(key_prefixes, key_prefix) AS table_index, branch_indexes[ordinality] AS branch_index,
+           primary_key, value, expected_version = 0 AS is_absent
+      FROM unnest(writes) WITH ORDINALITY WHERE value IS NOT NULL OR expected_version <> 0 ORDER BY ordinality;
+  EXECUTE 'DO ' || quote_literal(format(
+    $sql$#variable_conflict use_column
+    DECLARE
+      item_cursor CONSTANT refcursor := %L;
+      tables CONSTANT fencecache.cached_table[] := ARRAY(
+        SELECT (SELECT t FROM fencecache.cached_table t WHERE key_prefix = prefix) FROM unnest(%L::text[]) prefix);
+      cached fencecache.cached_table;
+      item record;
+      is_present boolean;
+      start_number bigint;
+      stored_key text;
+      result_count bigint;
+    BEGIN
+      LOOP
+        FETCH item_cursor INTO item;
+        EXIT WHEN NOT FOUND;
+        is_present := false;
+        stored_key := NULL;
+        start_number := nextval('fencecache.write_number');
+        CASE %s
+        ELSE
+          cached := tables[item.table_index];
+          PERFORM fencecache.write_row(
+            cached, fencecache.map_fields(cached, CASE WHEN cached.value_column IS NULL THEN
+              fencecache.list_fields(cached.key_columns, cached.key_types, item.primary_key, item.value) END),
+            item.primary_key, item.value, item.is_absent, start_number);
+        END CASE;
+      END LOOP;
+    END$sql$, item_cursor, key_prefixes, branches));
+  CLOSE item_cursor;
+
+  RETURN ARRAY(
+    SELECT coalesce(fencecache.find_write_number(w.key_prefix || primary_key, start_number),
+                    (SELECT fencecache.record_unchanged_row(t, primary_key, value IS NULL)
+                       FROM fencecache.cached_table t WHERE t.key_prefix = w.key_prefix))
+      FROM unnest(writes) WITH ORDINALITY w ORDER BY ordinality);
 END $$;
