@@ -17,7 +17,7 @@ public final class ExternalPrograms {
   public static String runProgram(Object... arguments) throws Exception {
     Process process = startProgram(arguments);
     String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
-    assertThat(process.exitValue()).as(output).isZero();
+    assertThat(process.waitFor()).as(output).isZero();
     return output;
   }
 
