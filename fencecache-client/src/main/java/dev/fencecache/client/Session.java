@@ -1,6 +1,7 @@
 package dev.fencecache.client;
 
 import dev.fencecache.client.engine.ClientEngine;
+import dev.fencecache.client.engine.commit.CommitOptions;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.SessionState;
@@ -127,19 +128,19 @@ public sealed class Session permits FenceCacheClient {
   /** Durably inserts or replaces a row in the database. */
   public CommitResult commitValue(String key, byte[] value) {
     guard.checkBlockingAllowed();
-    return startCommit(Transaction.builder().put(key, value).build()).await();
+    return awaitCommit(Transaction.builder().put(key, value).build());
   }
 
   /** Durably inserts or replaces a row with a binary key in the database. */
   public CommitResult commitValue(byte[] key, byte[] value) {
     guard.checkBlockingAllowed();
-    return startCommit(Transaction.builder().put(key, value).build()).await();
+    return awaitCommit(Transaction.builder().put(key, value).build());
   }
 
   /** Durably inserts or replaces a row in the database, encoded by {@code codec}. */
   public <T> CommitResult commitValue(String key, T value, Codec<T> codec) {
     guard.checkBlockingAllowed();
-    return startCommit(Transaction.builder().put(key, codec.encode(value)).build()).await();
+    return awaitCommit(Transaction.builder().put(key, codec.encode(value)).build());
   }
 
   /** The asynchronous form of {@link #commitValue(String, byte[])}. */
@@ -160,13 +161,13 @@ public sealed class Session permits FenceCacheClient {
   /** Durably deletes a row from the database. */
   public CommitResult commitDelete(String key) {
     guard.checkBlockingAllowed();
-    return startCommit(Transaction.builder().delete(key).build()).await();
+    return awaitCommit(Transaction.builder().delete(key).build());
   }
 
   /** Durably deletes a row with a binary key from the database. */
   public CommitResult commitDelete(byte[] key) {
     guard.checkBlockingAllowed();
-    return startCommit(Transaction.builder().delete(key).build()).await();
+    return awaitCommit(Transaction.builder().delete(key).build());
   }
 
   /** The asynchronous form of {@link #commitDelete(String)}. */
@@ -185,7 +186,7 @@ public sealed class Session permits FenceCacheClient {
    */
   public CommitResult commit(Transaction transaction) {
     guard.checkBlockingAllowed();
-    return startCommit(transaction).await();
+    return awaitCommit(transaction);
   }
 
   /** The asynchronous form of {@link #commit(Transaction)}. */
@@ -274,13 +275,25 @@ public sealed class Session permits FenceCacheClient {
     return guard.enforceTimeout(future, timeoutNanos, null);
   }
 
+  private CommitResult awaitCommit(Transaction transaction) {
+    return startCommit(transaction, /* blocking= */ true).await();
+  }
+
   private ClientFuture<CommitResult> startCommit(Transaction transaction) {
+    return startCommit(transaction, /* blocking= */ false);
+  }
+
+  private ClientFuture<CommitResult> startCommit(Transaction transaction, boolean blocking) {
     CallerContext caller = callerContext;
     if (caller != null) {
       caller.recordCommitStart();
     }
     var future = new ResultFuture<Receipt, CommitResult>(guard, CommitResult::new);
-    engine.commit(state, transaction.registerCall(future), future);
+    CommitOptions options =
+        blocking
+            ? new CommitOptions(/* ordersKeys= */ false, null, future::isDone)
+            : CommitOptions.ORDERED;
+    engine.commit(state, transaction.registerCall(future), options, future);
     return guard.enforceTimeout(future, 0, transaction.getRequestId());
   }
 

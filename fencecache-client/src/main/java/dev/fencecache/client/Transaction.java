@@ -1,7 +1,9 @@
 package dev.fencecache.client;
 
+import dev.fencecache.client.engine.commit.RequestIds;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.VersionConflictException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
@@ -31,7 +33,7 @@ public final class Transaction {
   private Transaction(@Nullable RequestId chosenId, List<Write> writes) {
     this.request =
         new dev.fencecache.core.data.Transaction(
-            chosenId == null ? generateRequestId() : chosenId, writes, chosenId != null);
+            chosenId == null ? RequestIds.generateId() : chosenId, writes, chosenId != null);
   }
 
   /** Returns a builder with no writes. */
@@ -41,7 +43,7 @@ public final class Transaction {
 
   /** Returns the id under which the transaction commits at most once. */
   public UUID getRequestId() {
-    return new UUID(request.requestId().high(), request.requestId().low());
+    return request.requestId().toUuid();
   }
 
   /**
@@ -59,19 +61,8 @@ public final class Transaction {
 
   private static boolean isRefusal(@Nullable Throwable error) {
     return error instanceof FenceCacheException
-        && !(error instanceof CommitOutcomeUnknownException);
-  }
-
-  /**
-   * Clones of a JVM snapshot share their heap, so no id may follow from it alone. The clock covers
-   * a {@code SecureRandom} provider that does not read the kernel's generator each time.
-   */
-  private static RequestId generateRequestId() {
-    UUID random = UUID.randomUUID();
-    return RequestId.createTimestamped(
-        random.getMostSignificantBits() ^ random.getLeastSignificantBits() ^ System.nanoTime(),
-        (byte) random.getLeastSignificantBits(),
-        System.currentTimeMillis());
+        && !(error instanceof CommitOutcomeUnknownException
+            || error instanceof VersionConflictException);
   }
 
   /**
@@ -144,9 +135,13 @@ public final class Transaction {
       return this;
     }
 
-    /** Derives the request id from an application's own idempotency key. */
+    /**
+     * Derives the request id from an application's own idempotency key, as a gateway does. The text
+     * of a UUID is that UUID.
+     */
     public Builder requestId(String idempotencyKey) {
-      return requestId(UUID.nameUUIDFromBytes(Utf8.encodeText("idempotencyKey", idempotencyKey)));
+      requestId = RequestId.fromIdempotencyKey(Utf8.encodeText("idempotencyKey", idempotencyKey));
+      return this;
     }
 
     /**

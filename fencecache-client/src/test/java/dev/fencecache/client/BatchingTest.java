@@ -24,7 +24,7 @@ class BatchingTest {
       int pendingCount, int replyMillis, int expectedMillis) {
     cluster.getPrimary().replyDelay = Duration.ofSeconds(1);
     IntStream.range(0, pendingCount)
-        .mapToObj(index -> client.commitDeleteAsync("b"))
+        .mapToObj(index -> client.commitDeleteAsync("b" + index))
         .forEach(future -> assertThat(future).isNotDone());
     cluster.advanceMillis(15);
     cluster.getPrimary().replyDelay = Duration.ofMillis(replyMillis);

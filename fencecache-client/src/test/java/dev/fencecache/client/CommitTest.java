@@ -88,6 +88,40 @@ class CommitTest {
   }
 
   @Test
+  void takesTextOfUuidAsThatRequestId() {
+    UUID id = UUID.randomUUID();
+
+    assertThat(Transaction.builder().delete("a").requestId(id.toString()).build().getRequestId())
+        .isEqualTo(id);
+  }
+
+  @Test
+  void keepsOrderOfAsyncCommitsOfOneKeyAcrossFailover() {
+    cluster.getPrimary().process.kill();
+    cluster.advanceMillis(10);
+    var futures = Stream.generate(() -> client.commitValueAsync("a", VALUE)).limit(200).toList();
+    cluster.advanceMillis(500);
+    cluster.primaryId = "primary-2";
+
+    assertThat(futures.stream().map(future -> cluster.awaitResult(future).getVersion()).toList())
+        .isSorted();
+  }
+
+  @Test
+  void raisesEpochAfterUnknownOutcome() {
+    cluster.getPrimary().replyFilter =
+        reply -> reply instanceof OriginMessage.CommitReply ? null : reply;
+    cluster.awaitFailure(client.commitValueAsync("a", VALUE));
+    cluster.getPrimary().replyFilter = reply -> reply;
+    cluster.commitText(client, "a", "second");
+
+    assertThat(cluster.getPrimary().listReceived(OriginMessage.CommitRequest.class))
+        .map(request -> request.transaction().attempt().epoch())
+        .startsWith(0L)
+        .endsWith(1L);
+  }
+
+  @Test
   void invalidatesOwnerAfterCommit() {
     FenceCacheClient reader = cluster.startClient();
     assertThat(cluster.readText(reader, "a")).isNull();
@@ -262,7 +296,10 @@ class CommitTest {
   void spreadsResendsOfManyCommitsAfterFailover() {
     cluster.getPrimary().process.kill();
     cluster.advanceMillis(10);
-    var futures = Stream.generate(() -> client.commitValueAsync("a", VALUE)).limit(2000).toList();
+    var futures =
+        Stream.generate(() -> client.openSession().commitValueAsync("a", VALUE))
+            .limit(2000)
+            .toList();
     cluster.advanceMillis(1000);
     cluster.primaryId = "primary-2";
     cluster.network.runUntil(() -> !cluster.database.outbox.isEmpty(), Duration.ofSeconds(1));
@@ -277,7 +314,8 @@ class CommitTest {
   void resendsSmallBacklogAtOnceAfterFailover() {
     cluster.getPrimary().process.kill();
     cluster.advanceMillis(10);
-    var futures = Stream.generate(() -> client.commitValueAsync("a", VALUE)).limit(64).toList();
+    var futures =
+        Stream.generate(() -> client.openSession().commitValueAsync("a", VALUE)).limit(64).toList();
     cluster.advanceMillis(1000);
 
     cluster.primaryId = "primary-2";

@@ -1,6 +1,7 @@
 package dev.fencecache.gateway;
 
 import dev.fencecache.client.engine.ClientEngine;
+import dev.fencecache.client.engine.commit.CommitOptions;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.SessionState;
@@ -54,8 +55,14 @@ public final class EngineClient implements ClusterClient, SessionFloors {
   }
 
   @Override
-  public void commit(Transaction transaction, ResultCallback<Receipt> callback) {
-    engine.commit(session, transaction, callback);
+  public void commit(
+      Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback) {
+    engine.commit(session, transaction, options, callback);
+  }
+
+  @Override
+  public boolean canPipelineCommits() {
+    return engine.canPipelineCommits();
   }
 
   @Override

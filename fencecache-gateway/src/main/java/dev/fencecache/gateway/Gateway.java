@@ -3,6 +3,7 @@ package dev.fencecache.gateway;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fencecache.gateway.command.ClusterClient;
+import dev.fencecache.gateway.command.PauseMonitor;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
 import dev.fencecache.gateway.http.HttpConnection;
 import dev.fencecache.gateway.resp.RespConnection;
@@ -32,6 +33,7 @@ public final class Gateway {
     registry =
         new ConnectionRegistry(
             client, settings.accessPolicy(), settings.limits(), runtime.getMetrics());
+    runtime.execute(() -> registry.setPauseMonitor(new PauseMonitor(runtime)));
     respListener =
         runtime.bindServer(settings.respAddress(), settings.tls(), this::acceptRespChannel);
     httpListener =

@@ -3,15 +3,18 @@ package dev.fencecache.gateway;
 import static dev.fencecache.gateway.EmbeddedGateway.joinLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.client.engine.commit.CommitOptions;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.RequestRejectedException;
+import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.gateway.EmbeddedGateway.Caller;
 import dev.fencecache.gateway.resp.RedisWriteMode;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
@@ -146,8 +149,10 @@ class PipelineTest {
     assertThat(caller.receiveText()).isEqualTo(joinLines(":3", "$1", "3"));
   }
 
-  @Test
-  void groupsOnlyUnconditionalCommitsWithoutRequestId() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsEachCommandAsItsOwnTransaction(boolean pipelinesCommits) {
+    client.pipelinesCommits = pipelinesCommits;
     client.paused = true;
     caller.sendCommands(
         "GET a",
@@ -159,7 +164,28 @@ class PipelineTest {
     client.resume();
 
     assertThat(caller.receiveText())
-        .endsWith(joinLines(":2", ":2", "-CONFLICT other version", ":3", ":4"));
+        .endsWith(joinLines(":2", ":3", "-CONFLICT other version", ":4", ":5"));
+    assertThat(client.commitOptions)
+        .map(CommitOptions::predecessorId)
+        .containsExactly(
+            null,
+            pipelinesCommits ? client.transactions.getFirst().requestId() : null,
+            null,
+            null,
+            null);
+  }
+
+  @Test
+  void dropsUnsentCommitOfEndedConnectionAfterOutage() {
+    client.errorForKey =
+        key -> key.equals(Key.of("a")) ? new UnavailableException("no primary") : null;
+    client.paused = true;
+    caller.sendCommands("DB.PUT a 2", "DB.PUT b 2");
+    caller.channel().pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    client.resume();
+
+    assertThat(client.commitOptions.getFirst().abandonmentCheck().getAsBoolean()).isTrue();
+    assertThat(client.transactions).isEmpty();
   }
 
   @Test

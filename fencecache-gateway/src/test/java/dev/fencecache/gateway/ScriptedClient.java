@@ -2,6 +2,7 @@ package dev.fencecache.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.fencecache.client.engine.commit.CommitOptions;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.UncheckedAnswers;
@@ -41,6 +42,8 @@ final class ScriptedClient implements ClusterClient {
   final Set<Key> nearCacheKeys = new HashSet<>();
   ReadCallback lastReadCallback;
   boolean paused;
+  boolean pipelinesCommits;
+  final List<CommitOptions> commitOptions = new ArrayList<>();
   boolean delaysProbeReplies;
   long historyId = 1;
   List<LogPosition> forks = List.of();
@@ -115,7 +118,9 @@ final class ScriptedClient implements ClusterClient {
   }
 
   @Override
-  public void commit(Transaction transaction, ResultCallback<Receipt> callback) {
+  public void commit(
+      Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback) {
+    commitOptions.add(options);
     submitCall(
         () -> {
           for (Write write : transaction.writes()) {
@@ -137,6 +142,11 @@ final class ScriptedClient implements ClusterClient {
           transaction.writes().forEach(write -> applyWrite(write.key(), write.value(), position));
           callback.onResult(new Receipt(historyId, position, true, versions, versions));
         });
+  }
+
+  @Override
+  public boolean canPipelineCommits() {
+    return pipelinesCommits;
   }
 
   @Override

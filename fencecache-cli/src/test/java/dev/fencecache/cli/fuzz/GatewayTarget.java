@@ -3,6 +3,7 @@ package dev.fencecache.cli.fuzz;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.client.engine.commit.CommitOptions;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.UncheckedAnswers;
@@ -144,7 +145,8 @@ record GatewayTarget(BiConsumer<ConnectionRegistry, Channel> initializer, List<S
     }
 
     @Override
-    public void commit(Transaction transaction, ResultCallback<Receipt> callback) {
+    public void commit(
+        Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback) {
       for (Write write : transaction.writes()) {
         calls.add(
             Arrays.toString(write.key().getBytes())

@@ -1,6 +1,8 @@
 package dev.fencecache.client.engine;
 
 import dev.fencecache.client.engine.commit.CommitOperation;
+import dev.fencecache.client.engine.commit.CommitOptions;
+import dev.fencecache.client.engine.commit.CommitOrder;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.FreshnessRule;
 import dev.fencecache.client.engine.freshness.Prober;
@@ -61,6 +63,7 @@ public final class ClientEngine {
   private final NearCache nearCache;
   private final NearCacheFeed nearCacheFeed;
   private final BackgroundQueue commitTasks;
+  private final CommitOrder commitOrder;
   private final OperationScheduler readScheduler;
   private final OperationScheduler commitScheduler;
   private final Reader reader;
@@ -82,6 +85,7 @@ public final class ClientEngine {
     nearCacheFeed =
         new NearCacheFeed(context, prober, router, nearCache, counters, settings.nearCache());
     commitTasks = new BackgroundQueue(context);
+    commitOrder = new CommitOrder(context);
     readScheduler =
         new OperationScheduler(
             context,
@@ -213,6 +217,15 @@ public final class ClientEngine {
   /** Commits a transaction, retrying under its request id across a failover. */
   public void commit(
       SessionState session, Transaction transaction, ResultCallback<Receipt> callback) {
+    commit(session, transaction, CommitOptions.AWAITED, callback);
+  }
+
+  /** Commits a transaction in the order that {@code options} require. */
+  public void commit(
+      SessionState session,
+      Transaction transaction,
+      CommitOptions options,
+      ResultCallback<Receipt> callback) {
     var commit =
         new CommitOperation(
             context,
@@ -222,10 +235,20 @@ public final class ClientEngine {
             nearCache,
             commitTasks,
             counters,
+            commitOrder,
             session,
             transaction,
+            options,
             callback);
     commitScheduler.queue.submit(List.of(commit));
+  }
+
+  /**
+   * Returns whether the database enforces the order of commits in flight. Call it on the event
+   * loop.
+   */
+  public boolean canPipelineCommits() {
+    return commitOrder.canPipelineCommits();
   }
 
   /** Delivers the result of a probe that is sent after this call. */

@@ -1,8 +1,10 @@
 package dev.fencecache.core.codec;
 
+import dev.fencecache.core.data.CommitAttempt;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.message.OriginMessage;
 import java.util.List;
@@ -51,8 +53,14 @@ final class OriginMessageCodec {
         OriginMessage.CommitRequest.class,
         (out, message) ->
             out.writeLong(message.callId())
-                .writeObject(message.transaction(), DataCodec::writeTransaction),
-        in -> new OriginMessage.CommitRequest(in.readLong(), DataCodec.readTransaction(in)));
+                .writeObject(message.transaction(), DataCodec::writeTransaction)
+                .writeNullable(message.transaction().attempt(), OriginMessageCodec::writeAttempt),
+        in ->
+            new OriginMessage.CommitRequest(
+                in.readLong(),
+                DataCodec.readTransaction(in)
+                    .withAttempt(
+                        in.readAppended(WireReader::readBoolean, false) ? readAttempt(in) : null)));
     codec.registerType(
         35,
         OriginMessage.CommitReply.class,
@@ -60,13 +68,15 @@ final class OriginMessageCodec {
             out.writeLong(message.callId())
                 .writeObject(message.receipt(), OriginMessageCodec::writeReceipt)
                 .writeList(message.invalidationSignatures(), DataCodec::writeSignature)
-                .writeList(message.answerSignatures(), DataCodec::writeSignature),
+                .writeList(message.answerSignatures(), DataCodec::writeSignature)
+                .writeBoolean(message.ordersCommits()),
         in ->
             new OriginMessage.CommitReply(
                 in.readLong(),
                 readReceipt(in),
                 in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, DataCodec::readSignature),
-                in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, DataCodec::readSignature)));
+                in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, DataCodec::readSignature),
+                in.readAppended(WireReader::readBoolean, false)));
     codec.registerType(
         36,
         OriginMessage.SlotRecordsRequest.class,
@@ -125,6 +135,23 @@ final class OriginMessageCodec {
   private static List<@Nullable SignedAnswer> readAnswers(WireReader in) {
     return in.readList(
         Limits.MAX_READ_KEY_COUNT, reader -> reader.readNullable(DataCodec::readSignedAnswer));
+  }
+
+  private static void writeAttempt(WireWriter out, CommitAttempt attempt) {
+    out.writeLong(attempt.writerId())
+        .writeVarLong(attempt.epoch())
+        .writeObject(attempt.start(), DataCodec::writePosition)
+        .writeNullable(
+            attempt.predecessorId(),
+            (writer, id) -> writer.writeLong(id.high()).writeLong(id.low()));
+  }
+
+  private static CommitAttempt readAttempt(WireReader in) {
+    return new CommitAttempt(
+        in.readLong(),
+        in.readVarLong(),
+        DataCodec.readPosition(in),
+        in.readNullable(reader -> new RequestId(reader.readLong(), reader.readLong())));
   }
 
   private static void writeReceipt(WireWriter out, Receipt receipt) {

@@ -43,7 +43,7 @@ public record Transaction(
     this(requestId, writes, /* callerChosenId= */ false);
   }
 
-  public Transaction withAttempt(CommitAttempt newAttempt) {
+  public Transaction withAttempt(@Nullable CommitAttempt newAttempt) {
     return new Transaction(requestId, writes, callerChosenId, newAttempt);
   }
 }

@@ -63,13 +63,23 @@ public sealed interface OriginMessage extends Message {
    * @param invalidationSignatures for each write, over {@link Receipt#toRecord}
    * @param answerSignatures for each write, over {@link Receipt#toAnswer}; empty unless the receipt
    *     is exact
+   * @param ordersCommits whether the database enforces the {@code predecessorId} of an attempt
    */
   record CommitReply(
       long callId,
       Receipt receipt,
       List<Signature> invalidationSignatures,
-      List<Signature> answerSignatures)
-      implements OriginMessage {}
+      List<Signature> answerSignatures,
+      boolean ordersCommits)
+      implements OriginMessage {
+    public CommitReply(
+        long callId,
+        Receipt receipt,
+        List<Signature> invalidationSignatures,
+        List<Signature> answerSignatures) {
+      this(callId, receipt, invalidationSignatures, answerSignatures, /* ordersCommits= */ false);
+    }
+  }
 
   /**
    * The writes to {@code slot} in {@code (afterSequence, throughSequence]}, which a cache node

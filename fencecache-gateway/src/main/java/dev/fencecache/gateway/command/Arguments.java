@@ -1,11 +1,8 @@
 package dev.fencecache.gateway.command;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.RequestId;
-import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
@@ -14,8 +11,7 @@ public final class Arguments {
   private static final int MAX_QUOTED_LENGTH = 64;
   private static final int MAX_REQUEST_ID_BYTES = 256;
   private static final Pattern NUMBER_SYNTAX = Pattern.compile("[0-9]{1,19}");
-  private static final Pattern UUID_SYNTAX =
-      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+
   private static final Pattern UNPRINTABLE = Pattern.compile("[^ -~]");
 
   private Arguments() {}
@@ -35,23 +31,14 @@ public final class Arguments {
     return TimeUnit.MILLISECONDS.toNanos(parseNumber(name, millis, maxMillis));
   }
 
-  /** Takes a UUID as it is, since errors name requests by one, and hashes any other bytes. */
   public static RequestId parseRequestId(byte[] bytes) {
     Limits.checkRange("request_id_bytes", bytes.length, 1, MAX_REQUEST_ID_BYTES);
-    var text = new String(bytes, ISO_8859_1);
-    return toRequestId(
-        UUID_SYNTAX.matcher(text).matches()
-            ? UUID.fromString(text)
-            : UUID.nameUUIDFromBytes(bytes));
+    return RequestId.fromIdempotencyKey(bytes);
   }
 
   /** Returns the start of untrusted text in quotes, as printable ASCII, for a message or a log. */
   public static String quoteText(String text) {
     String start = text.substring(0, Math.min(text.length(), MAX_QUOTED_LENGTH));
     return "'" + UNPRINTABLE.matcher(start).replaceAll("?") + "'";
-  }
-
-  static RequestId toRequestId(UUID uuid) {
-    return new RequestId(uuid.getMostSignificantBits(), uuid.getLeastSignificantBits());
   }
 }

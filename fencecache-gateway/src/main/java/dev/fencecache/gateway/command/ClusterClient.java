@@ -1,5 +1,6 @@
 package dev.fencecache.gateway.command;
 
+import dev.fencecache.client.engine.commit.CommitOptions;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.operation.ResultCallback;
@@ -26,7 +27,16 @@ public interface ClusterClient {
    */
   int readNearCache(List<Key> keys, ReadRequirement requirement, Predicate<FreshAnswer> consumer);
 
-  void commit(Transaction transaction, ResultCallback<Receipt> callback);
+  default void commit(Transaction transaction, ResultCallback<Receipt> callback) {
+    commit(transaction, CommitOptions.AWAITED, callback);
+  }
+
+  void commit(Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback);
+
+  /** Returns whether a commit can be sent before its predecessor has been acknowledged. */
+  default boolean canPipelineCommits() {
+    return false;
+  }
 
   /** Yields the result of a probe that is sent after this call. */
   void probe(ResultCallback<LogPosition> callback);

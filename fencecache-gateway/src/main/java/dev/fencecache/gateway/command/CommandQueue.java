@@ -29,6 +29,7 @@ public final class CommandQueue {
   private final ClusterClient client;
   private final ConnectionFloor floor;
   private final ReadWindow readWindow;
+  private final CommitGate commitGate;
   private final Output output;
   private final ArrayDeque<Command> started = new ArrayDeque<>();
   private final ArrayDeque<Command> waiting = new ArrayDeque<>();
@@ -37,7 +38,9 @@ public final class CommandQueue {
   private boolean advancing;
   private boolean advanceRequested;
 
-  public CommandQueue(ClusterClient client, ReadWindow.Total readTotal, Output output) {
+  public CommandQueue(
+      ClusterClient client, ReadWindow.Total readTotal, CommitGate commitGate, Output output) {
+    this.commitGate = commitGate;
     this.readWindow = new ReadWindow(readTotal, this);
     this.client = client;
     this.floor = new ConnectionFloor(client);
@@ -130,6 +133,10 @@ public final class CommandQueue {
 
   ClusterClient getClient() {
     return client;
+  }
+
+  CommitGate getCommitGate() {
+    return commitGate;
   }
 
   ConnectionFloor getFloor() {

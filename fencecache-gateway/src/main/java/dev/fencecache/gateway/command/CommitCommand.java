@@ -2,6 +2,7 @@ package dev.fencecache.gateway.command;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.fencecache.client.engine.commit.RequestIds;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestId;
@@ -9,7 +10,6 @@ import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,13 +49,14 @@ public final class CommitCommand extends Command {
     this.countedKeys = countedKeys;
     this.transaction =
         new Transaction(
-            requestId == null ? Arguments.toRequestId(UUID.randomUUID()) : requestId,
+            requestId == null ? RequestIds.generateId() : requestId,
             writes,
             /* callerChosenId= */ requestId != null);
     this.token = token;
     this.groupable =
         requestId == null
             && token == null
+            && countedKeys.isEmpty()
             && writes.stream().allMatch(write -> write.expectedVersion() == Write.ANY_VERSION);
     this.byteCount = countRequestBytes(writes, token);
     this.replyWriter = replyWriter;
@@ -88,7 +89,7 @@ public final class CommitCommand extends Command {
     return token;
   }
 
-  /** Returns whether the writes may share a transaction with other commands. */
+  /** Returns whether the commit may be in flight together with others of its connection. */
   boolean isGroupable() {
     return groupable;
   }

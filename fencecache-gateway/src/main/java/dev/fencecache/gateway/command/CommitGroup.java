@@ -1,5 +1,6 @@
 package dev.fencecache.gateway.command;
 
+import dev.fencecache.client.engine.commit.CommitOptions;
 import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
@@ -8,7 +9,6 @@ import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.core.cluster.GatewayRosterRow;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
-import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
@@ -18,20 +18,17 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 
 /**
- * Consecutive commits of one connection, sent as one transaction. That keeps their order at the
- * cost of one log flush instead of one each. A commit with a condition, request id or token is a
- * group by itself.
+ * Consecutive commits of one connection that are in flight together. Each is a transaction of its
+ * own, and the database enforces their order. If it cannot, or if a commit has a condition, count,
+ * request id or token, that commit is a group by itself.
  */
 final class CommitGroup {
   private final CommandQueue queue;
   private final List<CommitCommand> commands = new ArrayList<>();
-  private final List<Write> writes = new ArrayList<>();
+
   private final Set<Key> keys = new HashSet<>();
-  private final Set<Key> countedKeys = new HashSet<>();
-  private long byteCount;
 
   CommitGroup(CommandQueue queue) {
     this.queue = queue;
@@ -42,61 +39,71 @@ final class CommitGroup {
     if (!commands.isEmpty()
         && (!commands.getFirst().isGroupable()
             || !command.isGroupable()
-            || writes.size() + newWrites.size() > Limits.MAX_TRANSACTION_ROW_COUNT
-            || byteCount + command.getByteCount() > Limits.MAX_VALUE_BYTES
+            || !queue.getClient().canPipelineCommits()
             || newWrites.stream().anyMatch(write -> keys.contains(write.key())))) {
       return false;
     }
     commands.add(command);
-    writes.addAll(newWrites);
+
     newWrites.forEach(write -> keys.add(write.key()));
-    countedKeys.addAll(command.getCountedKeys());
-    byteCount += command.getByteCount();
+
     return true;
   }
 
   void start() {
+    queue.getCommitGate().admitCommits(this::verifyToken, this::failCommands);
+  }
+
+  private void verifyToken() {
     String token = commands.getFirst().getToken();
     if (token == null) {
-      commitTogether();
+      sendCommands();
     } else {
-      queue.getClient().verifyToken(token, Callbacks.of(this::applyToken, this::handleFailure));
+      queue.getClient().verifyToken(token, Callbacks.of(this::applyToken, this::failCommands));
     }
   }
 
   private void applyToken(LogPosition tokenFloor) {
     // The next token must cover this one, and a repeated request id gets an earlier receipt.
     queue.getFloor().observePosition(tokenFloor.historyId(), tokenFloor.position());
-    commitTogether();
+    sendCommands();
   }
 
-  private void commitTogether() {
-    Transaction first = commands.getFirst().getTransaction();
-    var transaction = new Transaction(first.requestId(), writes, first.callerChosenId());
-    commitAndCount(
-        transaction,
-        countedKeys,
-        Callbacks.of(result -> recordResult(commands, result), this::handleFailure));
+  private void sendCommands() {
+    RequestId predecessorId = null;
+    for (CommitCommand command : commands) {
+      sendCommand(
+          command,
+          new CommitOptions(
+              /* ordersKeys= */ false, predecessorId, queue.getCommitGate()::hasInputEnded));
+      predecessorId = command.getTransaction().requestId();
+    }
   }
 
-  private void commitAndCount(
-      Transaction transaction,
-      Set<Key> keysToCount,
-      ResultCallback<CountingCommit.Result> callback) {
-    if (keysToCount.isEmpty()) {
+  private void sendCommand(CommitCommand command, CommitOptions options) {
+    ResultCallback<CountingCommit.Result> callback =
+        Callbacks.of(result -> recordResult(command, result), error -> recordError(command, error));
+    if (command.getCountedKeys().isEmpty()) {
       commitTransaction(
-          transaction,
+          command.getTransaction(),
+          options,
           Callbacks.of(
               receipt -> callback.onResult(new CountingCommit.Result(receipt, Set.of())),
               callback::onFailure));
     } else {
       new CountingCommit(
-              queue, transaction.writes(), keysToCount, this::commitTransaction, callback)
+              queue,
+              command.getTransaction().writes(),
+              command.getCountedKeys(),
+              (transaction, receiptCallback) ->
+                  commitTransaction(transaction, options, receiptCallback),
+              callback)
           .startAttempt();
     }
   }
 
-  private void commitTransaction(Transaction transaction, ResultCallback<Receipt> callback) {
+  private void commitTransaction(
+      Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback) {
     if (transaction.writes().stream().anyMatch(write -> write.key().equals(GatewayRosterRow.KEY))) {
       // The origin would accept it, because it sees the gateway's own credential.
       callback.onFailure(
@@ -107,17 +114,20 @@ final class CommitGroup {
       queue
           .getFloor()
           .sendOpeningProbe(
-              Callbacks.of(opened -> sendCommit(transaction, callback), callback::onFailure));
+              Callbacks.of(
+                  opened -> sendCommit(transaction, options, callback), callback::onFailure));
     } else {
-      sendCommit(transaction, callback);
+      sendCommit(transaction, options, callback);
     }
   }
 
-  private void sendCommit(Transaction transaction, ResultCallback<Receipt> callback) {
+  private void sendCommit(
+      Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback) {
     queue
         .getClient()
         .commit(
             transaction,
+            options,
             Callbacks.of(
                 receipt -> {
                   if (queue.getFloor().isOutdated()) {
@@ -129,7 +139,7 @@ final class CommitGroup {
                 error -> {
                   if (error instanceof HistoryChangedException) {
                     // This is the shared session's report. Each connection has its own.
-                    commitTransaction(transaction, callback);
+                    commitTransaction(transaction, options, callback);
                   } else {
                     callback.onFailure(error);
                   }
@@ -139,53 +149,29 @@ final class CommitGroup {
   /** A connection gets no version of a new history before its HISTORYCHANGED. */
   private static FenceCacheException createUnknownOutcome(RequestId requestId) {
     return new CommitOutcomeUnknownException(
-        "the database started a new history during the commit",
-        new UUID(requestId.high(), requestId.low()));
+        "the database started a new history during the commit", requestId.toUuid());
   }
 
-  private void handleFailure(FenceCacheException error) {
-    if (commands.size() > 1 && error instanceof RequestRejectedException) {
-      // Nothing changed, and the cause can be any one command.
-      commitSeparately(0);
-      return;
-    }
-    commands.forEach(command -> command.setError(error));
+  private void failCommands(FenceCacheException error) {
+    commands.forEach(command -> recordError(command, error));
+  }
+
+  private void recordError(CommitCommand command, FenceCacheException error) {
+    queue.getCommitGate().recordFailure(error);
+    command.setError(error);
     queue.advance();
   }
 
-  private void commitSeparately(int index) {
-    if (index == commands.size() || queue.isEmpty()) {
-      return;
-    }
-    CommitCommand command = commands.get(index);
-    commitAndCount(
-        command.getTransaction(),
-        command.getCountedKeys(),
-        Callbacks.of(
-            result -> {
-              recordResult(List.of(command), result);
-              commitSeparately(index + 1);
-            },
-            error -> {
-              command.setError(error);
-              queue.advance();
-              commitSeparately(index + 1);
-            }));
-  }
-
-  private void recordResult(List<CommitCommand> committed, CountingCommit.Result result) {
+  private void recordResult(CommitCommand command, CountingCommit.Result result) {
     Receipt receipt = result.receipt();
     queue.getFloor().observePosition(receipt.historyId(), receipt.position());
-    int writeIndex = 0;
-    for (CommitCommand command : committed) {
-      var results = new ArrayList<WriteResult>();
-      for (Write write : command.getTransaction().writes()) {
-        results.add(
-            new WriteResult(
-                receipt.versions()[writeIndex++], result.existingKeys().contains(write.key())));
-      }
-      command.setResults(results);
+    var results = new ArrayList<WriteResult>();
+    for (Write write : command.getTransaction().writes()) {
+      results.add(
+          new WriteResult(
+              receipt.versions()[results.size()], result.existingKeys().contains(write.key())));
     }
+    command.setResults(results);
     queue.advance();
   }
 }

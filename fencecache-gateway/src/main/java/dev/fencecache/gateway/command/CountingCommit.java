@@ -3,6 +3,7 @@ package dev.fencecache.gateway.command;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import dev.fencecache.client.engine.commit.RequestIds;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.operation.ResultCallback;
@@ -21,7 +22,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -85,8 +85,7 @@ final class CountingCommit {
     } else {
       committer.accept(
           new Transaction(
-              Arguments.toRequestId(UUID.randomUUID()),
-              writes.stream().map(this::addCondition).toList()),
+              RequestIds.generateId(), writes.stream().map(this::addCondition).toList()),
           Callbacks.of(this::completeCommit, this::handleFailure));
     }
   }

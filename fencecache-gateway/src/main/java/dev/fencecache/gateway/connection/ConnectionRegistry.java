@@ -3,6 +3,8 @@ package dev.fencecache.gateway.connection;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.gateway.command.ClusterClient;
+import dev.fencecache.gateway.command.CommitGate;
+import dev.fencecache.gateway.command.PauseMonitor;
 import dev.fencecache.gateway.command.ReadWindow;
 import dev.fencecache.transport.AccessPolicy;
 import java.util.Collections;
@@ -27,6 +29,7 @@ public final class ConnectionRegistry {
   private final Counter requestCounter;
   private final Counter acceptedCounter;
   private long bufferedBytes;
+  private @Nullable PauseMonitor pauseMonitor;
   private @Nullable Runnable drainListener;
 
   public ConnectionRegistry(
@@ -39,6 +42,11 @@ public final class ConnectionRegistry {
     acceptedCounter = metrics.getCounter("gateway_accepted_connections_total");
     metrics.registerGauge("gateway_connections", connections::size);
     metrics.registerGauge("gateway_buffered_bytes", () -> (double) bufferedBytes);
+  }
+
+  /** Applies to the connections that open from now on. */
+  public void setPauseMonitor(PauseMonitor monitor) {
+    pauseMonitor = monitor;
   }
 
   public AccessPolicy getAccessPolicy() {
@@ -101,6 +109,10 @@ public final class ConnectionRegistry {
     drainListener = listener;
     List.copyOf(connections).forEach(GatewayConnection::closeAfterBlock);
     completeDrainIfEmpty();
+  }
+
+  CommitGate createCommitGate() {
+    return new CommitGate(pauseMonitor);
   }
 
   ClusterClient getClient() {

@@ -1,6 +1,7 @@
 package dev.fencecache.gateway.connection;
 
 import dev.fencecache.gateway.command.CommandQueue;
+import dev.fencecache.gateway.command.CommitGate;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -46,6 +47,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   protected final ConnectionRegistry registry;
   protected final Channel channel;
   protected final CommandQueue queue;
+  private final CommitGate commitGate;
   private State state = State.OPEN;
   private boolean inputEnded;
   private boolean closesAfterBlock;
@@ -62,7 +64,8 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   protected GatewayConnection(ConnectionRegistry registry, Channel channel) {
     this.registry = registry;
     this.channel = channel;
-    this.queue = new CommandQueue(registry.getClient(), registry.getReadTotal(), this);
+    this.commitGate = registry.createCommitGate();
+    this.queue = new CommandQueue(registry.getClient(), registry.getReadTotal(), commitGate, this);
   }
 
   /** Takes ownership of an inbound message. */
@@ -130,6 +133,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   public final void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       inputEnded = true;
+      commitGate.recordInputEnd();
       serveRequests();
     }
   }
@@ -224,6 +228,9 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
     try {
       queue.advance();
       boolean needsInput = consumeInput();
+      if (needsInput && queue.isEmpty()) {
+        commitGate.recordIdle();
+      }
       writeBufferedOutput();
       channel.flush();
       if (state == State.OPEN && needsInput && inputEnded) {
@@ -345,6 +352,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
 
   private void releaseResources() {
     state = State.CLOSED;
+    commitGate.recordInputEnd();
     queue.clear();
     releaseInput();
     writeBufferedOutput();

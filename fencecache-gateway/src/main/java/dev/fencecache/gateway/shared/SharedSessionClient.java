@@ -1,5 +1,6 @@
 package dev.fencecache.gateway.shared;
 
+import dev.fencecache.client.engine.commit.CommitOptions;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.operation.ResultCallback;
@@ -62,10 +63,17 @@ public final class SharedSessionClient implements ClusterClient {
   }
 
   @Override
-  public void commit(Transaction transaction, ResultCallback<Receipt> callback) {
+  public void commit(
+      Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback) {
     local.commit(
         transaction,
+        options,
         Callbacks.of(receipt -> settleCommit(transaction, receipt, callback), callback::onFailure));
+  }
+
+  @Override
+  public boolean canPipelineCommits() {
+    return local.canPipelineCommits();
   }
 
   @Override

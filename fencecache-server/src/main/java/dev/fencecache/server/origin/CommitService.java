@@ -5,6 +5,7 @@ import dev.fencecache.core.cluster.GatewayRosterRow;
 import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.core.codec.MalformedMessageException;
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Signature;
@@ -19,9 +20,11 @@ import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.PauseDetector;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.core.signing.Signer;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -54,7 +57,8 @@ final class CommitService {
     this.database = database;
     this.signer = signer;
     this.gate = gate;
-    this.pauseDetector = new PauseDetector(context);
+    this.pauseDetector =
+        new PauseDetector(context, Limits.MAX_COMMIT_ATTEMPT_AGE, Duration.ofMillis(500));
     this.viewWriteListener = viewWriteListener;
     this.maxPendingBytes = settings.maxPendingCommitBytes();
     this.metrics = context.getMetrics();
@@ -153,6 +157,11 @@ final class CommitService {
             signer.signAnswer(write.key(), receipt.toAnswer(index, write)).signature());
       }
     }
-    return new CommitReply(request.callId(), receipt, invalidationSignatures, answerSignatures);
+    return new CommitReply(
+        request.callId(),
+        receipt,
+        invalidationSignatures,
+        answerSignatures,
+        database.canOrderCommits());
   }
 }

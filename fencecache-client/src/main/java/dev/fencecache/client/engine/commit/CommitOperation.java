@@ -17,6 +17,8 @@ import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.CommitAttempt;
+import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
@@ -29,7 +31,7 @@ import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.runtime.ClockReading;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
-import java.util.UUID;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +66,9 @@ public final class CommitOperation extends Operation {
   private final NearCache nearCache;
   private final BackgroundQueue backgroundQueue;
   private final ClientCounters counters;
+  private final CommitOrder order;
   private final Transaction transaction;
+  private final CommitOptions options;
   private final ResultCallback<Receipt> callback;
   private final int byteCount;
 
@@ -72,6 +76,8 @@ public final class CommitOperation extends Operation {
   private int unresolvedAttemptCount;
   private @Nullable ClockReading firstUnresolvedAt;
   private String lossSuffix = "";
+  private @Nullable LogPosition startPosition;
+  private CommitOrder.@Nullable Entry orderEntry;
 
   // A reply from another history, held until a probe has shown which history is current.
   private OriginMessage.@Nullable CommitReply unconfirmedReply;
@@ -84,8 +90,10 @@ public final class CommitOperation extends Operation {
       NearCache nearCache,
       BackgroundQueue backgroundQueue,
       ClientCounters counters,
+      CommitOrder order,
       SessionState session,
       Transaction transaction,
+      CommitOptions options,
       ResultCallback<Receipt> callback) {
     super(scheduler, session, context.getClock().readNanos(), /* timeoutNanos= */ 0);
     this.context = context;
@@ -94,7 +102,9 @@ public final class CommitOperation extends Operation {
     this.nearCache = nearCache;
     this.backgroundQueue = backgroundQueue;
     this.counters = counters;
+    this.order = order;
     this.transaction = transaction;
+    this.options = options;
     this.callback = callback;
     int totalBytes = OVERHEAD_BYTES;
     for (Write write : transaction.writes()) {
@@ -117,8 +127,24 @@ public final class CommitOperation extends Operation {
   }
 
   @Override
+  protected void onStart() {
+    orderEntry = order.addCommit(session, transaction, options);
+  }
+
+  @Override
+  protected void onFinish() {
+    if (orderEntry != null) {
+      order.finishCommit(orderEntry);
+    }
+  }
+
+  @Override
   protected void retry() {
-    runInBackground(this::resume);
+    if (options.abandonmentCheck().getAsBoolean()) {
+      fail(createAbortError("the caller has disconnected, so the commit is not resent"));
+    } else {
+      runInBackground(this::resume);
+    }
   }
 
   @Override
@@ -131,7 +157,12 @@ public final class CommitOperation extends Operation {
       }
       return;
     }
-    if (unresolvedAttemptCount == 0 || firstUnresolvedAt == null) {
+    if (clock.readNanos() - getDeadlineNanos() >= 0) {
+      // The timeout is due, and the caller may already have committed a later write.
+      return;
+    }
+    if (unresolvedAttemptCount == 0 || firstUnresolvedAt == null || startPosition == null) {
+      startPosition = new LogPosition(window.historyId, window.getNewestPosition());
       firstUnresolvedAt = ClockReading.of(clock);
     } else if (firstUnresolvedAt.isOlderThan(Limits.MAX_COMMIT_ATTEMPT_AGE, clock)) {
       fail(createAbortError("the database may forget the request id before another attempt"));
@@ -140,9 +171,14 @@ public final class CommitOperation extends Operation {
     Peer primary = router.findPrimary();
     if (primary == null) {
       resumeAfter(drawFailoverDelayNanos(), "the primary is unreachable" + lossSuffix);
-    } else {
+      return;
+    }
+    CommitAttempt attempt =
+        order.tryStartAttempt(
+            Objects.requireNonNull(orderEntry), startPosition, () -> runInBackground(this::resume));
+    if (attempt != null) {
       unresolvedAttemptCount++;
-      sendCommit(primary);
+      sendCommit(primary, attempt);
     }
   }
 
@@ -158,21 +194,24 @@ public final class CommitOperation extends Operation {
       callback.onFailure(error);
       return;
     }
-    var requestId = new UUID(transaction.requestId().high(), transaction.requestId().low());
-    var unknown = new CommitOutcomeUnknownException(String.valueOf(error.getMessage()), requestId);
+    order.raiseEpoch();
+    var unknown =
+        new CommitOutcomeUnknownException(
+            String.valueOf(error.getMessage()), transaction.requestId().toUuid());
     unknown.initCause(error);
     callback.onFailure(unknown);
   }
 
   /** While several commits are in progress, waits for the next few, which then share packets. */
-  private void sendCommit(Peer primary) {
+  private void sendCommit(Peer primary, CommitAttempt attempt) {
     int callCount = primary.getCallCount();
     // By Little's law, this is the time in which BATCH_SIZE commits arrive, or half of the latency.
     long delayNanos = primary.getLatencyNanos() * BATCH_SIZE / Math.max(2 * BATCH_SIZE, callCount);
     if (callCount < 2 || delayNanos < MIN_BATCH_DELAY_NANOS || byteCount > MAX_BATCHED_BYTES) {
-      primary.sendCall(new CommitCall(primary));
+      primary.sendCall(new CommitCall(primary, attempt));
     } else {
-      primary.deferCall(new CommitCall(primary), Math.min(MAX_BATCH_DELAY_NANOS, delayNanos));
+      primary.deferCall(
+          new CommitCall(primary, attempt), Math.min(MAX_BATCH_DELAY_NANOS, delayNanos));
     }
   }
 
@@ -200,6 +239,7 @@ public final class CommitOperation extends Operation {
   private void handleReply(OriginMessage.CommitReply reply) {
     // Also after the timeout: the write is committed, and its invalidation is still useful.
     cacheUpdater.sendInvalidations(transaction, reply);
+    order.setDatabaseOrdersCommits(reply.ordersCommits());
     ProbeWindow window = prober.getWindow();
     if (hasSurvived(reply.receipt(), window)) {
       acknowledgeCommit(reply, window);
@@ -240,6 +280,7 @@ public final class CommitOperation extends Operation {
   }
 
   private void handleError(RequestError error, long retryDelayNanos) {
+    order.recordFailedAttempt(Objects.requireNonNull(orderEntry));
     if (error.code() != ErrorCode.INDETERMINATE) {
       unresolvedAttemptCount--;
     }
@@ -249,13 +290,25 @@ public final class CommitOperation extends Operation {
             .noneMatch(write -> write.expectedVersion() == Answer.NO_VERSION)) {
       unresolvedAttemptCount = 0;
     }
+    if (error.code() == CommitRefusals.EXPIRED_ATTEMPT.code()) {
+      // A later start position is valid only if no earlier attempt can have been applied.
+      if (unresolvedAttemptCount == 0) {
+        awaitProbe();
+      } else {
+        fail(createAbortError(error.detail()));
+      }
+      return;
+    }
     FenceCacheException exception = Errors.toFinalException(error);
     boolean outcomeNeeded = error.code() == ErrorCode.OVERLOADED && unresolvedAttemptCount > 0;
     if (exception != null && !outcomeNeeded) {
       fail(exception);
       return;
     }
-    router.reportPrimaryError(error);
+    if (!error.equals(CommitRefusals.MISSING_PREDECESSOR)
+        && !error.equals(CommitRefusals.SUPERSEDED_ATTEMPT)) {
+      router.reportPrimaryError(error);
+    }
     counters.commitRetries.increment();
     resumeAfter(
         Math.max(retryDelayNanos, TimeUnit.MILLISECONDS.toNanos(error.retryAfterMillis())),
@@ -263,13 +316,16 @@ public final class CommitOperation extends Operation {
   }
 
   private final class CommitCall extends Call {
-    CommitCall(Peer primary) {
+    private final CommitAttempt attempt;
+
+    CommitCall(Peer primary, CommitAttempt attempt) {
       super(primary);
+      this.attempt = attempt;
     }
 
     @Override
     protected Message createRequest() {
-      return new OriginMessage.CommitRequest(callId, transaction);
+      return new OriginMessage.CommitRequest(callId, transaction.withAttempt(attempt));
     }
 
     @Override
@@ -284,6 +340,9 @@ public final class CommitOperation extends Operation {
 
     @Override
     protected void onError(RequestError error) {
+      if (error.equals(CommitRefusals.SUPERSEDED_ATTEMPT)) {
+        order.recordSupersededAttempt(attempt);
+      }
       handleError(error, computeRetryDelayNanos());
     }
 

@@ -60,6 +60,12 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
     return historyAcknowledgement != null;
   }
 
+  /** Runs on the event loop before the first attempt, in the order of submission. */
+  protected void onStart() {}
+
+  /** Runs before the outcome is delivered. */
+  protected void onFinish() {}
+
   /** Resumes the operation when the delay of {@link #resumeAfter} has passed. */
   protected void retry() {
     resume();
@@ -80,6 +86,7 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
   protected abstract void deliverFailure(FenceCacheException error);
 
   final void start(long nowNanos) {
+    onStart();
     scheduler.deadlines.schedule(this, getDeadlineNanos());
     if (nowNanos - getDeadlineNanos() < 0) {
       resume();
@@ -147,6 +154,7 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
     scheduler.deadlines.cancel(this);
     prober.removeWaiter(this);
     scheduler.recordFinish(this);
+    onFinish();
     return true;
   }
 

@@ -1,0 +1,171 @@
+package dev.fencecache.client.engine.commit;
+
+import dev.fencecache.client.engine.freshness.SessionState;
+import dev.fencecache.core.data.CommitAttempt;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.core.runtime.NodeContext;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders one client's commits. A commit waits for its predecessors in progress, and the epoch lets
+ * the database refuse the attempts of those that ended without an outcome. Confined to the event
+ * loop.
+ */
+public final class CommitOrder {
+  private record SessionKey(SessionState session, Key key) {}
+
+  /** A commit, until it and all its predecessors have finished. */
+  static final class Entry {
+    private final SessionState session;
+    private final Transaction transaction;
+    private final CommitOptions options;
+    private final Set<Entry> predecessors = new LinkedHashSet<>();
+    private final List<Entry> successors = new ArrayList<>();
+    private @Nullable Runnable resumeAction;
+    private boolean inFlight;
+    private boolean finished;
+
+    private Entry(SessionState session, Transaction transaction, CommitOptions options) {
+      this.session = session;
+      this.transaction = transaction;
+      this.options = options;
+    }
+  }
+
+  private final Map<SessionKey, ArrayDeque<Entry>> entriesByKey = new HashMap<>();
+  private final Map<RequestId, Entry> entriesById = new HashMap<>();
+  private final NodeContext context;
+  private long writerId;
+  private long epoch;
+  private boolean databaseOrdersCommits;
+
+  public CommitOrder(NodeContext context) {
+    this.context = context;
+  }
+
+  Entry addCommit(SessionState session, Transaction transaction, CommitOptions options) {
+    var entry = new Entry(session, transaction, options);
+    Entry named = entriesById.get(options.predecessorId());
+    if (named != null) {
+      entry.predecessors.add(named);
+    }
+    entriesById.put(transaction.requestId(), entry);
+    for (Write write : transaction.writes()) {
+      ArrayDeque<Entry> entries =
+          entriesByKey.computeIfAbsent(
+              new SessionKey(session, write.key()), key -> new ArrayDeque<>(1));
+      for (Iterator<Entry> iterator = entries.descendingIterator(); iterator.hasNext(); ) {
+        Entry earlier = iterator.next();
+        if (earlier.options.ordersKeys()) {
+          entry.predecessors.add(earlier);
+          break;
+        } else if (earlier.options.abandonmentCheck().getAsBoolean()) {
+          entry.predecessors.add(earlier);
+        }
+      }
+      entries.add(entry);
+    }
+    entry.predecessors.forEach(predecessor -> predecessor.successors.add(entry));
+    return entry;
+  }
+
+  /** Returns the next attempt, or null if the commit must wait until {@code resumeAction} runs. */
+  @Nullable CommitAttempt tryStartAttempt(Entry entry, LogPosition start, Runnable resumeAction) {
+    RequestId predecessorId = null;
+    for (Entry predecessor : entry.predecessors) {
+      // A chosen id can have its outcome from an earlier call, which proves no order.
+      if (predecessorId != null
+          || !databaseOrdersCommits
+          || !predecessor.inFlight
+          || predecessor.transaction.callerChosenId()) {
+        entry.resumeAction = resumeAction;
+        return null;
+      }
+      predecessorId = predecessor.transaction.requestId();
+    }
+    if (writerId == 0) {
+      writerId = drawWriterId();
+    }
+    entry.inFlight = true;
+    entry.successors.forEach(CommitOrder::resumeCommit);
+    return new CommitAttempt(writerId, epoch, start, predecessorId);
+  }
+
+  void recordFailedAttempt(Entry entry) {
+    entry.inFlight = false;
+  }
+
+  /** Makes later attempts supersede all that have been sent. */
+  void raiseEpoch() {
+    epoch++;
+  }
+
+  /** Clones of a JVM snapshot share a writer id, so the epoch of one can supersede the other's. */
+  void recordSupersededAttempt(CommitAttempt attempt) {
+    if (attempt.writerId() == writerId && attempt.epoch() == epoch) {
+      writerId = drawWriterId();
+    }
+  }
+
+  public boolean canPipelineCommits() {
+    return databaseOrdersCommits;
+  }
+
+  void setDatabaseOrdersCommits(boolean value) {
+    databaseOrdersCommits = value;
+  }
+
+  void finishCommit(Entry entry) {
+    entry.finished = true;
+    entry.inFlight = false;
+    var removable = new ArrayDeque<Entry>(1);
+    if (entry.predecessors.isEmpty()) {
+      removable.add(entry);
+    }
+    while (!removable.isEmpty()) {
+      Entry removed = removable.remove();
+      removeEntry(removed);
+      for (Entry successor : removed.successors) {
+        successor.predecessors.remove(removed);
+        if (!successor.finished) {
+          resumeCommit(successor);
+        } else if (successor.predecessors.isEmpty()) {
+          removable.add(successor);
+        }
+      }
+    }
+  }
+
+  private long drawWriterId() {
+    return context.getRandom().nextLong() ^ context.getClock().readNanos();
+  }
+
+  private void removeEntry(Entry entry) {
+    entriesById.remove(entry.transaction.requestId(), entry);
+    for (Write write : entry.transaction.writes()) {
+      entriesByKey.computeIfPresent(
+          new SessionKey(entry.session, write.key()),
+          (key, entries) -> entries.remove(entry) && entries.isEmpty() ? null : entries);
+    }
+  }
+
+  private static void resumeCommit(Entry entry) {
+    Runnable action = entry.resumeAction;
+    entry.resumeAction = null;
+    if (action != null) {
+      action.run();
+    }
+  }
+}
