@@ -23,5 +23,10 @@
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-simulated-runtime</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
