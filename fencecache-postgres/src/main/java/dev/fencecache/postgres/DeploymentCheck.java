@@ -3,6 +3,7 @@ package dev.fencecache.postgres;
 import dev.fencecache.postgres.failover.DataDirectory;
 import dev.fencecache.postgres.failover.Exclusion;
 import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.failover.PrimaryConfirmation;
 import dev.fencecache.postgres.failover.ServerStatus;
 import dev.fencecache.postgres.failover.StandbyRecords;
 import dev.fencecache.postgres.failover.UnlistedStandby;
@@ -139,11 +140,16 @@ public final class DeploymentCheck {
     report.warnings().forEach(message -> addFinding(Severity.WARNING, message));
     report.errors().forEach(message -> addFinding(Severity.ERROR, message));
     if (catalog.isInstalled()) {
+      if (PrimaryConfirmation.isNeeded(connection)) {
+        addFinding(
+            Severity.ERROR,
+            "the primary was promoted and refuses writes; " + PrimaryConfirmation.REMEDY);
+      }
       checkGrowth(Sql.queryRow(connection, GROWTH_QUERY));
       for (Exclusion exclusion : Exclusion.loadAll(connection)) {
         addFinding(
             Severity.WARNING,
-            "node_id=%s is excluded: it must not be promoted before it has restarted as a standby and this warning is gone"
+            "node_id=%s is excluded: it must not be promoted before this warning is gone"
                 .formatted(exclusion.nodeId()));
       }
       if (!hasWriterEndpoint) {

@@ -40,6 +40,11 @@ class ConfirmationIT extends PostgresFixture {
 
     assertThatThrownBy(() -> Sql.runStatements(session, WRITE_SQL))
         .hasMessageContaining(CONFIRM_SQL);
+    assertWriteWaits(standby, "TRUNCATE product");
+    assertThat(
+            DeploymentCheck.checkDeployment(instances.getLast().url(), List.of(), List.of())
+                .toString())
+        .contains(CONFIRM_SQL);
 
     Sql.runStatements(session, "BEGIN ISOLATION LEVEL SERIALIZABLE; TABLE product");
     standby.runSql(CONFIRM_SQL);

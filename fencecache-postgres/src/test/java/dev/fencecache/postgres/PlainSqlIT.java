@@ -249,7 +249,7 @@ class PlainSqlIT extends PostgresFixture {
     String function =
         Sql.queryRow(
                 connection,
-                "SELECT tgfoid::regproc::text AS name FROM pg_trigger WHERE tgrelid = 'product'::regclass")
+                "SELECT tgfoid::regproc::text AS name FROM pg_trigger WHERE tgrelid = 'product'::regclass AND tgname = 'fencecache_record_write'")
             .getString("name");
 
     runSql(

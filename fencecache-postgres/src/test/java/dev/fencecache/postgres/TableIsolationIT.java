@@ -107,7 +107,7 @@ class TableIsolationIT extends ViewFixture {
 
     server.runProgram("pg_dump", "--format=custom", "--table=seller", "--file=seller.dump");
     server.runProgram("pg_restore", "--list", "--file=all.list", "seller.dump");
-    runShell("grep -v ' fencecache_record_write ' all.list > seller.list");
+    runShell("grep -v 'TRIGGER .* fencecache_' all.list > seller.list");
     server.runProgram(
         "pg_restore",
         "--exit-on-error",

@@ -89,7 +89,7 @@ class TriggerPrivilegeIT extends PostgresFixture {
     String function =
         Sql.queryRow(
                 connection,
-                "SELECT tgfoid::regproc::text AS name FROM pg_trigger WHERE tgrelid = 'product'::regclass")
+                "SELECT tgfoid::regproc::text AS name FROM pg_trigger WHERE tgrelid = 'product'::regclass AND tgname = 'fencecache_record_write'")
             .getString("name");
     Sql.runStatements(
         otherRole,

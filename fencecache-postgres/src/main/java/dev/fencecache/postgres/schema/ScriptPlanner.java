@@ -107,6 +107,7 @@ final class ScriptPlanner {
         parts.add("SELECT fencecache.grant_statistics_access();\n");
       }
       parts.addAll(triggerStatements);
+      parts.add("SELECT fencecache.update_truncate_triggers();\n");
       parts.addAll(planDefinitions(stored, replaced));
       parts.addAll(columnStatements);
       parts.add("SELECT fencecache.register_objects();\n");

@@ -53,6 +53,32 @@ BEGIN
     ' stopped, or if this copy does not replace it, run "SELECT fencecache.confirm_primary()"';
 END $$;
 
+CREATE OR REPLACE FUNCTION fencecache.check_truncate() RETURNS trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+  PERFORM fencecache.require_confirmation();
+  RETURN NULL;
+END $$;
+
+-- Gives check_truncate to exactly the user's tables whose writes are recorded.
+CREATE OR REPLACE FUNCTION fencecache.update_truncate_triggers() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  table_id regclass;
+  is_recorded boolean;
+BEGIN
+  FOR table_id, is_recorded IN
+    SELECT tgrelid, bool_or(tgname = 'fencecache_record_write') FROM pg_trigger
+     WHERE tgname IN ('fencecache_record_write', 'fencecache_check_truncate') AND tgparentid = 0
+       AND tgrelid <> 'fencecache.reserved_row'::regclass
+     GROUP BY tgrelid HAVING count(*) = 1
+  LOOP
+    EXECUTE format(CASE WHEN is_recorded THEN
+      'CREATE TRIGGER fencecache_check_truncate BEFORE TRUNCATE ON %1$s EXECUTE FUNCTION fencecache.check_truncate();
+       ALTER TABLE %1$s ENABLE ALWAYS TRIGGER fencecache_check_truncate'
+      ELSE 'DROP TRIGGER fencecache_check_truncate ON %s' END, table_id);
+  END LOOP;
+END $$;
+
 -- The stored node ids can be those of an earlier cluster or configuration.
 CREATE OR REPLACE FUNCTION fencecache.store_roles(node_id text, configured_ids text[]) RETURNS void
 LANGUAGE plpgsql AS $$
