@@ -64,9 +64,8 @@ public final class PrimaryConfirmation {
         };
     // A standby that already follows the server is on its timeline.
     var position = new WalPosition(status.startTime(), status.timeline(), 0);
-    Runnable verifyAction = () -> guard.verifyPrimary(instance.nodeId(), position, resultHandler);
     if (instance.kind() == Instance.Kind.WRITER_ENDPOINT) {
-      context.schedule(EndpointMonitor.CONFIRMATION_DELAY.toNanos(), verifyAction);
+      context.schedule(EndpointMonitor.CONFIRMATION_DELAY.toNanos(), () -> guard.verifyPrimary(instance.nodeId(), position, resultHandler));
       return;
     }
     executor.submitTask(
@@ -75,7 +74,7 @@ public final class PrimaryConfirmation {
           if (instance.nodeId().equals(roles.primaryId())) {
             // A candidate that replaced this server in the meantime has excluded it.
             guard.setExclusions(roles.exclusions());
-            verifyAction.run();
+            guard.verifyListedCandidates(instance.nodeId(), position, resultHandler);
           } else {
             verifyCandidate(roles, status, resultHandler);
           }

@@ -135,6 +135,13 @@ public final class PromotionGuard implements AutoCloseable {
     new Verification(nodeId, position, /* requiresFlush= */ true, handler).start();
   }
 
+  /** Like {@link #verifyPrimary}, but starts no search for unlisted standbys. */
+  void verifyListedCandidates(String nodeId, WalPosition position, Consumer<@Nullable String> handler) {
+    var verification = new Verification(nodeId, position, /* requiresFlush= */ false, handler);
+    verification.queryCandidates();
+    verification.addUnlistedResult(null);
+  }
+
   /** Returns whether the last query of a failover candidate other than {@code nodeId} failed. */
   public boolean hasUnreachableCandidate(String nodeId) {
     return streamOtherMonitors(nodeId)
@@ -383,11 +390,7 @@ public final class PromotionGuard implements AutoCloseable {
                     problem == null ? findPromotedReader(nodeId, position.timeline()) : problem));
         return;
       }
-      for (InstanceMonitor monitor :
-          streamOtherMonitors(nodeId).filter(InstanceMonitor::isCandidate).toList()) {
-        pendingCount++;
-        queryCandidate(monitor);
-      }
+      queryCandidates();
       getUnlistedMonitor(nodeId).verifyCandidates(position, this::addUnlistedResult);
     }
 
@@ -395,6 +398,14 @@ public final class PromotionGuard implements AutoCloseable {
     private void addUnlistedResult(@Nullable String problem) {
       unlistedProblem = problem;
       addResult(null);
+    }
+
+    private void queryCandidates() {
+      for (InstanceMonitor monitor :
+          streamOtherMonitors(nodeId).filter(InstanceMonitor::isCandidate).toList()) {
+        pendingCount++;
+        queryCandidate(monitor);
+      }
     }
 
     private void queryCandidate(InstanceMonitor monitor) {
