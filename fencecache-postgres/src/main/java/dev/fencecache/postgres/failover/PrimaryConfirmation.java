@@ -65,7 +65,9 @@ public final class PrimaryConfirmation {
     // A standby that already follows the server is on its timeline.
     var position = new WalPosition(status.startTime(), status.timeline(), 0);
     if (instance.kind() == Instance.Kind.WRITER_ENDPOINT) {
-      context.schedule(EndpointMonitor.CONFIRMATION_DELAY.toNanos(), () -> guard.verifyPrimary(instance.nodeId(), position, resultHandler));
+      context.schedule(
+          EndpointMonitor.CONFIRMATION_DELAY.toNanos(),
+          () -> guard.verifyPrimary(instance.nodeId(), position, resultHandler));
       return;
     }
     executor.submitTask(

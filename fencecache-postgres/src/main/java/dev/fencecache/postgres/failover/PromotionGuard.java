@@ -136,7 +136,8 @@ public final class PromotionGuard implements AutoCloseable {
   }
 
   /** Like {@link #verifyPrimary}, but starts no search for unlisted standbys. */
-  void verifyListedCandidates(String nodeId, WalPosition position, Consumer<@Nullable String> handler) {
+  void verifyListedCandidates(
+      String nodeId, WalPosition position, Consumer<@Nullable String> handler) {
     var verification = new Verification(nodeId, position, /* requiresFlush= */ false, handler);
     verification.queryCandidates();
     verification.addUnlistedResult(null);

@@ -116,7 +116,8 @@ CREATE OR REPLACE FUNCTION fencecache.reset_history(first_position bigint, versi
 RETURNS void LANGUAGE sql AS $$
   UPDATE fencecache.cached_table t
      SET version_offset =
-           fencecache.compute_version(t, nextval('fencecache.write_number')) + version_increase,
+           greatest(fencecache.compute_version(t, nextval('fencecache.write_number')) + version_increase,
+                    fencecache.get_clock_version()),
          fork_numbers = '{}', fork_offsets = '{}';
   UPDATE fencecache.history
      SET ancestor_ids = '{}', fork_positions = '{}',
