@@ -15,6 +15,9 @@ record HeapBudget(long heapBytes) {
   private static final long COLLECTOR_HEADROOM_BYTES = 800 * MIB;
   private static final long MIN_HEADROOM_BYTES = 450 * MIB;
 
+  /** Covers waiting commits, and the entries that Ratis caches. */
+  private static final long MAX_LOG_MEMORY_BYTES = 256 * MIB;
+
   /** Covers what is allocated beyond the target while a collection runs long. */
   private static final long OVERSHOOT_BYTES = 256 * MIB;
 
@@ -53,6 +56,24 @@ record HeapBudget(long heapBytes) {
     return (long)
         (0.85 * (double) heapBytes
             - Math.min(0.55 * (double) heapBytes, (double) MAX_BUFFER_BYTES));
+  }
+
+  /** Returns the memory that the data, the backlog and open snapshots may take together. */
+  long computeMaxMemoryBytes() {
+    return (long) (0.85 * (double) heapBytes) - Math.min(heapBytes / 4, MAX_LOG_MEMORY_BYTES);
+  }
+
+  /** Returns the memory that a snapshot may take beyond {@link #computeMaxMemoryBytes}. */
+  long computeSnapshotShareBytes() {
+    return heapBytes / 64;
+  }
+
+  /**
+   * Returns the most log entries between two snapshots. Ratis indexes each in about 290 bytes, and
+   * a leader keeps up to twice as many, which makes 3.5% of the heap.
+   */
+  long computeMaxLogEntryCount() {
+    return heapBytes / 16_384;
   }
 
   /**

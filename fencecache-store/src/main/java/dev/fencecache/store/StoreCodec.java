@@ -38,8 +38,11 @@ public final class StoreCodec {
     codec.registerType(
         FIRST_DATABASE_TYPE_ID,
         RaftMessage.Heartbeat.class,
-        (out, message) -> out.writeLong(message.processId()),
-        in -> new RaftMessage.Heartbeat(readProcessId(in)));
+        (out, message) -> out.writeLong(message.processId()).writeLong(message.spareDiskBytes()),
+        in ->
+            new RaftMessage.Heartbeat(
+                readProcessId(in),
+                in.readAppended(WireReader::readLong, RaftMessage.UNKNOWN_SPARE_BYTES)));
     codec.registerType(
         FIRST_DATABASE_TYPE_ID + 1,
         RaftMessage.Request.class,

@@ -58,7 +58,14 @@ public final class StoreNode implements AutoCloseable {
       Consumer<Throwable> fatalErrorHandler) {
     HeapBudget budget = HeapBudget.ofThisProcess();
     var node =
-        new RaftNode(context, view, budget.limitBuffers(settings), raftSettings, fatalErrorHandler);
+        new RaftNode(
+            context,
+            view,
+            budget.limitBuffers(settings),
+            raftSettings.withMaxLogEntryCount(budget.computeMaxLogEntryCount()),
+            fatalErrorHandler);
+    node.getMember()
+        .setMemoryLimits(budget.computeMaxMemoryBytes(), budget.computeSnapshotShareBytes());
     node.getMember().setMaxRowBytes(budget.computeMaxRowBytes());
     node.getMember()
         .setMaxRequestBytes(budget.computeGeneratedIdBytes(), budget.computeChosenIdBytes());
@@ -95,6 +102,16 @@ public final class StoreNode implements AutoCloseable {
   /** Returns the approximate size of the rows and the outbox. */
   public long getByteCount() {
     return database.getByteCount();
+  }
+
+  /** Takes {@code byteCount} out of the heap budget for other work, unless less is spare. */
+  public boolean tryReserveMemory(long byteCount) {
+    return database.tryReserveMemory(byteCount);
+  }
+
+  /** Undoes {@link #tryReserveMemory}. */
+  public void releaseMemory(long byteCount) {
+    database.releaseMemory(byteCount);
   }
 
   /** Returns a handler that serves the store's own messages and passes the rest to the origin. */

@@ -21,6 +21,9 @@ public final class RecordQueue {
   private long endIndex;
   private long byteCount;
 
+  /** The queue of which this is a view, or else this queue. */
+  private RecordQueue source = this;
+
   public long getStartIndex() {
     return startIndex;
   }
@@ -102,8 +105,15 @@ public final class RecordQueue {
     view.chunks.addAll(chunks);
     view.startIndex = startIndex;
     view.endIndex = endIndex;
+    view.source = this;
     view.byteCount = byteCount;
     return view;
+  }
+
+  /** Returns the approximate size of this view's records that its source has since removed. */
+  public long estimateRetainedBytes() {
+    long recordCount = Math.min(source.startIndex, endIndex) - startIndex;
+    return recordCount <= 0 ? 0 : byteCount / (endIndex - startIndex) * recordCount;
   }
 
   private int computeChunkIndex(long index) {

@@ -36,7 +36,9 @@ final class FailoverWarmUp implements ConnectionHandler {
   /** A smaller store, whose size includes its recent writes, has too little load to need it. */
   private static final long MIN_STORE_BYTES = 64L << 20;
 
-  /** The group needs about 100 MiB of heap and direct memory, which no budget counts. */
+  /** The group needs about 100 MiB of heap and direct memory. */
+  private static final long GROUP_MEMORY_BYTES = 128L << 20;
+
   private static final long MIN_HEAP_BYTES = 1L << 30;
 
   /** Over twice the number of calls after which a store's JVM optimizes a method. */
@@ -66,7 +68,8 @@ final class FailoverWarmUp implements ConnectionHandler {
       return;
     }
     if (member.getDatabase().getState().mode() != DatabaseState.Mode.FOLLOWER
-        || member.getByteCount() < MIN_STORE_BYTES) {
+        || member.getByteCount() < MIN_STORE_BYTES
+        || !member.tryReserveMemory(GROUP_MEMORY_BYTES)) {
       context.schedule(CHECK_INTERVAL.toNanos(), () -> scheduleRun(context, member, directory));
       return;
     }
@@ -74,7 +77,14 @@ final class FailoverWarmUp implements ConnectionHandler {
         .name("failover-warm-up")
         .daemon()
         .uncaughtExceptionHandler((_, e) -> LOG.warn("Abandoned the failover warm-up", e))
-        .start(() -> runWarmUp(directory, COMMIT_COUNT));
+        .start(
+            () -> {
+              try {
+                runWarmUp(directory, COMMIT_COUNT);
+              } finally {
+                context.execute(() -> member.releaseMemory(GROUP_MEMORY_BYTES));
+              }
+            });
   }
 
   /** Replaces and then deletes {@code directory}. Returns the number of successful commits. */

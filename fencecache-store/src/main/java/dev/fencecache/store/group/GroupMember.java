@@ -33,6 +33,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,17 @@ import org.jspecify.annotations.Nullable;
 public final class GroupMember extends StoreInstance {
   private static final long START_RETRY_NANOS = Duration.ofMillis(50).toNanos();
   private static final int FULL_RETRY_AFTER_MILLIS = 10_000;
+  private static final int COMPACTION_RETRY_AFTER_MILLIS = 100;
+
+  /** The disk space that writes which add data must leave to those which do not. */
+  private static final long OVERWRITE_RESERVE_BYTES = 32 * 1024 * 1024;
+
+  /** The spare disk space that the largest transaction needs. */
+  public static final long MAX_COMMIT_DISK_BYTES =
+      2L * Limits.MAX_TRANSACTION_BYTES + OVERWRITE_RESERVE_BYTES;
+
+  /** Exceeds the disk space that all pending commits can need. */
+  private static final long AMPLE_DISK_BYTES = 1L << 30;
 
   private final NodeContext context;
   private final StoreSettings settings;
@@ -59,6 +71,8 @@ public final class GroupMember extends StoreInstance {
   private final Counter duplicateCount;
   private LongPredicate writeLossCheck = _ -> false;
   private BooleanSupplier format3Check = () -> true;
+  private LongSupplier spareDiskSupplier = () -> Long.MAX_VALUE;
+  private BooleanSupplier snapshotMemoryCheck = () -> false;
   private long maxRowBytes = Long.MAX_VALUE;
   private Mode role = Mode.UNAVAILABLE;
   private @Nullable String leaderId;
@@ -95,6 +109,19 @@ public final class GroupMember extends StoreInstance {
         .registerGauge("store_row_bytes", () -> (double) getStoreState().estimateRowMemoryBytes());
   }
 
+  /**
+   * Sets the source of the disk space that is left for values. While it is negative, deletes are
+   * refused too.
+   */
+  public void setSpareDiskSupplier(LongSupplier supplier) {
+    spareDiskSupplier = supplier;
+  }
+
+  /** Sets the test of whether a running snapshot has no memory to save further changed rows. */
+  public void setSnapshotMemoryCheck(BooleanSupplier check) {
+    snapshotMemoryCheck = check;
+  }
+
   /** Limits the memory of the retained request ids of each kind. */
   public void setMaxRequestBytes(long generatedBytes, long chosenBytes) {
     generatedIds.setMaxBytes(generatedBytes);
@@ -122,19 +149,12 @@ public final class GroupMember extends StoreInstance {
   public void commit(Transaction transaction, Callback<Receipt> callback) {
     // The member list and the gateway roster must remain writable in a full store.
     boolean isClusterRow = transaction.writes().stream().allMatch(GroupMember::isClusterRowWrite);
-    RequestError idRefusal = isClusterRow ? null : checkRequestId(transaction);
+    RequestError refusal = isClusterRow ? null : findRefusal(transaction);
     if (getState().mode() != Mode.PRIMARY) {
       callback.onFailure(createNotPrimaryError());
-    } else if (idRefusal != null) {
-      callback.onFailure(idRefusal);
-    } else if (!isClusterRow
-        && getStoreState().estimateRowMemoryBytes() >= maxRowBytes
-        && transaction.writes().stream().anyMatch(getStoreState()::isGrowingWrite)
-        && !getStoreState().containsRequest(transaction.requestId())) {
-      String detail =
-          "the store is full at row_bytes=" + maxRowBytes + "; delete rows or raise store_heap";
-      callback.onFailure(
-          new RequestError(ErrorCode.OVERLOADED, detail, FULL_RETRY_AFTER_MILLIS, null, null));
+    } else if (refusal != null) {
+      callback.onFailure(refusal);
+
     } else if (!proposals.offerCommit(transaction, callback)) {
       callback.onFailure(createError(ErrorCode.OVERLOADED, "the commit queue is full"));
     }
@@ -256,6 +276,52 @@ public final class GroupMember extends StoreInstance {
   @Override
   protected long getBacklogBytes() {
     return replicationSource.getBacklogBytes();
+  }
+
+  private @Nullable RequestError findRefusal(Transaction transaction) {
+    RequestError idRefusal = checkRequestId(transaction);
+    if (idRefusal != null) {
+      return idRefusal;
+    }
+    RequestError spaceRefusal = checkSpace(transaction);
+    return spaceRefusal == null || getStoreState().containsRequest(transaction.requestId())
+        ? null
+        : spaceRefusal;
+  }
+
+  private @Nullable RequestError checkSpace(Transaction transaction) {
+    String detail;
+    int retryAfterMillis = COMPACTION_RETRY_AFTER_MILLIS;
+    long spareDiskBytes = spareDiskSupplier.getAsLong();
+    if (getStoreState().estimateRowMemoryBytes() >= maxRowBytes && addsData(transaction)) {
+      detail =
+          "the store is full at row_bytes=" + maxRowBytes + "; delete rows or raise store_heap";
+      retryAfterMillis = FULL_RETRY_AFTER_MILLIS;
+    } else if (spareDiskBytes < AMPLE_DISK_BYTES
+        && spareDiskBytes < computeRequiredDiskBytes(transaction)) {
+      detail =
+          "the store's disks are full at spare_bytes="
+              + spareDiskBytes
+              + "; delete rows or add disk space";
+    } else if (snapshotMemoryCheck.getAsBoolean()) {
+      detail = "rows change faster than the running snapshot is written; retry or raise store_heap";
+    } else {
+      return null;
+    }
+    return new RequestError(ErrorCode.OVERLOADED, detail, retryAfterMillis, null, null);
+  }
+
+  /** Added data takes space twice: in the log and in the next snapshot. */
+  private long computeRequiredDiskBytes(Transaction transaction) {
+    if (transaction.writes().stream().allMatch(write -> write.value() == null)) {
+      return 0;
+    }
+    long logBytes = proposals.countPendingBytes() + LogEntry.computeSize(transaction);
+    return addsData(transaction) ? 2 * logBytes + OVERWRITE_RESERVE_BYTES : logBytes;
+  }
+
+  private boolean addsData(Transaction transaction) {
+    return transaction.writes().stream().anyMatch(getStoreState()::isGrowingWrite);
   }
 
   /** A caller that repeats a commit supplies its generated id like a chosen one. */

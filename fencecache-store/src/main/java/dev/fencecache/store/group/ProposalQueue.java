@@ -86,6 +86,15 @@ final class ProposalQueue {
     return true;
   }
 
+  /** Returns the size of the commits that are queued or submitted. */
+  long countPendingBytes() {
+    long byteCount = queuedBytes;
+    for (Proposal proposal : submitted) {
+      byteCount += proposal.byteCount;
+    }
+    return byteCount;
+  }
+
   boolean isEmpty() {
     return queued.isEmpty() && submitted.isEmpty();
   }

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 public abstract class StoreInstance extends AbstractDatabase {
   private StoreState storeState = new StoreState();
   private volatile long loadingBytes;
+  private long maxMemoryBytes = Long.MAX_VALUE;
+  private long snapshotShareBytes;
 
   protected StoreInstance(NodeContext context, StoreSettings settings) {
     super(context, settings.readsPerSecond(), settings.outboxRetention());
@@ -40,6 +42,45 @@ public abstract class StoreInstance extends AbstractDatabase {
   /** Returns the approximate heap space of the data and the backlog. */
   public final long estimateMemoryBytes() {
     return storeState.estimateMemoryBytes() + loadingBytes + getBacklogBytes();
+  }
+
+  /**
+   * Limits the heap space of open snapshots.
+   *
+   * @param maxMemoryBytes they may grow until {@link #estimateMemoryBytes} reaches this
+   * @param snapshotShareBytes what the local snapshot, and all transfers together, may always take
+   */
+  public final void setMemoryLimits(long maxMemoryBytes, long snapshotShareBytes) {
+    this.maxMemoryBytes = maxMemoryBytes;
+    this.snapshotShareBytes = snapshotShareBytes;
+  }
+
+  public final long getSnapshotShareBytes() {
+    return snapshotShareBytes;
+  }
+
+  /** Returns the heap space that snapshots may still take, which is negative above the limit. */
+  public final long estimateSpareMemoryBytes() {
+    return maxMemoryBytes - estimateMemoryBytes();
+  }
+
+  /** Returns whether less than one share of the memory for snapshots is left. */
+  public final boolean isMemoryLow() {
+    return estimateSpareMemoryBytes() < snapshotShareBytes;
+  }
+
+  /** Takes {@code byteCount} out of the spare memory, unless there is less. */
+  public final boolean tryReserveMemory(long byteCount) {
+    if (estimateSpareMemoryBytes() < byteCount) {
+      return false;
+    }
+    maxMemoryBytes -= byteCount;
+    return true;
+  }
+
+  /** Undoes {@link #tryReserveMemory}. */
+  public final void releaseMemory(long byteCount) {
+    maxMemoryBytes += byteCount;
   }
 
   /** Returns the part of {@link #estimateMemoryBytes} that does not vary with the write rate. */

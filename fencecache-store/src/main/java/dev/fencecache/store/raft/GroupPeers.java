@@ -90,6 +90,22 @@ record GroupPeers(long processId, List<PeerChannel> channels) {
     return findChannel(peerId).filter(PeerChannel::isReachable).isPresent();
   }
 
+  /**
+   * Returns the spare disk space that a majority has. One full disk thus stops only its own member.
+   * Must be called on the event loop.
+   */
+  long computeSpareDiskBytes(long ownBytes) {
+    PeerChannel first = channels.getFirst();
+    PeerChannel second = channels.getLast();
+    if (!first.isReachable() || !second.isReachable()) {
+      return Math.min(ownBytes, (first.isReachable() ? first : second).getSpareDiskBytes());
+    }
+    long firstBytes = first.getSpareDiskBytes();
+    long secondBytes = second.getSpareDiskBytes();
+    return Math.clamp(
+        ownBytes, Math.min(firstBytes, secondBytes), Math.max(firstBytes, secondBytes));
+  }
+
   boolean isAnyReachable() {
     return channels.stream().anyMatch(PeerChannel::isReachable);
   }

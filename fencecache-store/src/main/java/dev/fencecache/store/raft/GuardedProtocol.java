@@ -1,6 +1,7 @@
 package dev.fencecache.store.raft;
 
 import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.raft.RaftMessage.Request;
 import java.io.IOException;
@@ -35,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class GuardedProtocol {
   private static final Duration SYNC_POLL_INTERVAL = Duration.ofMillis(1);
   private static final int MAX_SYNC_POLL_COUNT = 1000;
+  private static final int MAX_MEMORY_POLL_COUNT = 100;
 
   private record ChunkId(String transferId, int index) {}
 
@@ -42,7 +44,9 @@ final class GuardedProtocol {
   private final StartupGate gate;
   private final GroupPeers peers;
   private final DataDirectory directory;
+  private final Clock clock;
   private final Metrics metrics;
+  private volatile long appendedAtNanos;
   private volatile long leaderCommitIndex = Long.MAX_VALUE;
   private @Nullable ChunkId nextChunk;
 
@@ -51,12 +55,20 @@ final class GuardedProtocol {
       StartupGate gate,
       GroupPeers peers,
       DataDirectory directory,
+      Clock clock,
       Metrics metrics) {
     this.ratis = ratis;
     this.gate = gate;
     this.peers = peers;
     this.directory = directory;
+    this.clock = clock;
     this.metrics = metrics;
+    this.appendedAtNanos = clock.readNanos();
+  }
+
+  /** Returns whether an append, even an empty one, succeeded within {@code maxAge}. Thread-safe. */
+  boolean hasAppendedWithin(Duration maxAge) {
+    return clock.readNanos() - appendedAtNanos <= maxAge.toNanos();
   }
 
   /** Returns the commit index that a leader last reported, or the maximum if none. Thread-safe. */
@@ -124,6 +136,9 @@ final class GuardedProtocol {
             .mapToLong(CommitInfoProto::getCommitIndex)
             .max()
             .orElse(request.getLeaderCommit());
+    if (request.getEntriesCount() > 0) {
+      waitForSnapshotMemory();
+    }
     AppendEntriesReplyProto reply =
         ratis.getProtocol().appendEntries(removeCommittedEntries(request));
     if (reply.getResult() != AppendResult.SUCCESS) {
@@ -136,6 +151,7 @@ final class GuardedProtocol {
       metrics.getCounter("raft_withdrawn_acknowledgements_total").increment();
       return reply.toBuilder().setResult(AppendResult.NOT_LEADER).setTerm(term).build();
     }
+    appendedAtNanos = clock.readNanos();
     return reply;
   }
 
@@ -206,6 +222,16 @@ final class GuardedProtocol {
       throws IOException {
     gate.checkLeader(request.getLeaderLastEntry().getTerm());
     return ratis.getProtocol().startLeaderElection(request);
+  }
+
+  /** Entries must wait outside the log, because Ratis keeps unapplied ones in the heap. */
+  private void waitForSnapshotMemory() throws IOException, InterruptedException {
+    for (int pollCount = 0; ratis.getStateMachine().isMemoryExhausted(); pollCount++) {
+      if (pollCount == MAX_MEMORY_POLL_COUNT) {
+        throw new CallRefusedException("the running snapshot is at its memory limit");
+      }
+      Thread.sleep(SYNC_POLL_INTERVAL);
+    }
   }
 
   private void waitUntilSynced(long index) throws IOException, InterruptedException {

@@ -32,13 +32,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Bounds the disk: once the log has grown by about the size of the data, it writes a snapshot in
- * the background and then purges the log through it.
+ * the background and then purges the log through it. It does so earlier if the disk is nearly full,
+ * or if the index of the log would outgrow its share of the heap.
  */
 final class LogCompactor {
   private static final Logger LOG = LoggerFactory.getLogger(LogCompactor.class);
 
   private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
-  private static final long LOG_RESERVE_BYTES = 128 * 1024 * 1024;
+  private static final long MIN_OBSOLETE_BYTES = 4 * 1024 * 1024;
+  private static final long LOW_SPARE_DISK_BYTES = 256 * 1024 * 1024;
   private static final Duration THROTTLE_INTERVAL = Duration.ofMillis(2);
   private static final Duration PURGE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -56,9 +58,12 @@ final class LogCompactor {
   /** Approximates the memory in which Ratis indexes an entry, so that barriers count too. */
   private static final int ENTRY_OVERHEAD_BYTES = 512;
 
+  private static final double MAX_THRESHOLD_FACTOR = 1.5;
+
   private final NodeContext context;
   private final RaftSettings settings;
   private final DataDirectory directory;
+  private final DiskBudget diskBudget;
   private final SnapshotStorage storage;
   private final BackgroundTasks tasks;
   private final Counter failedSnapshotCount;
@@ -69,20 +74,30 @@ final class LogCompactor {
 
   private volatile boolean snapshotDue;
   private volatile boolean rewriting;
+  private volatile boolean memoryLow;
+  private volatile boolean memoryExhausted;
+  private volatile boolean indexFull;
+  private @Nullable Snapshot openSnapshot;
   private @Nullable TermIndex lastEntry;
   private boolean compacting;
   private long nextSnapshotAtNanos;
+
+  // The log index and the size of the latest snapshot, which can be incomplete.
+  private long lastSnapshotIndex;
+  private long lastSnapshotBytes;
 
   LogCompactor(
       NodeContext context,
       RaftSettings settings,
       DataDirectory directory,
+      DiskBudget diskBudget,
       SnapshotStorage storage,
       BackgroundTasks tasks,
       long replayedBytes) {
     this.context = context;
     this.settings = settings;
     this.directory = directory;
+    this.diskBudget = diskBudget;
     this.storage = storage;
     this.tasks = tasks;
     this.failedSnapshotCount = context.getMetrics().getCounter("raft_failed_snapshots_total");
@@ -98,11 +113,24 @@ final class LogCompactor {
         logBytesSinceSnapshot.addAndGet(entry.getSerializedSize() + ENTRY_OVERHEAD_BYTES);
     long snapshotBytes = member.getByteCount();
     long nowNanos = context.getClock().readNanos();
-    snapshotDue =
+    diskBudget.setDataBytes(snapshotBytes);
+    updateMemoryState(member);
+    indexFull =
+        (double) (entry.getIndex() - lastSnapshotIndex)
+            >= thresholdFactor / MAX_THRESHOLD_FACTOR * (double) settings.maxLogEntryCount();
+    long obsoleteBytes = lastSnapshotBytes + logBytes - snapshotBytes;
+    boolean logLarge =
         nowNanos - nextSnapshotAtNanos >= 0
             && logBytes
                 >= (long)
                     (thresholdFactor * (double) Math.max(settings.minLogBytes(), snapshotBytes));
+    snapshotDue =
+        logLarge
+            || indexFull
+            || obsoleteBytes
+                >= Math.max(
+                    MIN_OBSOLETE_BYTES,
+                    diskBudget.getSpareBytes() - GroupMember.MAX_COMMIT_DISK_BYTES);
     if (snapshotDue) {
       startCompaction(member, division);
     }
@@ -111,12 +139,45 @@ final class LogCompactor {
   /** Called on the event loop, right after the member's data was replaced. */
   void setLastEntry(@Nullable TermIndex entry) {
     lastEntry = entry;
+    resetLastSnapshot();
+    snapshotDue = false;
+  }
+
+  /**
+   * Returns whether the rows that the running snapshot has saved exceed their memory limit, so that
+   * no further write may enter the log. Thread-safe.
+   */
+  boolean isMemoryExhausted() {
+    return memoryExhausted;
   }
 
   /** Compacts now, and keeps no segment for a follower. Called on the event loop. */
   void rewriteFiles(GroupMember member, RaftServer.Division division) {
     rewriting = true;
     startCompaction(member, division);
+  }
+
+  private void resetLastSnapshot() {
+    TermIndex entry = storage.findLastEntry();
+    lastSnapshotIndex = entry == null ? 0 : entry.getIndex();
+    lastSnapshotBytes = storage.getFileBytes();
+  }
+
+  private void updateMemoryState(GroupMember member) {
+    Snapshot snapshot = openSnapshot;
+    memoryLow = snapshot != null && member.isMemoryLow();
+    memoryExhausted =
+        snapshot != null
+            && snapshot.getSavedRowBytes() > member.getSnapshotShareBytes()
+            && member.estimateSpareMemoryBytes() < 0;
+  }
+
+  private boolean isDiskLow() {
+    return diskBudget.getSpareBytes() < LOW_SPARE_DISK_BYTES;
+  }
+
+  private boolean isDeletionUrgent() {
+    return snapshotDue || rewriting || isDiskLow();
   }
 
   private void startCompaction(GroupMember member, RaftServer.Division division) {
@@ -132,36 +193,57 @@ final class LogCompactor {
         nowNanos + (long) (thresholdFactor * (double) settings.minSnapshotInterval().toNanos());
     long logBytes = logBytesSinceSnapshot.getAndSet(0);
     Snapshot snapshot = member.openSnapshot(true);
+    openSnapshot = snapshot;
+    lastSnapshotIndex = entry.getIndex();
+    lastSnapshotBytes = snapshotBytes;
     SnapshotFile file = directory.resolveSnapshot(entry.getTerm(), entry.getIndex());
     tasks.startTask(
         () -> {
-          boolean written = tryWriteSnapshot(snapshot, file, snapshotBytes, division.getRaftLog());
-          context.execute(snapshot::close);
+          boolean written =
+              tryWriteSnapshot(member, snapshot, file, snapshotBytes, division.getRaftLog());
+          context.execute(
+              () -> {
+                snapshot.close();
+                openSnapshot = null;
+                updateMemoryState(member);
+              });
           if (written) {
             compactLog(file, division);
-          } else {
+          }
+          diskBudget.recordCompactionEnd();
+          if (!written) {
             Thread.sleep(RETRY_DELAY);
             logBytesSinceSnapshot.addAndGet(logBytes);
-            context.execute(() -> nextSnapshotAtNanos = nowNanos);
+            context.execute(
+                () -> {
+                  nextSnapshotAtNanos = nowNanos;
+                  resetLastSnapshot();
+                });
           }
-          context.execute(() -> compacting = false);
+          context.execute(
+              () -> {
+                compacting = false;
+                if (written && snapshotDue && !tasks.isStopping()) {
+                  startCompaction(member, division);
+                }
+              });
         });
   }
 
   /** A failure is not fatal, because the log still holds every entry. */
   private boolean tryWriteSnapshot(
-      Snapshot snapshot, SnapshotFile file, long snapshotBytes, RaftLog log)
+      GroupMember member, Snapshot snapshot, SnapshotFile file, long snapshotBytes, RaftLog log)
       throws IOException, InterruptedException {
     long startedAtNanos = context.getClock().readNanos();
     try {
       file.writeTo(
           directory.getPartialSnapshotPath(),
           writtenBytes -> {
-            checkFreeSpace(Math.max(0, snapshotBytes - writtenBytes));
+            diskBudget.recordSnapshotProgress(writtenBytes, snapshotBytes);
             while (writtenBytes > computeByteAllowance(startedAtNanos, log)) {
               Thread.sleep(THROTTLE_INTERVAL);
             }
-            return readBlock(snapshot);
+            return readBlock(member, snapshot);
           });
       return true;
     } catch (IOException e) {
@@ -172,22 +254,19 @@ final class LogCompactor {
     }
   }
 
-  private byte @Nullable [] readBlock(Snapshot snapshot) throws InterruptedException {
+  private byte @Nullable [] readBlock(GroupMember member, Snapshot snapshot)
+      throws InterruptedException {
     try {
       return CompletableFuture.supplyAsync(
-              () -> snapshot.readBlock(LogEntry.TARGET_BYTES), context::execute)
+              () -> {
+                byte[] block = snapshot.readBlock(LogEntry.TARGET_BYTES);
+                updateMemoryState(member);
+                return block;
+              },
+              context::execute)
           .get();
     } catch (ExecutionException e) {
       throw new IllegalStateException("cannot read the snapshot", e);
-    }
-  }
-
-  private void checkFreeSpace(long remainingBytes) throws IOException {
-    long freeBytes = directory.getRaftDirectory().toFile().getUsableSpace();
-    long requiredBytes = remainingBytes + Math.min(LOG_RESERVE_BYTES, settings.minLogBytes());
-    if (freeBytes < requiredBytes) {
-      throw new IOException(
-          "free_bytes=" + freeBytes + " is below required_bytes=" + requiredBytes);
     }
   }
 
@@ -197,7 +276,7 @@ final class LogCompactor {
       deleteGradually(directory.getRetiredSnapshotPath());
       for (LogSegment segment : directory.listSegments()) {
         if (segment.endIndex() <= file.index()) {
-          while (!snapshotDue && !rewriting && isNeededByFollower(segment, division.getInfo())) {
+          while (!isDeletionUrgent() && isNeededByFollower(segment, division.getInfo())) {
             Thread.sleep(MIN_DELETE_DELAY);
           }
           purgeSegment(segment, division.getRaftLog());
@@ -227,8 +306,9 @@ final class LogCompactor {
   private void purgeSegment(LogSegment segment, RaftLog log)
       throws IOException, InterruptedException {
     long startedAtNanos;
-    try (var _ = FileChannel.open(segment.path())) {
+    try (FileChannel channel = FileChannel.open(segment.path())) {
       log.purge(segment.endIndex()).get(PURGE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+      diskBudget.recordDeletion(channel.size());
       startedAtNanos = context.getClock().readNanos();
     } catch (NoSuchFileException | TimeoutException e) {
       // Installing a snapshot deletes the segments, and drops a pending purge without completing
@@ -248,16 +328,17 @@ final class LogCompactor {
       while (channel.size() > DELETE_STEP_BYTES) {
         long startedAtNanos = context.getClock().readNanos();
         channel.truncate(channel.size() - DELETE_STEP_BYTES);
+        diskBudget.recordDeletion(DELETE_STEP_BYTES);
         waitAfterDeletion(startedAtNanos);
       }
     }
     Files.delete(file);
   }
 
-  /** Backs off after a slow step, unless the next snapshot is waiting for the deletion to end. */
+  /** Backs off after a slow step, unless the next snapshot or a nearly full disk waits for it. */
   private void waitAfterDeletion(long startedAtNanos) throws InterruptedException {
     long delayNanos =
-        snapshotDue || rewriting
+        isDeletionUrgent()
             ? 0
             : DELETE_DELAY_PER_STEP_DURATION * (context.getClock().readNanos() - startedAtNanos);
     TimeUnit.NANOSECONDS.sleep(
@@ -266,6 +347,9 @@ final class LogCompactor {
 
   /** While the log has entries to sync, the snapshot only keeps its minimum pace. */
   private long computeByteAllowance(long startedAtNanos, RaftLog log) {
+    if (memoryLow || indexFull || isDiskLow()) {
+      return Long.MAX_VALUE;
+    }
     if (log.getFlushIndex() + 1 < log.getNextIndex()) {
       return (long) (MIN_SNAPSHOT_BYTES_PER_LOG_BYTE * (double) logBytesSinceSnapshot.get());
     }

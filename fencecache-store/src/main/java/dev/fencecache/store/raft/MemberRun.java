@@ -41,6 +41,7 @@ final class MemberRun implements Closeable {
       RaftSettings settings,
       List<String> memberIds,
       DataDirectory directory,
+      DiskBudget diskBudget,
       GroupPeers peers,
       GroupMember member,
       RaftCommitLog commitLog,
@@ -147,7 +148,9 @@ final class MemberRun implements Closeable {
     } else if (peers.isReachable(leaderId)) {
       boolean caughtUp =
           info.getLastAppliedIndex()
-              >= current.protocol.getLeaderCommitIndex() - MAX_FOLLOWER_LAG_ENTRY_COUNT;
+                  >= current.protocol.getLeaderCommitIndex() - MAX_FOLLOWER_LAG_ENTRY_COUNT
+              // The commit index stops with the appends, for example on a stalled disk.
+              && current.protocol.hasAppendedWithin(services.settings.getCallTimeout());
       member.setRole(
           caughtUp && verifier.isVerified() ? Mode.FOLLOWER : Mode.UNAVAILABLE, leaderId);
     } else {
@@ -236,6 +239,7 @@ final class MemberRun implements Closeable {
             member,
             verifier,
             directory,
+            services.diskBudget,
             plan.getReplayedBytes(),
             tasks,
             services.stallLog,
@@ -268,7 +272,9 @@ final class MemberRun implements Closeable {
   }
 
   private void startServing(RatisMember ratis) throws IOException {
-    var protocol = new GuardedProtocol(ratis, gate, peers, directory, context.getMetrics());
+    var protocol =
+        new GuardedProtocol(
+            ratis, gate, peers, directory, context.getClock(), context.getMetrics());
     running = new Running(ratis, protocol);
     directory.deleteTemporaryFiles();
     directory.syncParentDirectories();

@@ -63,6 +63,7 @@ final class MemberStateMachine extends BaseStateMachine {
       GroupMember member,
       StateVerifier verifier,
       DataDirectory directory,
+      DiskBudget diskBudget,
       long replayedBytes,
       BackgroundTasks tasks,
       StallLog stallLog,
@@ -74,7 +75,8 @@ final class MemberStateMachine extends BaseStateMachine {
     this.directory = directory;
     this.segmentBytes = settings.getSegmentBytes();
     this.storage = new SnapshotStorage(directory);
-    this.compactor = new LogCompactor(context, settings, directory, storage, tasks, replayedBytes);
+    this.compactor =
+        new LogCompactor(context, settings, directory, diskBudget, storage, tasks, replayedBytes);
     this.tasks = tasks;
     this.stallLog = stallLog;
     this.listener = listener;
@@ -198,6 +200,11 @@ final class MemberStateMachine extends BaseStateMachine {
           member.restoreState(state);
           compactor.setLastEntry(lastEntry);
         });
+  }
+
+  /** See {@link LogCompactor#isMemoryExhausted}. */
+  boolean isMemoryExhausted() {
+    return compactor.isMemoryExhausted();
   }
 
   /** Starts to replace the snapshot and the closed log segments with a new snapshot. */

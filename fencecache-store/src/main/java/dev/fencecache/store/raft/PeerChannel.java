@@ -51,6 +51,7 @@ final class PeerChannel {
   private long silentHeartbeatCount;
   private volatile boolean reachable;
   private boolean format3Supported;
+  private long spareDiskBytes = RaftMessage.UNKNOWN_SPARE_BYTES;
   private final AtomicLong unansweredHeartbeatCount = new AtomicLong();
 
   // The last process that has answered a heartbeat at the peer's published address.
@@ -175,11 +176,20 @@ final class PeerChannel {
     reachable = link.isOpen();
   }
 
-  void sendHeartbeat() {
+  /** Returns the spare disk space that the peer last reported. */
+  long getSpareDiskBytes() {
+    return spareDiskBytes;
+  }
+
+  void setSpareDiskBytes(long byteCount) {
+    spareDiskBytes = byteCount;
+  }
+
+  void sendHeartbeat(long ownSpareDiskBytes) {
     failExpiredCalls();
     unansweredHeartbeatCount.incrementAndGet();
     if (link.isWritable()) {
-      link.send(new Heartbeat(processId));
+      link.send(new Heartbeat(processId, ownSpareDiskBytes));
     }
     if (++silentHeartbeatCount > HEARTBEATS_PER_FAILURE_TIMEOUT) {
       markUnreachable();

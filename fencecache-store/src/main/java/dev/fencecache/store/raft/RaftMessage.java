@@ -21,12 +21,20 @@ public sealed interface RaftMessage extends Message {
   /** The {@code processId} of a sender whose release has no such field. */
   long NO_PROCESS_ID = 0;
 
+  /** The {@code spareDiskBytes} of a sender that has not measured its disk. */
+  long UNKNOWN_SPARE_BYTES = Long.MAX_VALUE;
+
   /**
    * Shows that the sender's event loop runs.
    *
    * @param processId the random id of the sender's process
+   * @param spareDiskBytes see {@link DiskBudget#getSpareBytes}; ignored in an echo
    */
-  record Heartbeat(long processId) implements RaftMessage {}
+  record Heartbeat(long processId, long spareDiskBytes) implements RaftMessage {
+    public Heartbeat(long processId) {
+      this(processId, UNKNOWN_SPARE_BYTES);
+    }
+  }
 
   /**
    * A call whose payload is a Ratis protobuf message, a {@link StartReport}, the position of a

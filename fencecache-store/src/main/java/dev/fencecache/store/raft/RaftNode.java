@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +54,22 @@ public final class RaftNode implements AutoCloseable {
       StoreSettings storeSettings,
       RaftSettings settings,
       Consumer<Throwable> fatalErrorHandler) {
+    this(
+        context,
+        view,
+        storeSettings,
+        settings,
+        settings.directory().toFile()::getUsableSpace,
+        fatalErrorHandler);
+  }
+
+  RaftNode(
+      NodeContext context,
+      ClusterView view,
+      StoreSettings storeSettings,
+      RaftSettings settings,
+      LongSupplier freeBytesSupplier,
+      Consumer<Throwable> fatalErrorHandler) {
     this.context = context;
     DataDirectory directory;
     try {
@@ -69,6 +86,7 @@ public final class RaftNode implements AutoCloseable {
             settings,
             view.getMembers(Role.PRIMARY_GROUP).stream().map(Member::id).toList(),
             directory,
+            new DiskBudget(freeBytesSupplier, settings.getLogReserveBytes()),
             GroupPeers.connect(context, view, this::updateRole),
             new GroupMember(context, storeSettings, commitLog),
             commitLog,
@@ -79,10 +97,15 @@ public final class RaftNode implements AutoCloseable {
         .member()
         .setFormat3Check(
             () -> services.peers().channels().stream().allMatch(PeerChannel::supportsFormat3));
+    getMember()
+        .setSpareDiskSupplier(
+            () -> services.peers().computeSpareDiskBytes(services.diskBudget().getSpareBytes()));
+    getMember().setSnapshotMemoryCheck(this::isSnapshotMemoryExhausted);
     run = new MemberRun(services);
     heartbeatDueAtNanos = context.getClock().readNanos() + getHeartbeatIntervalNanos();
     heartbeatTimer = context.scheduleRepeating(getHeartbeatIntervalNanos(), this::sendHeartbeats);
     supervisor = new BackgroundTasks(fatalErrorHandler);
+    supervisor.startTask(services.diskBudget()::pollFreeSpace);
     supervisor.startTask(this::superviseRuns);
   }
 
@@ -139,6 +162,11 @@ public final class RaftNode implements AutoCloseable {
     return hostCount == 1 ? IoMode.DIRECT : IoMode.BUFFERED;
   }
 
+  private boolean isSnapshotMemoryExhausted() {
+    RatisMember ratis = getRatis();
+    return ratis != null && ratis.getStateMachine().isMemoryExhausted();
+  }
+
   private void superviseRuns() throws IOException, InterruptedException {
     long restartAllowedAtNanos = context.getClock().readNanos();
     while (true) {
@@ -186,7 +214,8 @@ public final class RaftNode implements AutoCloseable {
       services.stallLog().checkDuration("event_loop", heartbeatDueAtNanos);
     }
     heartbeatDueAtNanos = context.getClock().readNanos() + getHeartbeatIntervalNanos();
-    services.peers().channels().forEach(PeerChannel::sendHeartbeat);
+    long spareDiskBytes = services.diskBudget().getSpareBytes();
+    services.peers().channels().forEach(channel -> channel.sendHeartbeat(spareDiskBytes));
     updateRole();
   }
 

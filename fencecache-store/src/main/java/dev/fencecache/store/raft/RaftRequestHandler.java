@@ -64,7 +64,9 @@ final class RaftRequestHandler implements ConnectionHandler {
       return;
     }
     if (message instanceof RaftMessage.Heartbeat heartbeat) {
-      admitSender(channel.get(), heartbeat.processId());
+      if (admitSender(channel.get(), heartbeat.processId())) {
+        channel.get().setSpareDiskBytes(heartbeat.spareDiskBytes());
+      }
       // On a saturated link, the leader's own heartbeats queue behind entries. The echo does not.
       connection.send(new RaftMessage.Heartbeat(peers.processId()));
     } else if (message instanceof Request request) {

@@ -5,6 +5,7 @@ import dev.fencecache.store.disk.SnapshotFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
@@ -24,6 +25,7 @@ final class SnapshotStorage implements StateMachineStorage {
   private final DataDirectory directory;
   private volatile @Nullable SnapshotInfo latest;
   private volatile @Nullable SnapshotInfo replayedState;
+  private volatile long fileBytes;
   private boolean installing;
 
   SnapshotStorage(DataDirectory directory) throws IOException {
@@ -80,6 +82,11 @@ final class SnapshotStorage implements StateMachineStorage {
     return snapshot == null ? null : snapshot.getTermIndex();
   }
 
+  /** Returns the size of the latest snapshot, or 0 if there is none. */
+  long getFileBytes() {
+    return fileBytes;
+  }
+
   // DataDirectory manages the files.
 
   @Override
@@ -92,9 +99,10 @@ final class SnapshotStorage implements StateMachineStorage {
   public void cleanupOldSnapshots(SnapshotRetentionPolicy policy) {}
 
   private void readLatestSnapshot() throws IOException {
+    Optional<SnapshotFile> latestFile = directory.findLatestSnapshot();
+    fileBytes = latestFile.map(file -> file.path().toFile().length()).orElse(0L);
     latest =
-        directory
-            .findLatestSnapshot()
+        latestFile
             .map(
                 file ->
                     new SingleFileSnapshotInfo(

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.function.Supplier;
 
 /**
@@ -49,7 +50,7 @@ public final class ReplicationSource implements ConnectionHandler {
   private final Supplier<Lineage> lineageSupplier;
   private final EntryBacklog backlog;
   private final Map<String, Poll> pollsByReplica = new LinkedHashMap<>();
-  private final Map<String, Transfer> transfersByReplica = new LinkedHashMap<>();
+  private final SequencedMap<String, Transfer> transfersByReplica = new LinkedHashMap<>();
 
   private boolean fallbackOnly;
 
@@ -70,6 +71,7 @@ public final class ReplicationSource implements ConnectionHandler {
 
   /** Adds the next committed entry, and answers the polls that wait for it. */
   public void addEntry(AppliedEntry entry, long committedAtNanos) {
+    limitTransferMemory();
     if (entry.through() == entry.after()) {
       return;
     }
@@ -178,6 +180,21 @@ public final class ReplicationSource implements ConnectionHandler {
     return block == null
         ? createFailure(request, ErrorCode.INVALID_REQUEST)
         : new BlockReply(request.callId(), id, stateSupplier.get().position(), block);
+  }
+
+  /** Closes the newest transfers first, so that their retries cannot starve the oldest. */
+  private void limitTransferMemory() {
+    while (!transfersByReplica.isEmpty()
+        && instance.isMemoryLow()
+        && estimateTransferBytes() > instance.getSnapshotShareBytes()) {
+      closeTransfer(transfersByReplica.lastEntry().getKey());
+    }
+  }
+
+  private long estimateTransferBytes() {
+    return transfersByReplica.values().stream()
+        .mapToLong(transfer -> transfer.snapshot.estimateRetainedBytes())
+        .sum();
   }
 
   private void closeTransfer(String replicaId) {

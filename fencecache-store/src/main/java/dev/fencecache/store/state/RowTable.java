@@ -51,11 +51,6 @@ final class RowTable {
     return pages.getByteCount() + rowCount * INDEX_BYTES_PER_ROW;
   }
 
-  /** Returns the approximate heap space of the rows that open views have copied. */
-  long estimateViewBytes() {
-    return views.stream().mapToLong(view -> view.savedBytes).sum();
-  }
-
   /** Returns the row or tombstone. It is valid until the table's next change. */
   @Nullable Row findRow(Key key) {
     long[] table = tables[key.getSlot()];
@@ -239,6 +234,11 @@ final class RowTable {
 
     private View(long position) {
       this.position = position;
+    }
+
+    /** Returns the approximate heap space of the copied rows. */
+    long getSavedBytes() {
+      return savedBytes;
     }
 
     boolean hasNextSlot() {

@@ -5,6 +5,7 @@ import dev.fencecache.core.outbox.RecordQueue;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Queue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,7 @@ public final class Snapshot implements AutoCloseable {
   private final RecordQueue outboxRecords;
   private final RecordQueue generatedRequests;
   private final RecordQueue chosenRequests;
+  private final Consumer<Snapshot> closeListener;
   private byte[] buffer = new byte[0];
   private int blockLength;
 
@@ -46,12 +48,27 @@ public final class Snapshot implements AutoCloseable {
       RowTable rowTable,
       RecordQueue outboxRecords,
       RecordQueue generatedRequests,
-      RecordQueue chosenRequests) {
+      RecordQueue chosenRequests,
+      Consumer<Snapshot> closeListener) {
     this.header = header;
     this.rows = rowTable.openView(header.position());
     this.outboxRecords = outboxRecords;
     this.generatedRequests = generatedRequests;
     this.chosenRequests = chosenRequests;
+    this.closeListener = closeListener;
+  }
+
+  /** Returns the heap space of the unread rows that were copied before they changed. */
+  public long getSavedRowBytes() {
+    return rows.getSavedBytes();
+  }
+
+  /** Returns the approximate heap space of the unread data that the state no longer has. */
+  public long estimateRetainedBytes() {
+    return getSavedRowBytes()
+        + outboxRecords.estimateRetainedBytes()
+        + generatedRequests.estimateRetainedBytes()
+        + chosenRequests.estimateRetainedBytes();
   }
 
   /**
@@ -84,6 +101,7 @@ public final class Snapshot implements AutoCloseable {
   @Override
   public void close() {
     rows.close();
+    closeListener.accept(this);
   }
 
   private void appendRows(int targetBytes) {

@@ -57,6 +57,7 @@ public final class StoreState {
   final RowTable rows = new RowTable();
   final RequestHistory requests;
   private final Outbox outbox;
+  private final List<Snapshot> openSnapshots = new ArrayList<>();
   private Lineage lineage;
   private long position;
   private long logIndex = NO_INDEX;
@@ -215,7 +216,7 @@ public final class StoreState {
   /** Returns the approximate heap space of the state and of its open snapshots. */
   public long estimateMemoryBytes() {
     return estimateRowMemoryBytes()
-        + rows.estimateViewBytes()
+        + openSnapshots.stream().mapToLong(Snapshot::estimateRetainedBytes).sum()
         + outbox.getByteCount()
         + requests.generated.estimateMemoryBytes()
         + requests.chosen.estimateMemoryBytes();
@@ -292,12 +293,16 @@ public final class StoreState {
             outbox.getTruncatedThrough(),
             outbox.copySlotCounts(),
             includeRequestIds ? requests.encodeFields() : new long[0]);
-    return new Snapshot(
-        header,
-        rows,
-        outbox.createView(),
-        includeRequestIds ? requests.generated.createView() : new RecordQueue(),
-        includeRequestIds ? requests.chosen.createView() : new RecordQueue());
+    var snapshot =
+        new Snapshot(
+            header,
+            rows,
+            outbox.createView(),
+            includeRequestIds ? requests.generated.createView() : new RecordQueue(),
+            includeRequestIds ? requests.chosen.createView() : new RecordQueue(),
+            openSnapshots::remove);
+    openSnapshots.add(snapshot);
+    return snapshot;
   }
 
   private void applyHeader(LogEntry.Header header) {

@@ -205,6 +205,34 @@ class GroupMemberTest {
   }
 
   @Test
+  void pendingCommitsCountAgainstSpareDiskSpace() {
+    startCommit(createPut("key", "x".repeat(100)));
+    commitEntries();
+    member.setSpareDiskSupplier(() -> 240);
+
+    var insert = startCommit(createPut("other", ""));
+    var firstOverwrite = startCommit(createPut("key", "y".repeat(100)));
+    var secondOverwrite = startCommit(createPut("key", "z".repeat(100)));
+    var delete = startCommit(createDelete("key"));
+    commitEntries();
+
+    assertThat(insert.getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(firstOverwrite.hasSucceeded()).isTrue();
+    assertThat(secondOverwrite.getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(delete.hasSucceeded()).isTrue();
+  }
+
+  @Test
+  void reservesOnlySpareMemory() {
+    member.setMemoryLimits(member.estimateMemoryBytes() + 1500, 0);
+
+    assertThat(member.tryReserveMemory(1000)).isTrue();
+    assertThat(member.tryReserveMemory(1000)).isFalse();
+    member.releaseMemory(1000);
+    assertThat(member.tryReserveMemory(1000)).isTrue();
+  }
+
+  @Test
   void fullStoreRefusesOnlyWritesThatAddData() {
     member.setMaxRowBytes(1);
     startCommit();

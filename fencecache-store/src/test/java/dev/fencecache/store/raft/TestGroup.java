@@ -26,15 +26,18 @@ import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.transport.AccessPolicy;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.transport.TransportSettings;
+import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -63,6 +66,9 @@ final class TestGroup implements AutoCloseable {
   private final Map<String, NettyRuntime> runtimes = new TreeMap<>();
   private final Map<String, RaftNode> nodes = new TreeMap<>();
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
+  private final Map<String, Long> diskBytesById = new ConcurrentHashMap<>();
+  private final Map<String, Object> freeSpaceLocksById = new ConcurrentHashMap<>();
+  private long maxLogEntryCount = Integer.MAX_VALUE;
 
   /** Owns the address of every stopped member, so that no member dials a port of another test. */
   private final NettyRuntime refusingRuntime =
@@ -81,6 +87,35 @@ final class TestGroup implements AutoCloseable {
     IDS.forEach(id -> publishAddress(id, refusingAddress));
   }
 
+  /** Applies to the members that start later. */
+  void setMaxLogEntryCount(long entryCount) {
+    maxLogEntryCount = entryCount;
+  }
+
+  /** Sets the size of the file system that the member sees. Writes beyond it do not fail. */
+  void setDiskBytes(String id, long byteCount) {
+    diskBytesById.put(id, byteCount);
+  }
+
+  private long computeFreeBytes(String id) {
+    synchronized (getFreeSpaceLock(id)) {
+      Long diskBytes = diskBytesById.get(id);
+      return diskBytes == null ? 1L << 40 : diskBytes - sumFileBytes(getDirectory(id).toFile());
+    }
+  }
+
+  /** Returns the monitor that blocks the member's snapshots, which check the free space. */
+  Object getFreeSpaceLock(String id) {
+    return freeSpaceLocksById.computeIfAbsent(id, _ -> new Object());
+  }
+
+  void setMemoryLimits(String id, long maxMemoryBytes, long snapshotShareBytes) {
+    RaftNode node = nodes.get(id);
+    runtimes
+        .get(id)
+        .execute(() -> node.getMember().setMemoryLimits(maxMemoryBytes, snapshotShareBytes));
+  }
+
   void startAll() {
     IDS.forEach(this::startMember);
   }
@@ -90,7 +125,12 @@ final class TestGroup implements AutoCloseable {
     var runtime = new NettyRuntime(id, TRANSPORT);
     var settings =
         new RaftSettings(
-            getDirectory(id), Duration.ofMillis(300), MIN_LOG_BYTES, minSnapshotInterval, 1L << 30);
+            getDirectory(id),
+            Duration.ofMillis(300),
+            MIN_LOG_BYTES,
+            minSnapshotInterval,
+            1L << 30,
+            maxLogEntryCount);
     RaftNode node =
         runtime.call(
             () ->
@@ -99,6 +139,7 @@ final class TestGroup implements AutoCloseable {
                     createView(),
                     StoreSettings.withReadCapacity(1e9),
                     settings,
+                    () -> computeFreeBytes(id),
                     fatalErrors::add));
     runtimes.put(id, runtime);
     nodes.put(id, node);
@@ -307,6 +348,14 @@ final class TestGroup implements AutoCloseable {
     stopAll();
     refusingRuntime.close();
     assertThat(fatalErrors).isEmpty();
+  }
+
+  /** Unlike {@code Files.walk}, this tolerates files that are deleted meanwhile. */
+  private static long sumFileBytes(File file) {
+    File[] children = file.listFiles();
+    return children == null
+        ? file.length()
+        : Arrays.stream(children).mapToLong(TestGroup::sumFileBytes).sum();
   }
 
   private void publishAddress(String id, InetSocketAddress address) {

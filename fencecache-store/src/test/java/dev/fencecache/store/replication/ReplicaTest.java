@@ -188,6 +188,21 @@ class ReplicaTest {
   }
 
   @Test
+  void abortsCopyWhoseSavedRowsExceedMemoryLimit() {
+    delayLinks();
+    members.forEach(member -> member.setMemoryLimits(0, 10_000));
+    network.runFor(Duration.ofSeconds(2));
+
+    IntStream.range(0, KEY_COUNT).forEach(i -> commitWrite());
+
+    // The leader has the same data and no transfer.
+    long maxBytes = members.getFirst().estimateMemoryBytes() + 10_000;
+    assertThat(members).allMatch(member -> member.estimateMemoryBytes() <= maxBytes);
+    network.setLinkBehavior(new LinkBehavior() {});
+    assertConverges(2);
+  }
+
+  @Test
   void copiesAgainInNewHistory() {
     network.runFor(Duration.ofSeconds(1));
 
