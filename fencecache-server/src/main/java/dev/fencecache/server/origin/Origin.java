@@ -75,6 +75,7 @@ public final class Origin implements ConnectionHandler {
             () -> getHashedView().hash(),
             floorWaiter,
             admission,
+            new ReadScheduler(context),
             settings);
     this.gaps = new GapReader(context.getClock(), database, gate, admission);
     this.commits =

@@ -2,14 +2,15 @@ package dev.fencecache.server.origin;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.Database;
+import dev.fencecache.core.database.ReadLimit;
 import dev.fencecache.core.link.ProbeSource;
-import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.message.OriginMessage.ReadRequest;
@@ -27,8 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class ReadService {
   private static final int MAX_WAIT_MILLIS = 5000;
 
-  private static final long MAX_REPLY_BYTES = Limits.MAX_TRANSACTION_BYTES;
-
   /** Beyond this, a connection that is not writable has its reads refused. */
   private static final long MAX_EXCESS_REPLY_BYTES = 4L << 20;
 
@@ -44,6 +43,7 @@ final class ReadService {
   private final LongSupplier viewHashSupplier;
   private final FloorWaiter floorWaiter;
   private final AdmissionController admission;
+  private final ReadScheduler scheduler;
   private final int maxPendingReadCount;
   // The bytes of the replies sent to each connection since it was last seen writable.
   private final Map<Connection, Long> excessReplyBytes = new WeakHashMap<>();
@@ -57,6 +57,7 @@ final class ReadService {
       LongSupplier viewHashSupplier,
       FloorWaiter floorWaiter,
       AdmissionController admission,
+      ReadScheduler scheduler,
       OriginSettings settings) {
     this.database = database;
     this.signer = signer;
@@ -65,6 +66,7 @@ final class ReadService {
     this.viewHashSupplier = viewHashSupplier;
     this.floorWaiter = floorWaiter;
     this.admission = admission;
+    this.scheduler = scheduler;
     this.maxPendingReadCount = settings.maxPendingReadCount();
   }
 
@@ -95,10 +97,16 @@ final class ReadService {
     if (error == null) {
       error = gate.checkHistory(historyId);
     }
-    if (error == null && (pendingReadCount >= maxPendingReadCount || hasReplyBacklog(connection))) {
+    if (error == null && (hasTooManyPendingReads(connection) || hasReplyBacklog(connection))) {
       error = BACKLOG_ERROR;
     }
     return error;
+  }
+
+  /** Connections whose reads wait for the scheduler leave half of the limit to the others. */
+  private boolean hasTooManyPendingReads(Connection connection) {
+    return pendingReadCount >= maxPendingReadCount
+        || (pendingReadCount >= maxPendingReadCount / 2 && scheduler.hasWaitingReads(connection));
   }
 
   /** One large value makes a connection briefly unwritable, which is no reason to refuse. */
@@ -110,9 +118,12 @@ final class ReadService {
     return excessReplyBytes.getOrDefault(connection, 0L) > MAX_EXCESS_REPLY_BYTES;
   }
 
-  private static long estimateReplyBytes(@Nullable Answer answer) {
-    byte[] value = answer == null ? null : answer.value();
-    return REPLY_BYTES_PER_RESULT + (value == null ? 0L : value.length);
+  private static long countValueBytes(List<@Nullable Answer> answers) {
+    long byteCount = 0;
+    for (Answer answer : answers) {
+      byteCount += answer == null || answer.value() == null ? 0 : answer.value().length;
+    }
+    return byteCount;
   }
 
   /** A request that reads in admitted chunks, which can complete in any order, and replies once. */
@@ -124,6 +135,7 @@ final class ReadService {
     private @Nullable LogPosition probe;
     private int admittedCount;
     private int completedCount;
+    private long valueBytes;
     private boolean finished;
 
     RowRead(Connection connection, ReadRequest request) {
@@ -142,9 +154,9 @@ final class ReadService {
       int chunkIndex = chunks.size();
       chunks.add(Collections.emptyList());
       admittedCount += chunkSize;
-      database.read(
-          request.keys().subList(admittedCount - chunkSize, admittedCount),
-          Callback.of(chunk -> completeChunk(chunkIndex, chunkSize, chunk), this::onRefused));
+      List<Key> keys = request.keys().subList(admittedCount - chunkSize, admittedCount);
+      scheduler.scheduleRead(
+          connection, chunkSize, () -> readChunk(chunkIndex, keys), () -> onRefused(BACKLOG_ERROR));
     }
 
     @Override
@@ -155,14 +167,41 @@ final class ReadService {
       }
     }
 
+    private void readChunk(int chunkIndex, List<Key> keys) {
+      // The connection can have closed, or received other replies, since the request arrived.
+      if (hasReplyBacklog(connection)) {
+        onRefused(BACKLOG_ERROR);
+      } else if (!finished) {
+        database.read(
+            keys,
+            Callback.of(chunk -> completeChunk(chunkIndex, keys.size(), chunk), this::failChunk));
+      }
+    }
+
+    private void failChunk(RequestError error) {
+      if (error.equals(ReadLimit.ERROR)) {
+        scheduler.recordBytes(connection, ReadLimit.MAX_VALUE_BYTES);
+      }
+      onRefused(error);
+    }
+
     private void completeChunk(int chunkIndex, int chunkSize, List<@Nullable Answer> chunk) {
+      long chunkBytes = countValueBytes(chunk);
+      scheduler.recordBytes(connection, chunkBytes);
+      valueBytes += chunkBytes;
+      if (valueBytes > ReadLimit.MAX_VALUE_BYTES) {
+        onRefused(ReadLimit.ERROR);
+      }
+      if (finished) {
+        return;
+      }
       chunks.set(chunkIndex, chunk);
       completedCount += chunkSize;
-      if (!finished && completedCount == readCount) {
+      if (completedCount == readCount) {
         List<@Nullable Answer> results = new ArrayList<>(readCount);
         chunks.forEach(results::addAll);
         if (!connection.isWritable()) {
-          long byteCount = results.stream().mapToLong(ReadService::estimateReplyBytes).sum();
+          long byteCount = valueBytes + (long) REPLY_BYTES_PER_RESULT * readCount;
           excessReplyBytes.merge(connection, byteCount, Long::sum);
         }
         connection.send(createReply(results));
@@ -172,6 +211,8 @@ final class ReadService {
 
     private void finishRequest() {
       finished = true;
+      // Waiting chunks keep a refused request reachable.
+      chunks.clear();
       pendingReadCount -= readCount;
       gate.endRequest();
     }
@@ -204,15 +245,8 @@ final class ReadService {
 
     private Message createReply(List<@Nullable Answer> answers) {
       List<@Nullable SignedAnswer> signedAnswers = new ArrayList<>(answers.size());
-      long replyBytes = 0;
       for (int index = 0; index < answers.size(); index++) {
         Answer answer = answers.get(index);
-        replyBytes += answer == null || answer.value() == null ? 0 : answer.value().length;
-        if (replyBytes > MAX_REPLY_BYTES) {
-          String detail = "the values exceed reply_bytes=" + MAX_REPLY_BYTES + "; read fewer keys";
-          return new ControlMessage.Failure(
-              request.callId(), RequestError.of(ErrorCode.INVALID_REQUEST, detail));
-        }
         signedAnswers.add(
             answer == null ? null : signer.signAnswer(request.keys().get(index), answer));
       }

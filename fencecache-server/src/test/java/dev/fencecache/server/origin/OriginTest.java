@@ -301,6 +301,46 @@ class OriginTest {
   }
 
   @Test
+  void smallReadOvertakesLargeReadsOfAnotherConnection() {
+    cluster.group.commitWrites(List.of(new Write(KEY, new byte[1_000_000], Write.ANY_VERSION)));
+    RecordingPeer other = cluster.connectPeer("primary-1");
+    cluster.runMillis(10);
+    var floor = new LogPosition(cluster.group.getHead().historyId(), 0);
+
+    for (int index = 0; index < 50; index++) {
+      primary.send(createRead(1, ReadPriority.NORMAL, 0));
+    }
+    other.send(new ReadRequest(1, List.of(Key.of("small")), floor, ReadPriority.NORMAL, 0, false));
+    for (int millis = 0; millis < 100 && other.getMessages(ReadReply.class).isEmpty(); millis++) {
+      cluster.runMillis(1);
+    }
+
+    assertThat(primary.getMessages(ReadReply.class).size()).isLessThan(20);
+    cluster.runMillis(100);
+    assertThat(primary.getMessages(ReadReply.class).size()).isEqualTo(50);
+  }
+
+  @Test
+  void checksReplyBacklogAgainAfterProbe() {
+    cluster.group.commitWrites(List.of(new Write(KEY, new byte[1_000_000], Write.ANY_VERSION)));
+    var floor = new LogPosition(cluster.group.getHead().historyId(), 0);
+    var connection = new ApplicationConnection();
+    connection.writable = false;
+
+    for (int callId = 1; callId <= 20; callId++) {
+      cluster
+          .origins
+          .get("primary-1")
+          .onMessage(
+              connection,
+              new ReadRequest(callId, List.of(KEY), floor, ReadPriority.NORMAL, 0, true));
+    }
+    cluster.runMillis(100);
+
+    assertThat(connection.errorCodes).hasSize(15).containsOnly(ErrorCode.OVERLOADED);
+  }
+
+  @Test
   void refusesReadsOfUnwritableConnectionOnlyAfterSeveralLargeReplies() {
     cluster.group.commitWrites(List.of(new Write(KEY, new byte[1_000_000], Write.ANY_VERSION)));
     var connection = new ApplicationConnection();

@@ -5,6 +5,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.database.AbstractDatabase;
 import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.database.ReadLimit;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.outbox.Outbox;
 import dev.fencecache.core.runtime.NodeContext;
@@ -102,8 +103,15 @@ public abstract class StoreInstance extends AbstractDatabase {
   public final void read(List<Key> keys, Callback<List<@Nullable Answer>> callback) {
     if (checkAvailable(callback) && chargeReads(keys.size(), callback)) {
       List<@Nullable Answer> answers = new ArrayList<>(keys.size());
+      long valueBytes = 0;
       for (Key key : keys) {
-        answers.add(storeState.readRow(key));
+        Answer answer = storeState.readRow(key);
+        valueBytes += answer.value() == null ? 0 : answer.value().length;
+        if (valueBytes > ReadLimit.MAX_VALUE_BYTES) {
+          callback.onFailure(ReadLimit.ERROR);
+          return;
+        }
+        answers.add(answer);
       }
       callback.onSuccess(answers);
     }
