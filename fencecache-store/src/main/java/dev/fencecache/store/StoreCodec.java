@@ -13,6 +13,7 @@ import dev.fencecache.store.replication.ReplicationMessage.BlockReply;
 import dev.fencecache.store.replication.ReplicationMessage.BlockRequest;
 import dev.fencecache.store.replication.ReplicationMessage.FetchReply;
 import dev.fencecache.store.replication.ReplicationMessage.FetchRequest;
+import dev.fencecache.store.replication.ReplicationMessage.ReplySize;
 import dev.fencecache.store.state.AppliedEntry;
 import dev.fencecache.store.state.LogEntry;
 import java.util.BitSet;
@@ -71,6 +72,11 @@ public final class StoreCodec {
   }
 
   private static void registerReplicationTypes(MessageCodec codec) {
+    codec.registerType(
+        FIRST_DATABASE_TYPE_ID + 8,
+        ReplySize.class,
+        (out, message) -> out.writeVarLong(message.callId()).writeVarLong(message.byteCount()),
+        in -> new ReplySize(in.readVarLong(), in.readVarLong()));
     codec.registerType(
         FIRST_DATABASE_TYPE_ID + 3,
         FetchRequest.class,

@@ -8,6 +8,7 @@ import dev.fencecache.store.disk.LogReader;
 import dev.fencecache.store.disk.SnapshotChunkReader;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.raft.ReplicationChain.Route;
+import dev.fencecache.store.replication.TransferTimeout;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -100,6 +102,7 @@ final class FollowerAppender extends LogAppenderBase {
   private final Clock clock;
   private final BooleanSupplier isAppending;
   private final Duration callTimeout;
+  private final TransferTimeout transferTimeout = new TransferTimeout();
   private final CatchUpPacer pacer;
   private final StallLog stallLog;
   private final Metrics metrics;
@@ -333,7 +336,11 @@ final class FollowerAppender extends LogAppenderBase {
     }
     CompletableFuture<byte[]> reply =
         route == Route.DIRECT
-            ? channel.startAppend(request, callTimeout)
+            ? channel.startAppend(
+                request,
+                callTimeout.plusNanos(
+                    transferTimeout.computeNanos(
+                        countBytesInFlight() + request.getSerializedSize())))
             : otherFollowerChannel.startCall(
                 Procedure.FORWARD_APPEND,
                 AppendForwarder.encodeWithoutData(request),
@@ -351,6 +358,10 @@ final class FollowerAppender extends LogAppenderBase {
     FollowerInfo follower = getFollower();
     if (call.route == Route.FORWARDED && call.reply.isCompletedExceptionally()) {
       chain.recordForwardingFailure();
+    } else if (!call.reply.isCompletedExceptionally()) {
+      transferTimeout.recordSuccess(call.request.getSerializedSize());
+    } else if (call.reply.exceptionNow() instanceof TimeoutException) {
+      transferTimeout.recordTimeout(call.request.getSerializedSize());
     }
     var reply = AppendEntriesReplyProto.parseFrom(channel.waitForReply(call.reply));
     follower.updateLastRpcResponseTime();

@@ -23,6 +23,9 @@ public sealed interface ReplicationMessage extends Message {
   record FetchReply(long callId, long ageMillis, List<AppliedEntry> entries)
       implements ReplicationMessage {}
 
+  /** Precedes a large reply, so that the replica can tell a slow link from a failed source. */
+  record ReplySize(long callId, long byteCount) implements ReplicationMessage {}
+
   /**
    * Asks for the next block of a snapshot. Index 0 takes a new snapshot and ignores {@code
    * transferId}.

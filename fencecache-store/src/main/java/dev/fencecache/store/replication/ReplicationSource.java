@@ -18,6 +18,7 @@ import dev.fencecache.store.replication.ReplicationMessage.BlockReply;
 import dev.fencecache.store.replication.ReplicationMessage.BlockRequest;
 import dev.fencecache.store.replication.ReplicationMessage.FetchReply;
 import dev.fencecache.store.replication.ReplicationMessage.FetchRequest;
+import dev.fencecache.store.replication.ReplicationMessage.ReplySize;
 import dev.fencecache.store.state.AppliedEntry;
 import dev.fencecache.store.state.Snapshot;
 import java.time.Duration;
@@ -35,6 +36,7 @@ import java.util.function.Supplier;
 public final class ReplicationSource implements ConnectionHandler {
   private static final long POLL_TIMEOUT_NANOS = Duration.ofMillis(100).toNanos();
   private static final long TRANSFER_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+  private static final long EXTENDED_TRANSFER_TIMEOUT_NANOS = Duration.ofMinutes(1).toNanos();
 
   /** Makes the round trip a small part of a fetch, so that a replica keeps up with a bulk load. */
   private static final long BATCHES_PER_REPLY = 4;
@@ -117,7 +119,7 @@ public final class ReplicationSource implements ConnectionHandler {
       Timer timeout = context.schedule(POLL_TIMEOUT_NANOS, () -> completePoll(replicaId));
       pollsByReplica.put(replicaId, new Poll(connection, request, timeout));
     } else {
-      connection.send(readEntries(request));
+      sendEntries(connection, request);
     }
   }
 
@@ -125,8 +127,33 @@ public final class ReplicationSource implements ConnectionHandler {
     Poll poll = pollsByReplica.remove(replicaId);
     if (poll != null) {
       poll.timeout.cancel();
-      poll.connection.send(readEntries(poll.request));
+      sendEntries(poll.connection, poll.request);
     }
+  }
+
+  private void sendEntries(Connection connection, FetchRequest request) {
+    Message reply = readEntries(request);
+    if (reply instanceof FetchReply fetched) {
+      long byteCount = fetched.entries().stream().mapToLong(AppliedEntry::getByteCount).sum();
+      if (byteCount > TransferTimeout.SMALL_MESSAGE_BYTES
+          && connection.isSupported(ReplySize.class)) {
+        connection.send(new ReplySize(request.callId(), byteCount));
+        extendTransfer(connection.getPeerId());
+      }
+    }
+    connection.send(reply);
+  }
+
+  /** A replica that copies asks for its next block only once a large reply has arrived. */
+  private void extendTransfer(String replicaId) {
+    transfersByReplica.computeIfPresent(
+        replicaId,
+        (_, transfer) -> {
+          transfer.timeout.cancel();
+          Timer timeout =
+              context.schedule(EXTENDED_TRANSFER_TIMEOUT_NANOS, () -> closeTransfer(replicaId));
+          return new Transfer(transfer.id, transfer.snapshot, transfer.nextBlockIndex, timeout);
+        });
   }
 
   private Message readEntries(FetchRequest request) {

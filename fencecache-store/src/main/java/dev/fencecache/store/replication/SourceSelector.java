@@ -42,6 +42,7 @@ final class SourceSelector implements ConnectionHandler {
 
   private final NodeContext context;
   private final Listener listener;
+  private final TransferTimeout transferTimeout = new TransferTimeout();
   private List<PeerLink> links = List.of();
   private @Nullable PeerLink parentLink;
   private boolean callingParent;
@@ -51,6 +52,7 @@ final class SourceSelector implements ConnectionHandler {
   private int failureCount;
   private long callId;
   private long sentAtNanos;
+  private long announcedBytes;
   private long timeoutNanos = MIN_TIMEOUT_NANOS;
   private long primaryAllowedUntilNanos;
   private @Nullable Timer callTimeout;
@@ -100,6 +102,7 @@ final class SourceSelector implements ConnectionHandler {
   void sendRequest(LongFunction<Message> requestFactory, boolean copying) {
     Message request = requestFactory.apply(++callId);
     sentAtNanos = context.getClock().readNanos();
+    announcedBytes = 0;
     callingParent =
         parentLink != null
             && parentLink.isOpen()
@@ -123,6 +126,14 @@ final class SourceSelector implements ConnectionHandler {
     if (callTimeout == null || message.callId() != callId) {
       return;
     }
+    if (message instanceof ReplicationMessage.ReplySize size) {
+      announcedBytes = size.byteCount();
+      callTimeout.cancel();
+      callTimeout =
+          context.schedule(
+              timeoutNanos + transferTimeout.computeNanos(announcedBytes), this::handleTimeout);
+      return;
+    }
     listener.onReply(message);
     if (message instanceof Failure) {
       failCall();
@@ -130,6 +141,7 @@ final class SourceSelector implements ConnectionHandler {
     }
     endCall();
     failureCount = 0;
+    transferTimeout.recordSuccess(announcedBytes);
     long elapsedNanos = context.getClock().readNanos() - sentAtNanos;
     // The timeout falls slowly, because a needless one discards a reply and makes the next larger.
     timeoutNanos =
@@ -165,6 +177,7 @@ final class SourceSelector implements ConnectionHandler {
   private void handleTimeout() {
     context.getMetrics().getCounter("replica_source_timeouts_total").increment();
     timeoutNanos = Math.min(MAX_TIMEOUT_NANOS, 2 * timeoutNanos);
+    transferTimeout.recordTimeout(announcedBytes);
     // After a partition, a new connection recovers sooner than TCP's retransmission backoff.
     getCalledLink().reconnect();
     failCall();

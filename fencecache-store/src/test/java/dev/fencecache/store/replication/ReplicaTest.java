@@ -9,9 +9,12 @@ import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Database;
 import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.Timer;
 import dev.fencecache.simulatedruntime.LinkBehavior;
@@ -24,6 +27,7 @@ import dev.fencecache.store.state.LogEntry;
 import dev.fencecache.store.state.StoreState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -203,6 +207,47 @@ class ReplicaTest {
   }
 
   @Test
+  void stopsCopyingValuesAtReplyLimit() {
+    commitWrite(createPut("large", "x".repeat(1 << 20)));
+    assertConverges(1);
+
+    RecordingCallback<List<Answer>> read =
+        recordCall(callback -> replica.read(Collections.nCopies(17, Key.of("large")), callback));
+
+    assertThat(read.getErrorCode()).isEqualTo(ErrorCode.INVALID_REQUEST);
+  }
+
+  @Test
+  void fetchesLargeEntryOverSlowLink() {
+    network.runFor(Duration.ofSeconds(1));
+    writeTimer.cancel();
+    network.setLinkBehavior(
+        new LinkBehavior() {
+          private boolean hasEntries;
+
+          @Override
+          public Message transferMessage(Message message) {
+            hasEntries =
+                message instanceof ReplicationMessage.FetchReply reply
+                    && !reply.entries().isEmpty();
+            return message;
+          }
+
+          @Override
+          public long drawDelayNanos(String senderId, String receiverId) {
+            long delayMillis = hasEntries ? 10_000 : 1;
+            hasEntries = false;
+            return Duration.ofMillis(delayMillis).toNanos();
+          }
+        });
+
+    commitWrite(createPut("large", "x".repeat(1 << 20)));
+    network.runFor(Duration.ofMinutes(1));
+
+    assertThat(computeLag()).isZero();
+  }
+
+  @Test
   void copiesAgainInNewHistory() {
     network.runFor(Duration.ofSeconds(1));
 
@@ -231,7 +276,10 @@ class ReplicaTest {
   }
 
   private void commitWrite() {
-    var write = createPut("row:" + (writeCount % KEY_COUNT), "value " + writeCount);
+    commitWrite(createPut("row:" + (writeCount % KEY_COUNT), "value " + writeCount));
+  }
+
+  private void commitWrite(Write write) {
     writeCount++;
     LogEntry entry = LogEntry.encode(0, historyId, 0, List.of(createTransaction(write)));
     members.forEach(member -> member.applyEntry(entry));
