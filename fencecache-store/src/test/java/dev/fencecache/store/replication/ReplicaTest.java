@@ -199,8 +199,9 @@ class ReplicaTest {
 
     IntStream.range(0, KEY_COUNT).forEach(i -> commitWrite());
 
-    // The leader has the same data and no transfer.
-    long maxBytes = members.getFirst().estimateMemoryBytes() + 10_000;
+    // The members have the same data, and only one has a transfer.
+    long maxBytes =
+        members.stream().mapToLong(GroupMember::estimateMemoryBytes).min().orElseThrow() + 10_000;
     assertThat(members).allMatch(member -> member.estimateMemoryBytes() <= maxBytes);
     network.setLinkBehavior(new LinkBehavior() {});
     assertConverges(2);
