@@ -323,6 +323,26 @@ class InstallerIT extends PostgresFixture {
   }
 
   @Test
+  void raisesVersionsAfterRestoreOfDumpWithoutHistory() throws Exception {
+    installTable("product");
+    server.runProgram("pg_dump", "--file=dump.sql");
+    runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
+    runSql("UPDATE product SET price = 77");
+    long lostVersion =
+        queryLong(
+            connection,
+            """
+            SELECT fencecache.compute_version(t, write_number)
+              FROM fencecache.cached_table t JOIN fencecache.key_version ON key = key_prefix || '1'
+            """);
+
+    runSql("DROP TABLE product; DROP SCHEMA fencecache CASCADE");
+    server.runProgram("psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", "--file=dump.sql");
+
+    assertThat(startPrimaryOrigin().read("product:1").version()).isGreaterThan(lostVersion);
+  }
+
+  @Test
   void generatesValidSqlInLocaleWithOtherDigits() throws SQLException {
     Locale locale = Locale.getDefault(Locale.Category.FORMAT);
     registerResource(() -> Locale.setDefault(Locale.Category.FORMAT, locale));
