@@ -6,7 +6,10 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.local.LocalServer;
 import dev.fencecache.postgres.schema.Installer;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -143,6 +146,25 @@ class UpgradeIT extends PostgresFixture {
     runSql(update);
     assertThat(origin.listInvalidations(upgraded))
         .containsExactlyInAnyOrder("product:1", "price:1");
+  }
+
+  @Test
+  void followsFirstPromotionAfterUpgrade() throws Exception {
+    installOldFormat(3);
+    runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
+    installTables();
+    LocalServer standby = startStandby();
+    List<Instance> instances =
+        List.of(createInstance(PRIMARY_ID, server), createInstance("replica-1", standby));
+    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
+    waitForReplay(standby, server);
+
+    server.crash();
+    standby.runSql("SELECT pg_promote()");
+
+    TestOrigin origin = startOrigin("replica-1", Mode.PRIMARY, instances);
+    TestOrigin.waitUntil(origin::canProbe);
+    assertThat(origin.readText("product:1")).contains("10");
   }
 
   private static String describeDeployment() {

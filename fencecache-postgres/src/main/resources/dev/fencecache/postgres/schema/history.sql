@@ -183,3 +183,7 @@ END $$;
 -- A copy that is taken before the first round needs a confirmation too.
 SELECT setval('fencecache.confirmed_timeline', fencecache.get_timeline_stamp())
  WHERE NOT fencecache.needs_confirmation();
+
+-- An upgrade keeps the history, which began without a timeline_stamp.
+UPDATE fencecache.history SET timeline_stamp = pg_sequence_last_value('fencecache.confirmed_timeline')
+ WHERE timeline_stamp IS NULL;
