@@ -22,9 +22,13 @@ public final class ClientOptions {
     return configOptions.loadDeployment();
   }
 
-  public FenceCacheClient connect(Permission permission) {
+  public Duration getTimeout() {
     Limits.checkRange("--timeout", timeoutSeconds, 1, 3600);
-    Duration timeout = Duration.ofSeconds(timeoutSeconds);
+    return Duration.ofSeconds(timeoutSeconds);
+  }
+
+  public FenceCacheClient connect(Permission permission) {
+    Duration timeout = getTimeout();
     return loadDeployment()
         .createClientBuilder(permission)
         .timeout(timeout)

@@ -30,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class WriteValidator implements AutoCloseable {
   private static final Duration SOCKET_TIMEOUT = Duration.ofMinutes(1);
   private static final int MAX_LOCKED_ROW_COUNT = 10_000;
-  private static final int MAX_ATTEMPT_COUNT = 5;
 
   /** The lock timeout is below the default deadlock_timeout, so the application's writers win. */
   private static final String APPLY_SQL =
@@ -64,12 +63,15 @@ public final class WriteValidator implements AutoCloseable {
 
   private final Connection connection;
   private final TableCatalog catalog;
+  private final Duration retryTimeout;
   private final Map<String, Map<String, Column>> columnsByPrefix = new HashMap<>();
   private final Set<TableName> writtenTables = new HashSet<>();
   private int lockedRowCount;
   private boolean seesAllEarlierWrites = true;
 
-  public WriteValidator(JdbcUrl primaryUrl) throws SQLException {
+  /** Connects. Writes that meet a lock are repeated for up to {@code retryTimeout}. */
+  public WriteValidator(JdbcUrl primaryUrl, Duration retryTimeout) throws SQLException {
+    this.retryTimeout = retryTimeout;
     connection = primaryUrl.openConnection(SOCKET_TIMEOUT);
     try {
       catalog = TableCatalog.load(connection);
@@ -95,6 +97,10 @@ public final class WriteValidator implements AutoCloseable {
             row.getString("name"), new Column(row.isTrue("is_nullable"), row.isTrue("is_json")));
       }
       columnsByPrefix.put(table.keyPrefix(), columns);
+      if (lockedRowCount == 0) {
+        // The next call can come later than idle_in_transaction_session_timeout allows.
+        connection.rollback();
+      }
     }
     return columns;
   }
@@ -149,7 +155,8 @@ public final class WriteValidator implements AutoCloseable {
   private @Nullable SQLException applyWrites(
       List<TableCatalog.RowAddress> addresses, List<Write> writes, boolean keepsRows)
       throws SQLException {
-    for (int attempt = 1; ; attempt++) {
+    long startNanos = System.nanoTime();
+    while (true) {
       Savepoint savepoint = connection.setSavepoint();
       try {
         CommitFailure.classifyFailures(
@@ -174,7 +181,7 @@ public final class WriteValidator implements AutoCloseable {
           connection.rollback(savepoint);
           return e;
         }
-        if (attempt == MAX_ATTEMPT_COUNT
+        if (System.nanoTime() - startNanos > retryTimeout.toNanos()
             || !Sql.hasState(e, "40", CommitFailure.LOCK_TIMEOUT_STATE)) {
           throw e;
         }

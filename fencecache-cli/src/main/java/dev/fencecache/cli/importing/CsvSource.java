@@ -28,7 +28,6 @@ final class CsvSource implements RowSource {
   private final ColumnMapping mapping;
   private final CsvHeader header;
   private final @Nullable PostgresTarget target;
-  private final RepeatedHeaderCheck repeatedHeaders;
   private final int keyIndex;
   private final int requiredCellCount;
   private final @Nullable String valueColumn;
@@ -42,7 +41,6 @@ final class CsvSource implements RowSource {
     List<String> namedColumns = header.listNamedColumns();
     int valueIndex = mapping.findValueIndex(header.lineNumber(), namedColumns);
     keyIndex = mapping.findKeyIndex(header.names());
-    repeatedHeaders = new RepeatedHeaderCheck(header, keyIndex);
     requiredCellCount = header.names().indexOf(namedColumns.getLast()) + 1;
     valueColumn = valueIndex == ColumnMapping.NOT_FOUND ? null : namedColumns.get(valueIndex);
   }
@@ -55,6 +53,7 @@ final class CsvSource implements RowSource {
         reader.readLine();
       }
       CSVParser parser = header.getFormat().parse(reader);
+      var repeatedHeaders = new RepeatedHeaderCheck(header, keyIndex);
       List<String> previousCells = List.of();
       for (CSVRecord record : parser) {
         List<String> cells =

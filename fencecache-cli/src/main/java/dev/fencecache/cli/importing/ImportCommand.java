@@ -152,7 +152,9 @@ public final class ImportCommand implements Callable<Integer> {
   /** Returns null for the built-in store. */
   private @Nullable PostgresTarget openTarget() {
     Deployment deployment = clientOptions.loadDeployment();
-    return deployment.config().postgres() == null ? null : new PostgresTarget(deployment);
+    return deployment.config().postgres() == null
+        ? null
+        : new PostgresTarget(deployment, clientOptions.getTimeout());
   }
 
   private RowSource openSource(TextFile file, @Nullable PostgresTarget target) throws IOException {

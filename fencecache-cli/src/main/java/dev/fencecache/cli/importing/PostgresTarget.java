@@ -12,6 +12,7 @@ import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -23,10 +24,10 @@ final class PostgresTarget implements AutoCloseable {
   private final JdbcUrl url;
   private final WriteValidator validator;
 
-  PostgresTarget(Deployment deployment) {
+  PostgresTarget(Deployment deployment, Duration timeout) {
     url = PostgresConfig.findPrimary(deployment).url();
     try {
-      validator = new WriteValidator(url);
+      validator = new WriteValidator(url, timeout);
     } catch (SQLException e) {
       throw createError(e);
     }

@@ -5,12 +5,21 @@ import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Recognizes where a further export starts in concatenated CSV files. */
-record RepeatedHeaderCheck(CsvHeader header, int keyIndex) {
+/** Recognizes where a further export starts in concatenated CSV files, during one pass. */
+final class RepeatedHeaderCheck {
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
   /** After a byte order mark, the parser takes the quotes of a cell for text. */
   private static final Pattern MARKED_QUOTES = Pattern.compile("^\uFEFF\"(.*)\"$");
+
+  private final CsvHeader header;
+  private final int keyIndex;
+  private boolean hasOnlyNumericKeys = true;
+
+  RepeatedHeaderCheck(CsvHeader header, int keyIndex) {
+    this.header = header;
+    this.keyIndex = keyIndex;
+  }
 
   /**
    * Returns whether {@code cells} repeat the header. Throws {@link InputException} if they start an
@@ -21,7 +30,9 @@ record RepeatedHeaderCheck(CsvHeader header, int keyIndex) {
   boolean isRepeatedHeader(long lineNumber, List<String> cells, List<String> previousCells) {
     String keyName = header.names().get(keyIndex);
     boolean hasMark = cells.getFirst().startsWith(BYTE_ORDER_MARK);
+    boolean hasNumericKey = keyIndex < cells.size() && hasDigit(cells.get(keyIndex));
     if (!hasMark && cells.stream().noneMatch(cell -> isName(cell, keyName))) {
+      hasOnlyNumericKeys &= hasNumericKey;
       return false;
     }
     List<String> names = normalizeNames(cells);
@@ -45,14 +56,15 @@ record RepeatedHeaderCheck(CsvHeader header, int keyIndex) {
     boolean interruptsNumericKeys =
         keyIndex < Math.min(cells.size(), previousCells.size())
             && hasDigit(previousCells.get(keyIndex))
-            && !hasDigit(cells.get(keyIndex));
-    boolean hasNumericKey = keyIndex < cells.size() && hasDigit(cells.get(keyIndex));
+            && !hasNumericKey
+            && (hasOnlyNumericKeys || isName(cells.get(keyIndex), keyName));
     if (hasMark || (sharedCount > 1 && !hasNumericKey) || interruptsNumericKeys) {
       throw new InputException(
           lineNumber,
           "another export starts here, whose first line differs from the header on line %d; import each export separately"
               .formatted(header.lineNumber()));
     }
+    hasOnlyNumericKeys &= hasNumericKey;
     return false;
   }
 

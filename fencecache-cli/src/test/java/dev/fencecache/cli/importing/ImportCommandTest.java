@@ -82,6 +82,7 @@ class ImportCommandTest {
             "line 2: only some records"),
         Arguments.of("id,name,price\na,Pan,2\nid,price,name\nb,3,Pot\n", "line 3: another export"),
         Arguments.of("id,name\n1,Pan\nname,id\nPot,2\n", "line 3: another export"),
+        Arguments.of("id,name\na,Pot\n1,Pan\nid,cost\n2,3\n", "line 4: another export"),
         Arguments.of("id,name\n1,Pan\nid,cost\n2,3\n", "line 3: another export"),
         Arguments.of("id,name\na,Pan\nid, name\nb, Pot\n", "line 3: another export"),
         Arguments.of("id,name\na,Pan\n\uFEFFsku,cost\nb,3\n", "line 3: another export"),
@@ -171,6 +172,12 @@ class ImportCommandTest {
   void keepsRowWhoseCellEqualsTheKeyColumnName() throws IOException {
     assertThat(parseRows(importText("id,value\nde,German\nid,Indonesian\n7,id\n", UTF_8)))
         .isEqualTo(Map.of("de", "German", "id", "Indonesian", "7", "id"));
+  }
+
+  @Test
+  void keepsCountryCodeIdAmongTextKeysOfWhichSomeHaveDigits() throws IOException {
+    assertThat(parseRows(importText("id,value\nalice,US\nbob7,DE\nputri,ID\n", UTF_8)))
+        .isEqualTo(Map.of("alice", "US", "bob7", "DE", "putri", "ID"));
   }
 
   @Test

@@ -6,10 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fencecache.cli.CommandResult;
 import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.core.data.Key;
 import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.postgres.WriteValidator;
+import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.jdbc.Sql;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -65,6 +71,39 @@ class TableImportIT extends DatabaseFixture {
       assertThat(new String(client.get("product:2").getValue(), UTF_8))
           .isEqualTo(
               "{\"id\":2,\"sku\":5,\"parent_id\":null,\"attributes\":null,\"note\":null,\"title\":\"x\"}");
+    }
+  }
+
+  @Test
+  void waitsForRowLockOfApplication() throws IOException {
+    // The trigger reports the lock timeout of each of the first ten attempts.
+    server.runSql(
+        """
+        CREATE SEQUENCE attempt_count;
+        CREATE FUNCTION fail_first_attempts() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN
+          IF nextval('public.attempt_count') <= 10 THEN RAISE lock_not_available; END IF;
+          RETURN NEW;
+        END $$;
+        CREATE TRIGGER fail_first_attempts BEFORE INSERT ON product
+          FOR EACH ROW EXECUTE FUNCTION fail_first_attempts()
+        """);
+
+    assertThat(importText("id\n1\n").assertSuccess()).contains("Imported 1 row");
+  }
+
+  @Test
+  void leavesNoTransactionOpenWhileTheFileIsParsed() throws SQLException {
+    var url = new JdbcUrl(server.getUrl());
+    try (var validator = new WriteValidator(url, Duration.ZERO);
+        Connection connection = url.openConnection(Duration.ofMinutes(1))) {
+      assertThat(validator.findColumns(Key.of("product:1"))).containsKey("sku");
+
+      assertThat(
+              Sql.queryRows(
+                  connection,
+                  "SELECT pid FROM pg_stat_activity WHERE state = 'idle in transaction' AND query LIKE '%AS is_json%'"))
+          .isEmpty();
     }
   }
 
