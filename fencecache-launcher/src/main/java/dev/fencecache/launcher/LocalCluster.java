@@ -217,11 +217,26 @@ public final class LocalCluster implements AutoCloseable {
         || RunningNode.listAll().stream().anyMatch(node -> node.belongsTo(directory));
   }
 
+  /** Returns whether nodes still run whose configuration file in the directory was deleted. */
+  public static boolean hasOrphanedNodes(ClusterDirectory directory) {
+    Path configFile = directory.getConfigFile();
+    return Files.notExists(configFile)
+        && RunningNode.listAll().stream()
+            .anyMatch(
+                node ->
+                    node.belongsTo(directory) && node.configFile().equals(configFile.toString()));
+  }
+
   /**
    * Throws {@link IllegalArgumentException} if {@link #isInUse}. A store member that has run in a
    * second cluster would outdate the other members of its own.
    */
   public static void checkUnused(ClusterDirectory directory) {
+    if (hasOrphanedNodes(directory)) {
+      throw new IllegalArgumentException(
+          "file=%s was deleted, but its nodes still run; stop them with `fencecache down`"
+              .formatted(directory.getConfigFile()));
+    }
     if (isInUse(directory)) {
       throw new IllegalArgumentException(
           "data_directory=%s belongs to nodes of a cluster whose configuration is elsewhere; name that file with --config, or choose another directory"

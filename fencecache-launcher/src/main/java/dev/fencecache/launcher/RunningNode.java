@@ -1,6 +1,8 @@
 package dev.fencecache.launcher;
 
 import dev.fencecache.launcher.node.NodeMain;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
@@ -10,8 +12,16 @@ import java.util.Optional;
 /**
  * A node process on this machine, as its command line identifies it. A recorded pid would miss the
  * processes of a command that was interrupted.
+ *
+ * @param fileSystemRoot leads to the root directory as the process sees it
  */
-record RunningNode(ProcessHandle handle, Instant startTime, String nodeId, String nodeDirectory) {
+record RunningNode(
+    ProcessHandle handle,
+    Instant startTime,
+    Path fileSystemRoot,
+    String configFile,
+    String nodeId,
+    String nodeDirectory) {
   /** Returns every node process, the oldest first. */
   static List<RunningNode> listAll() {
     return ProcessHandle.allProcesses()
@@ -31,13 +41,30 @@ record RunningNode(ProcessHandle handle, Instant startTime, String nodeId, Strin
             new RunningNode(
                 handle,
                 info.startInstant().orElse(Instant.MAX),
+                Path.of("/proc", String.valueOf(handle.pid()), "root"),
+                arguments[count - 3],
                 arguments[count - 2],
                 arguments[count - 1]))
         : Optional.empty();
   }
 
   boolean belongsTo(ClusterDirectory directory) {
-    return nodeDirectory.equals(directory.getNodeDirectory(nodeId).toString());
+    return nodeDirectory.equals(directory.getNodeDirectory(nodeId).toString())
+        && sharesPath(directory.root());
+  }
+
+  /** In a container, the same path can name another directory. */
+  private boolean sharesPath(Path path) {
+    if (!Files.isDirectory(fileSystemRoot)) {
+      // The root of another user's process is inaccessible.
+      return true;
+    }
+    Path processPath = Path.of(fileSystemRoot.toString(), path.toString());
+    try {
+      return Files.isSameFile(processPath, path);
+    } catch (IOException e) {
+      return !Files.exists(processPath) && !Files.exists(path);
+    }
   }
 
   /** Returns the directory for which {@link #belongsTo} holds. */

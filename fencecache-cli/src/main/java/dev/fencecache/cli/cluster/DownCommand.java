@@ -17,7 +17,8 @@ public final class DownCommand implements Runnable {
   @Override
   public void run() {
     ClusterDirectory directory = dataDirectory.getDirectory();
-    if (!Files.exists(directory.getProcessListFile())) {
+    if (!Files.exists(directory.getProcessListFile())
+        && !LocalCluster.hasOrphanedNodes(directory)) {
       throw new IllegalArgumentException(
           "--data-dir=" + directory.root() + " holds no cluster that was started");
     }

@@ -12,6 +12,7 @@ import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.process.OwnedProcesses;
@@ -281,6 +282,24 @@ class LocalCommandsIT {
       assertThat(cluster.runCommand("status").exitCode()).isEqualTo(1);
     } finally {
       cluster.runCommand("up").assertSuccess();
+    }
+  }
+
+  @Test
+  void stopsNodesWhoseDirectoryWasDeleted() {
+    try (LocalCluster owner =
+        LocalCluster.create(
+            scratchDirectory,
+            new Topology(3, 0, 1, 1, 0),
+            ClusterConfig.builder(),
+            Lifetime.OWNED)) {
+      owner.startNode("relay-1");
+      owner.waitUntilListening(List.of("relay-1"), Duration.ofMinutes(1));
+      FileOperations.deleteRecursively(scratchDirectory);
+      var deleted = new TestCluster(scratchDirectory);
+
+      deleted.runCommand("up").assertError(2, "`fencecache down`");
+      assertThat(deleted.runCommand("down").assertSuccess()).contains("Stopped 1 nodes");
     }
   }
 
