@@ -58,6 +58,10 @@ public final class Membership {
       }
       // After a restore, the file and the running nodes can be ahead of the row.
       var running = new ArrayList<>(ViewCheck.fetchRunningViews(deployment));
+      if (isStored) {
+        // Only a probe reveals every prefix that the primary takes from its own files.
+        running.add(ViewCheck.awaitPrimaryView(deployment, config, /* minVersion= */ 0));
+      }
       boolean addsPrefix = false;
       if (!isStored
           || version < config.publishedVersion()

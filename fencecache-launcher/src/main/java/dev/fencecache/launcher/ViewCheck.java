@@ -1,8 +1,10 @@
 package dev.fencecache.launcher;
 
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.HashedView;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.Permission;
@@ -79,7 +81,17 @@ public final class ViewCheck {
             members.size(),
             ATTEMPT_TIMEOUT.multipliedBy(MAX_ATTEMPT_COUNT));
     // A node that is silent at its configured address has started with another member list.
-    return views.size() < members.size() || !views.stream().allMatch(expectedView::equals);
+    return views.size() < members.size()
+        || !views.stream().allMatch(view -> matchesConfiguredView(view, expectedView));
+  }
+
+  /** The row of a backup or of an earlier cluster contributes its version and its prefixes. */
+  private static boolean matchesConfiguredView(ClusterView view, ClusterView configuredView) {
+    return view.version() == 0
+        ? view.equals(configuredView)
+        : view.members().equals(configuredView.members())
+            && view.copyCount() == configuredView.copyCount()
+            && view.uncachedPrefixes().containsAll(configuredView.uncachedPrefixes());
   }
 
   /** Returns whether a running node lacks one of the deployment's uncached prefixes. */
@@ -106,7 +118,8 @@ public final class ViewCheck {
         config.toView().members().stream()
             .filter(member -> member.role() == Role.PRIMARY_GROUP || member.role() == Role.REPLICA)
             .toList();
-    var request = new ControlMessage.ProbeRequest(1);
+    var request =
+        new ControlMessage.ProbeRequest(1, LogPosition.NO_HISTORY, HashedView.EMPTY.hash());
     var views = new ArrayList<ClusterView>();
     if (!Polling.waitUntil(
         ATTEMPT_TIMEOUT.multipliedBy(MAX_ATTEMPT_COUNT),
@@ -141,8 +154,12 @@ public final class ViewCheck {
             (connection, message) -> {
               if (message instanceof ControlMessage.ViewUpdate(ClusterView view)) {
                 views.put(member, view);
-              } else if (message instanceof ControlMessage.ProbeReply) {
-                connection.send(VIEW_REQUEST);
+              } else if (message instanceof ControlMessage.ProbeReply reply) {
+                if (reply.view() == null) {
+                  connection.send(VIEW_REQUEST);
+                } else {
+                  views.put(member, reply.view());
+                }
               }
             };
         runtime.execute(() -> runtime.connect(member, handler).send(request));

@@ -6,6 +6,7 @@ import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.ReadOptions;
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.Membership;
 import dev.fencecache.launcher.config.ConfigFile;
@@ -20,19 +21,14 @@ import org.junit.jupiter.api.io.TempDir;
 class ViewPublicationIT {
   private static final byte[] ROW_KEY = ClusterView.ROW_KEY.getBytes();
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final String[] SMALL_CLUSTER = {"--replicas=0", "--relays=1", "--caches=1"};
 
   @Test
   void removesConfiguredPrefixAndAddsAnotherAfterRowWasSetBack(@TempDir Path directory) {
     try (var cluster =
             TestCluster.start(
                 directory, "--replicas=0", "--relays=1", "--caches=1", "--uncached-prefix=title:");
-        FenceCacheClient client =
-            cluster
-                .loadDeployment()
-                .createClientBuilder(Permission.ADMIN)
-                .timeout(TIMEOUT)
-                .connectTimeout(TIMEOUT)
-                .build()) {
+        FenceCacheClient client = connectClient(cluster)) {
       Deployment first = publishPrefixes(cluster.loadDeployment());
       assertThat(Polling.waitUntil(TIMEOUT, () -> isCached(client, "title:1"))).isTrue();
       byte[] firstRow = client.get(ROW_KEY, ReadOptions.primary()).getValue();
@@ -58,6 +54,69 @@ class ViewPublicationIT {
 
       cluster.runCommand("up").assertError(1, "published_version=1 to overwrite");
     }
+  }
+
+  @Test
+  void keepsPrefixAfterRestoreOfBackupThatPrecedesIt(@TempDir Path directory) {
+    try (var cluster = TestCluster.start(directory, SMALL_CLUSTER)) {
+      Deployment original = cluster.loadDeployment();
+      Path backup = directory.resolve("backup");
+      cluster.runCommand("backup", backup).assertSuccess();
+      publishPrefixes(original, "stock:");
+      cluster.runCommand("down").assertSuccess();
+      // A publication does not change the hosts' files.
+      ConfigFile.write(original.configFile(), original.config());
+
+      cluster.runCommand("restore", backup).assertSuccess();
+      cluster.runCommand("up").assertSuccess();
+
+      try (FenceCacheClient client = connectClient(cluster)) {
+        assertThat(Polling.waitUntil(TIMEOUT, () -> isCached(client, "title:1"))).isTrue();
+        assertThat(isCached(client, "stock:1")).isFalse();
+      }
+    }
+  }
+
+  @Test
+  void startsNewClusterAfterRestoreOfBackupWithPrefix(@TempDir Path directory) {
+    try (var cluster = TestCluster.start(directory, SMALL_CLUSTER);
+        FenceCacheClient client = connectClient(cluster)) {
+      client.commitValue(
+          ROW_KEY,
+          ClusterViewCodec.encodeView(new ClusterView(1, List.of(), 2, List.of("stock:"))));
+      cluster.runCommand("stop", "primary-1", "primary-2", "primary-3").assertSuccess();
+
+      cluster.runCommand("up").assertSuccess();
+    }
+  }
+
+  @Test
+  void appliesPrefixOfFileAfterRollingRestartUntilItsRemoval(@TempDir Path directory) {
+    try (var cluster = TestCluster.start(directory, SMALL_CLUSTER)) {
+      Deployment published = publishPrefixes(cluster.loadDeployment());
+      ConfigFile.write(
+          published.configFile(),
+          published.config().toBuilder().uncachedPrefixes(List.of("stock:")).build());
+
+      cluster.runCommand("restart").assertSuccess();
+
+      try (FenceCacheClient client = connectClient(cluster)) {
+        assertThat(Polling.waitUntil(TIMEOUT, () -> isCached(client, "title:1"))).isTrue();
+        assertThat(isCached(client, "stock:1")).isFalse();
+
+        publishPrefixes(cluster.loadDeployment());
+        assertThat(Polling.waitUntil(TIMEOUT, () -> isCached(client, "stock:1"))).isTrue();
+      }
+    }
+  }
+
+  private static FenceCacheClient connectClient(TestCluster cluster) {
+    return cluster
+        .loadDeployment()
+        .createClientBuilder(Permission.ADMIN)
+        .timeout(TIMEOUT)
+        .connectTimeout(TIMEOUT)
+        .build();
   }
 
   private static boolean isCached(FenceCacheClient client, String key) {

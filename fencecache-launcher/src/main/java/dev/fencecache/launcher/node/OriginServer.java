@@ -37,6 +37,7 @@ final class OriginServer implements RoleServer {
   private final NodeEnvironment environment;
   private final Instance instance;
   private final Origin origin;
+  private final UncachedPrefixFile prefixFile;
 
   OriginServer(NodeEnvironment environment, Instance instance) {
     this.environment = environment;
@@ -47,12 +48,12 @@ final class OriginServer implements RoleServer {
     OriginSettings settings =
         OriginSettings.DEFAULTS.withReadsPerSecond(
             config.getReadCapacity(environment.member().role()));
-    origin =
-        runtime.call(
-            () -> new Origin(runtime, config.toView(), instance.database(), signer, settings));
+    prefixFile = new UncachedPrefixFile(environment.dataDirectory());
+    ClusterView view = config.toView().addUncachedPrefixes(prefixFile.getPrefixes());
+    origin = runtime.call(() -> new Origin(runtime, view, instance.database(), signer, settings));
     runtime.execute(
         () -> {
-          origin.setViewListener(instance.viewListener());
+          origin.setViewListener(createViewListener());
           origin.start();
           if (environment.member().role() == Role.REPLICA) {
             startFreshnessMonitor();
@@ -61,11 +62,15 @@ final class OriginServer implements RoleServer {
     environment.startListener(instance.handlerDecorator().apply(origin));
   }
 
+  private Consumer<ClusterView> createViewListener() {
+    return instance.viewListener().andThen(prefixFile::savePrefixes);
+  }
+
   private void startFreshnessMonitor() {
     var prober =
         new FailoverProber(
             environment.runtime(), origin.getView(), List.of(Role.RELAY, Role.PRIMARY_GROUP));
-    origin.setViewListener(instance.viewListener().andThen(prober::updateView));
+    origin.setViewListener(createViewListener().andThen(prober::updateView));
     new FreshnessMonitor(environment.runtime(), prober, this::hasReached)
         .start("freshness_age_seconds");
   }
@@ -84,5 +89,6 @@ final class OriginServer implements RoleServer {
   public void stop() {
     environment.waitUntilDrained(origin::drain);
     instance.closeAction().run();
+    prefixFile.getLastWrite().join();
   }
 }

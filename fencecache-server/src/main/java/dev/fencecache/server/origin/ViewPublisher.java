@@ -59,6 +59,8 @@ final class ViewPublisher implements ConnectionHandler {
   private long epoch;
   private long loadedEpoch = -1;
   private HashedView hashedView = HashedView.EMPTY;
+  // They apply even if a peer's view without them was adopted before the row was read.
+  private List<String> unremovedPrefixes;
 
   ViewPublisher(
       NodeContext context,
@@ -72,6 +74,7 @@ final class ViewPublisher implements ConnectionHandler {
     this.admission = admission;
     this.control = control;
     this.configuredPrefixes = control.getView().uncachedPrefixes();
+    this.unremovedPrefixes = configuredPrefixes;
   }
 
   void start() {
@@ -140,9 +143,13 @@ final class ViewPublisher implements ConnectionHandler {
 
   HashedView getHashedView() {
     if (hashedView.view().version() != control.getView().version()) {
-      hashedView = HashedView.of(control.getView());
+      hashedView = computeHashedView();
     }
     return hashedView;
+  }
+
+  private HashedView computeHashedView() {
+    return HashedView.of(control.getView().addUncachedPrefixes(unremovedPrefixes));
   }
 
   private void loadView() {
@@ -224,6 +231,8 @@ final class ViewPublisher implements ConnectionHandler {
       prefixes.removeAll(ClusterViewCodec.decodeRemovedPrefixes(row));
       adoptView(
           replaceForeignMembers(ClusterViewCodec.decodeView(row)).addUncachedPrefixes(prefixes));
+      unremovedPrefixes = prefixes;
+      hashedView = computeHashedView();
     } catch (MalformedMessageException | IllegalArgumentException e) {
       // Commits are validated, so the row was edited directly. The current view stays in use.
       context.getMetrics().getCounter("invalid_views_total").increment();

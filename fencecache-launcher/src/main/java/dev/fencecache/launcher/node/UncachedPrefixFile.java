@@ -1,0 +1,65 @@
+package dev.fencecache.launcher.node;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.launcher.config.FileOperations;
+import dev.fencecache.server.admin.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An origin's copy of the published uncached prefixes. The database loses them if it is restored to
+ * a time before their publication. Thread-safe.
+ */
+final class UncachedPrefixFile {
+  private static final Logger LOGGER = LoggerFactory.getLogger(UncachedPrefixFile.class);
+
+  private final Path file;
+  private List<String> prefixes;
+  private CompletableFuture<Void> lastWrite = CompletableFuture.allOf();
+
+  UncachedPrefixFile(Path nodeDirectory) {
+    file = nodeDirectory.resolve("uncached-prefixes.json");
+    try {
+      prefixes =
+          Files.exists(file)
+              ? List.of(Json.parse(Files.readAllBytes(file), String[].class))
+              : List.of();
+    } catch (IOException e) {
+      throw new IllegalStateException(
+          "file=" + file + " is unreadable; delete it, start the node and run `config publish`", e);
+    }
+  }
+
+  synchronized List<String> getPrefixes() {
+    return prefixes;
+  }
+
+  /** Starts to write the prefixes of {@code view} if they have changed. Does not block. */
+  synchronized void savePrefixes(ClusterView view) {
+    if (!view.uncachedPrefixes().equals(prefixes)) {
+      prefixes = view.uncachedPrefixes();
+      lastWrite =
+          lastWrite.thenRunAsync(
+              () -> writeFile(view.uncachedPrefixes()), Thread::startVirtualThread);
+    }
+  }
+
+  /** Returns a future that completes when the writes started so far have ended. */
+  synchronized CompletableFuture<Void> getLastWrite() {
+    return lastWrite;
+  }
+
+  private void writeFile(List<String> newPrefixes) {
+    try {
+      FileOperations.replaceFile(file, Json.formatIndented(newPrefixes));
+    } catch (UncheckedIOException e) {
+      LOGGER.warn("Cannot write file={}; run `config publish` after any restore", file, e);
+    }
+  }
+}
