@@ -89,6 +89,7 @@ class OutageIT extends PostgresFixture {
     TestOrigin successor = switchOver(origin, standby);
     successor.startListener();
     TestOrigin backup = startOrigin("primary-2", Mode.FOLLOWER, instances);
+    TestOrigin.waitUntil(() -> "replica-1".equals(backup.getState().primaryId()));
 
     standby.crash();
     server.start();

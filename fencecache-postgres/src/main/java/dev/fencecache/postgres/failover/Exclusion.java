@@ -19,7 +19,7 @@ import java.util.List;
  * @param isEnding whether probes and commits already wait for the instance
  */
 public record Exclusion(String nodeId, String declarationId, String startTime, boolean isEnding) {
-  private static final String ROW_PREFIX = "excluded/";
+  static final String ROW_PREFIX = "excluded/";
 
   /** Lists the exclusions for {@link #decodeRows}, with the declarations first. */
   public static final String QUERY =

@@ -261,7 +261,8 @@ public final class PromotionGuard implements AutoCloseable {
     for (InstanceMonitor monitor : streamOtherMonitors(primaryId).toList()) {
       ServerStatus status = monitor.takeHighestStatus();
       if (status != null && status.isPromotedFrom(timeline)) {
-        getUnlistedMonitor(primaryId).addPromotion(monitor.getInstance().nodeId(), status);
+        getUnlistedMonitor(primaryId)
+            .addPromotion(monitor.getInstance().nodeId(), status, monitor.getExclusion());
       }
     }
   }

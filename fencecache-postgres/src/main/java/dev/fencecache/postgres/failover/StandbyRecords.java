@@ -53,12 +53,17 @@ public record StandbyRecords(
   private static final String PROMOTION_SQL =
       Exclusion.wrapStatements(
           """
-          INSERT INTO fencecache.unlisted_standby VALUES (?, ? || '/promoted', '{}')
+          INSERT INTO fencecache.unlisted_standby SELECT ?, ? || '/promoted', '{}' WHERE %s
           ON CONFLICT DO NOTHING
           """);
+  private static final String NO_OTHER_DECLARATION =
+      "NOT EXISTS (SELECT FROM fencecache.reserved_row WHERE name = ? AND xmin::text <> ?)";
   private static final String EXCLUDE_SQL =
       Exclusion.wrapStatements(
-          "UPDATE fencecache.unlisted_standby SET is_excluded = true WHERE id = ?");
+          """
+          LOCK fencecache.unlisted_standby IN EXCLUSIVE MODE;
+          UPDATE fencecache.unlisted_standby SET is_excluded = true WHERE id = ?
+          """);
   private static final String ADD_NAME_SQL =
       Exclusion.wrapStatements(
           "INSERT INTO fencecache.reserved_row VALUES (?, '') ON CONFLICT DO NOTHING");
@@ -99,7 +104,19 @@ public record StandbyRecords(
   }
 
   static void storePromotion(Connection connection, String nodeId) throws SQLException {
-    Sql.runStatements(connection, PROMOTION_SQL, nodeId, nodeId);
+    Sql.runStatements(connection, PROMOTION_SQL.formatted("true"), nodeId, nodeId);
+  }
+
+  /** Stores nothing if an operator has excluded the server again since {@code declarationId}. */
+  static void storePromotion(Connection connection, String nodeId, String declarationId)
+      throws SQLException {
+    Sql.runStatements(
+        connection,
+        PROMOTION_SQL.formatted(NO_OTHER_DECLARATION),
+        nodeId,
+        nodeId,
+        Exclusion.ROW_PREFIX + nodeId,
+        declarationId);
   }
 
   static void storeExclusion(Connection connection, String id) throws SQLException {

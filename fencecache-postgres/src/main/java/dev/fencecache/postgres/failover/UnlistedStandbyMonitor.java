@@ -33,6 +33,8 @@ final class UnlistedStandbyMonitor {
   private record Poll(
       StandbyRecords records, List<String> senderIds, Map<String, Long> lsnsBySlotName) {}
 
+  private record Promotion(ServerStatus status, String declarationId) {}
+
   private record Waiter(WalPosition position, Consumer<@Nullable String> handler) {}
 
   private final NodeContext context;
@@ -41,7 +43,7 @@ final class UnlistedStandbyMonitor {
   private final SqlExecutor primary;
   private final StandbyMatcher matcher = new StandbyMatcher();
   private final SlotTracker slotTracker = new SlotTracker();
-  private final Map<String, ServerStatus> unrecordedPromotionsByNodeId = new HashMap<>();
+  private final Map<String, Promotion> unrecordedPromotionsByNodeId = new HashMap<>();
   private volatile List<UnlistedStandby> candidates = List.of();
   private List<Waiter> waiters = new ArrayList<>();
   private List<String> scannedSenderIds = List.of();
@@ -63,10 +65,13 @@ final class UnlistedStandbyMonitor {
 
   /**
    * Makes the next poll record the server, if {@code status} shows that it replaced the primary.
+   *
+   * @param exclusion the server's, as this origin knew it when it received {@code status}
    */
-  void addPromotion(String nodeId, ServerStatus status) {
+  void addPromotion(String nodeId, ServerStatus status, @Nullable Exclusion exclusion) {
     if (!isCandidate(nodeId)) {
-      unrecordedPromotionsByNodeId.putIfAbsent(nodeId, status);
+      unrecordedPromotionsByNodeId.putIfAbsent(
+          nodeId, new Promotion(status, exclusion == null ? "" : exclusion.declarationId()));
     }
   }
 
@@ -103,7 +108,7 @@ final class UnlistedStandbyMonitor {
     isPolling = true;
     boolean canScan = !isScanning;
     long startNanos = context.getClock().readNanos();
-    Map<String, ServerStatus> promotionsByNodeId = Map.copyOf(unrecordedPromotionsByNodeId);
+    Map<String, Promotion> promotionsByNodeId = Map.copyOf(unrecordedPromotionsByNodeId);
     primary.submitTask(
         connection -> runPoll(connection, promotionsByNodeId),
         /* isProbeTask= */ true,
@@ -140,11 +145,12 @@ final class UnlistedStandbyMonitor {
   }
 
   /** Runs on a JDBC thread. */
-  private Poll runPoll(Connection connection, Map<String, ServerStatus> promotionsByNodeId)
+  private Poll runPoll(Connection connection, Map<String, Promotion> promotionsByNodeId)
       throws SQLException {
-    for (Map.Entry<String, ServerStatus> promotion : promotionsByNodeId.entrySet()) {
-      if (promotion.getValue().isSuccessorOf(ServerStatus.fetch(connection))) {
-        StandbyRecords.storePromotion(connection, promotion.getKey());
+    for (Map.Entry<String, Promotion> promotion : promotionsByNodeId.entrySet()) {
+      if (promotion.getValue().status().isSuccessorOf(ServerStatus.fetch(connection))) {
+        StandbyRecords.storePromotion(
+            connection, promotion.getKey(), promotion.getValue().declarationId());
       }
     }
     return new Poll(
