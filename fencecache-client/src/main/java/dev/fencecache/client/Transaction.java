@@ -1,9 +1,9 @@
 package dev.fencecache.client;
 
-import dev.fencecache.client.engine.commit.RequestIds;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.VersionConflictException;
+import dev.fencecache.client.request.RequestIds;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;

@@ -2,8 +2,8 @@ package dev.fencecache.gateway.command;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.fencecache.client.engine.commit.RequestIds;
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.request.RequestIds;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;

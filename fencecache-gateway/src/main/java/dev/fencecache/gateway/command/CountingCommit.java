@@ -3,7 +3,6 @@ package dev.fencecache.gateway.command;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
-import dev.fencecache.client.engine.commit.RequestIds;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.operation.ResultCallback;
@@ -12,6 +11,7 @@ import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.client.exception.VersionConflictException;
+import dev.fencecache.client.request.RequestIds;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Receipt;

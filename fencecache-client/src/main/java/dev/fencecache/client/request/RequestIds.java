@@ -1,4 +1,4 @@
-package dev.fencecache.client.engine.commit;
+package dev.fencecache.client.request;
 
 import dev.fencecache.core.data.RequestId;
 import java.util.UUID;
