@@ -7,14 +7,31 @@ import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.springframework.http.HttpHeaders;
 
 /** Runs {@code cookieWriter} before each call after which the headers may be sent. */
 final class CookieWritingResponse extends HttpServletResponseWrapper {
   private final Runnable cookieWriter;
+  private final Predicate<String> isStarterCookie;
 
-  CookieWritingResponse(HttpServletResponse response, Runnable cookieWriter) {
+  CookieWritingResponse(
+      HttpServletResponse response, Runnable cookieWriter, Predicate<String> isStarterCookie) {
     super(response);
     this.cookieWriter = cookieWriter;
+    this.isStarterCookie = isStarterCookie;
+  }
+
+  /** Prefers the application's first cookie to the starter's, which can precede it. */
+  @Override
+  public @Nullable String getHeader(String name) {
+    return HttpHeaders.SET_COOKIE.equalsIgnoreCase(name)
+        ? getHeaders(name).stream()
+            .filter(isStarterCookie.negate())
+            .findFirst()
+            .orElse(super.getHeader(name))
+        : super.getHeader(name);
   }
 
   @Override

@@ -88,10 +88,14 @@ public final class FenceCacheAutoConfiguration {
     };
   }
 
-  /** The application's own mapper describes its HTTP API, not its columns. */
+  /**
+   * The application's own mapper describes its HTTP API, not its columns. The dependency on {@code
+   * unusedClient} keeps the client open for as long as the template's users exist.
+   */
   @Bean
   FenceCacheTemplate fenceCacheTemplate(
       SessionLocator sessions,
+      FenceCacheClient unusedClient,
       ObjectProvider<com.fasterxml.jackson.databind.Module> modules,
       ApplicationContext context) {
     if (context instanceof ReactiveWebApplicationContext) {

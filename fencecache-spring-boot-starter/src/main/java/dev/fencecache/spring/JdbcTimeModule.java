@@ -1,8 +1,17 @@
 package dev.fencecache.spring;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.BeanProperty;
 import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.deser.ContextualDeserializer;
+import com.fasterxml.jackson.databind.deser.std.DateDeserializers.CalendarDeserializer;
+import com.fasterxml.jackson.databind.deser.std.DateDeserializers.DateDeserializer;
+import com.fasterxml.jackson.databind.deser.std.DateDeserializers.SqlDateDeserializer;
+import com.fasterxml.jackson.databind.deser.std.DateDeserializers.TimestampDeserializer;
 import com.fasterxml.jackson.databind.deser.std.StdScalarDeserializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import java.io.IOException;
@@ -34,26 +43,50 @@ final class JdbcTimeModule extends SimpleModule {
           .toFormatter();
 
   JdbcTimeModule() {
-    addConverter(Timestamp.class, time -> time);
-    addConverter(java.sql.Date.class, time -> new java.sql.Date(time.getTime()));
-    addConverter(Date.class, time -> new Date(time.getTime()));
-    addConverter(Calendar.class, time -> new Calendar.Builder().setInstant(time).build());
+    addDeserializer(
+        Timestamp.class, new TimeDeserializer<>(new TimestampDeserializer(), time -> time));
+    addDeserializer(
+        java.sql.Date.class,
+        new TimeDeserializer<>(
+            new SqlDateDeserializer(), time -> new java.sql.Date(time.getTime())));
+    addDeserializer(
+        Date.class,
+        new TimeDeserializer<>(new DateDeserializer(), time -> new Date(time.getTime())));
+    addDeserializer(
+        Calendar.class,
+        new TimeDeserializer<>(
+            new CalendarDeserializer(), time -> new Calendar.Builder().setInstant(time).build()));
   }
 
-  private <T> void addConverter(Class<T> type, Function<Timestamp, T> converter) {
-    addDeserializer(
-        type,
-        new StdScalarDeserializer<T>(type) {
-          @Override
-          public T deserialize(JsonParser parser, DeserializationContext context)
-              throws IOException {
-            try {
-              return converter.apply(parseTimestamp(parser));
-            } catch (DateTimeException e) {
-              throw context.weirdStringException(parser.getText(), type, e.getMessage());
-            }
-          }
-        });
+  /** Leaves other formats, and properties with their own pattern or zone, to {@code standard}. */
+  private static final class TimeDeserializer<T> extends StdScalarDeserializer<T>
+      implements ContextualDeserializer {
+    private final JsonDeserializer<T> standard;
+    private final Function<Timestamp, T> converter;
+
+    TimeDeserializer(JsonDeserializer<T> standard, Function<Timestamp, T> converter) {
+      super(standard.handledType());
+      this.standard = standard;
+      this.converter = converter;
+    }
+
+    @Override
+    public JsonDeserializer<?> createContextual(
+        DeserializationContext context, BeanProperty property) throws JsonMappingException {
+      JsonFormat.Value format = findFormatOverrides(context, property, handledType());
+      return format.hasPattern() || format.hasTimeZone()
+          ? ((ContextualDeserializer) standard).createContextual(context, property)
+          : this;
+    }
+
+    @Override
+    public T deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+      try {
+        return converter.apply(parseTimestamp(parser));
+      } catch (DateTimeException e) {
+        return standard.deserialize(parser, context);
+      }
+    }
   }
 
   private static Timestamp parseTimestamp(JsonParser parser) throws IOException {

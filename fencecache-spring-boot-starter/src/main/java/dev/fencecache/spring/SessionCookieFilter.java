@@ -75,7 +75,7 @@ final class SessionCookieFilter extends OncePerRequestFilter implements OrderedF
     try {
       chain.doFilter(
           new CookieWritingRequest(request, cookieWriter),
-          new CookieWritingResponse(response, cookieWriter));
+          new CookieWritingResponse(response, cookieWriter, cookies::isOwnHeader));
     } finally {
       if (!request.isAsyncStarted()) {
         cookieWriter.run();

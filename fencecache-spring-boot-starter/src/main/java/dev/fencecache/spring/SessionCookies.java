@@ -42,6 +42,10 @@ final class SessionCookies {
   // Bounds the size of the response's headers. The other markers expire.
   private static final int MAX_DELETED_MARKER_COUNT = 8;
 
+  // Replaces new markers while there are too many: concurrent responses each add one, but delete
+  // the same ones. It matches no token and is never deleted.
+  private static final String OVERFLOW_MARKER = "0".repeat(MARKER_LENGTH);
+
   private final String namePrefix;
   private final @Nullable String domain;
   private final boolean secure;
@@ -53,7 +57,7 @@ final class SessionCookies {
   private List<String> commitHeaders = List.of();
   private List<String> sessionHeaders = List.of();
   private String encodedSessionValue = "";
-  private List<String> writtenHeaders = List.of();
+  private List<String> writtenPairs = List.of();
 
   SessionCookies(
       FenceCacheClient client, FenceCacheProperties.Cookie properties, HttpServletRequest request) {
@@ -112,13 +116,28 @@ final class SessionCookies {
         Stream.concat(commitHeaders.stream(), sessionHeaders.stream()).toList();
     // The application can have removed them, with reset() or setHeader().
     var headers = new ArrayList<>(response.getHeaders(HttpHeaders.SET_COOKIE));
-    if (!headers.containsAll(ownHeaders)) {
-      headers.removeAll(writtenHeaders);
+    List<String> ownPairs = ownHeaders.stream().map(SessionCookies::stripAttributes).toList();
+    if (headers.stream().map(SessionCookies::stripAttributes).toList().containsAll(ownPairs)) {
+      return;
+    }
+    if (headers.removeIf(this::isOwnHeader)) {
       headers.addAll(ownHeaders);
-      writtenHeaders = ownHeaders;
       response.setHeader(HttpHeaders.SET_COOKIE, headers.remove(0));
       headers.forEach(header -> response.addHeader(HttpHeaders.SET_COOKIE, header));
+    } else {
+      ownHeaders.forEach(header -> response.addHeader(HttpHeaders.SET_COOKIE, header));
     }
+    writtenPairs = ownPairs;
+  }
+
+  /** Returns whether {@link #writeCookies} set the cookie in a {@code Set-Cookie} header. */
+  synchronized boolean isOwnHeader(String header) {
+    return writtenPairs.contains(stripAttributes(header));
+  }
+
+  /** Returns NAME=VALUE. The application's filters can change the attributes. */
+  private static String stripAttributes(String header) {
+    return header.split(";", 2)[0];
   }
 
   private void updateSessionHeaders() {
@@ -130,7 +149,8 @@ final class SessionCookies {
       return;
     }
     encodedSessionValue = value;
-    String newMarker = computeMarker(token);
+    String newMarker =
+        markers.size() > MAX_DELETED_MARKER_COUNT ? OVERFLOW_MARKER : computeMarker(token);
     var cookies = new ArrayList<ResponseCookieBuilder>();
     if (domain != null && sessionValues.size() > 1) {
       cookies.add(createCookie("session", "").domain(null).maxAge(0));
@@ -138,7 +158,8 @@ final class SessionCookies {
     cookies.add(createCookie("session", value));
     cookies.add(createCookie(newMarker, "1").maxAge(UserSession.RECENT_COMMIT_AGE));
     markers.stream()
-        .filter(marker -> hasObserved && !marker.equals(newMarker))
+        .filter(
+            marker -> hasObserved && !marker.equals(newMarker) && !marker.equals(OVERFLOW_MARKER))
         .limit(MAX_DELETED_MARKER_COUNT)
         .forEach(marker -> cookies.add(createCookie(marker, "").maxAge(0)));
     sessionHeaders = formatHeaders(cookies);

@@ -3,6 +3,7 @@ package dev.fencecache.spring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -20,6 +21,7 @@ import dev.fencecache.postgres.local.LocalServer;
 import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletResponse;
+import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringReader;
@@ -34,6 +36,7 @@ import java.sql.Timestamp;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.AbstractCollection;
+import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +52,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.ds.PGSimpleDataSource;
+import org.springframework.beans.factory.DisposableBean;
 import org.springframework.boot.actuate.health.HealthIndicator;
 import org.springframework.boot.actuate.health.Status;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
@@ -210,6 +214,61 @@ class StarterIT {
         });
   }
 
+  @Test
+  void boundsMarkersOfConcurrentResponsesAndKeepsTheirFloors() {
+    int requestCount = 24;
+    webRunner.run(
+        context -> {
+          var browser = new Browser(context);
+          for (int round = 0; round < 8; round++) {
+            var responses = new ArrayDeque<MockHttpServletResponse>();
+            for (int index = 0; index < requestCount; index++) {
+              responses.push(browser.fetchResponse(HttpMethod.GET, "/read-new-count"));
+            }
+            String floor = responses.getFirst().getCookie("fencecache_session").getValue();
+            responses.forEach(browser::storeCookies);
+
+            assertThat(browser.cookies).hasSizeLessThan(2 * requestCount);
+            assertThat(getHighestFloor(browser.sendRequest("/token").getContentAsString()))
+                .isGreaterThanOrEqualTo(getHighestFloor(floor));
+          }
+        });
+  }
+
+  @Test
+  void keepsCookieThatHandlerReadsAndReplaces() {
+    webRunner.run(
+        context ->
+            assertThat(
+                    new Browser(context)
+                        .fetchResponse(HttpMethod.POST, "/login")
+                        .getHeaders("Set-Cookie"))
+                .map(header -> header.substring(0, header.indexOf('=')))
+                .contains("login", "fencecache_commit"));
+  }
+
+  @Test
+  void setsCookiesOnceBehindFilterThatAppendsAttribute() {
+    var response =
+        new HttpServletResponseWrapper(new MockHttpServletResponse()) {
+          @Override
+          public void addHeader(String name, String value) {
+            super.addHeader(name, value + "; Secure");
+          }
+        };
+    webRunner.run(
+        context -> {
+          context
+              .getBean(SessionCookieFilter.class)
+              .doFilter(
+                  new MockHttpServletRequest("POST", "/"),
+                  response,
+                  (request, wrapper) -> wrapper.getWriter().print("body"));
+
+          assertThat(response.getHeaders("Set-Cookie")).hasSize(2);
+        });
+  }
+
   private static long getHighestFloor(String cookieValue) {
     return SessionToken.parse(cookieValue.substring(cookieValue.lastIndexOf('.') + 1))
         .findHighestFloor()
@@ -362,6 +421,39 @@ class StarterIT {
     } finally {
       TimeZone.setDefault(previousZone);
     }
+  }
+
+  @Test
+  void decodesJdbcTimesInJacksonFormats() {
+    record Sale(
+        @JsonFormat(pattern = "dd.MM.yyyy HH:mm") Timestamp formatted,
+        @JsonFormat(timezone = "Asia/Tokyo") Timestamp zoned,
+        Timestamp quoted) {}
+    writer.commitValue(
+        "sale",
+        "{\"formatted\":\"01.01.1970 00:01\",\"zoned\":\"1970-01-01T09:01:00\",\"quoted\":\"60000\"}",
+        Codec.UTF_8);
+    var expected = new Timestamp(60_000);
+    webRunner.run(
+        context ->
+            assertThat(context.getBean(FenceCacheTemplate.class).get("sale", Sale.class))
+                .contains(new Sale(expected, expected, expected)));
+  }
+
+  @Test
+  void closesClientAfterBeansThatUseTemplate() {
+    record Worker(FenceCacheTemplate cache) implements DisposableBean {
+      @Override
+      public void destroy() {
+        cache.execute(session -> session.commitValue("state", "stopped", Codec.UTF_8));
+      }
+    }
+    plainRunner
+        .withPropertyValues(seeds)
+        .withBean(Worker.class)
+        .run(context -> assertThat(context).hasNotFailed());
+
+    assertThat(writer.get("state", ReadOptions.primary()).getVersion()).isPositive();
   }
 
   @Test
@@ -751,6 +843,12 @@ class StarterIT {
       int count = readCount();
       manager.incrementCount();
       return count;
+    }
+
+    @PostMapping("/login")
+    void setLoginCookie(HttpServletResponse response) {
+      response.addCookie(new Cookie("login", "1"));
+      response.setHeader("Set-Cookie", response.getHeader("Set-Cookie") + "; SameSite=Strict");
     }
 
     @PostMapping("/send-headers")
