@@ -105,6 +105,25 @@ class ConfirmationIT extends PostgresFixture {
   }
 
   @Test
+  void confirmsNoServerThatWasExcludedAfterFailoverThatItMissed() throws Exception {
+    LocalServer successor = startStandby();
+    instances =
+        List.of(instances.getFirst(), instances.getLast(), createInstance("replica-2", successor));
+    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
+    waitForReplay(standby, server);
+    waitForReplay(successor, server);
+    server.crash();
+    successor.runSql("SELECT pg_promote()", CONFIRM_SQL);
+    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+    TestOrigin origin = startOrigin(STANDBY_ID, Mode.REPLICA, instances);
+
+    standby.runSql("SELECT pg_promote()");
+
+    origin.waitForMode(Mode.UNAVAILABLE);
+    assertWriteWaits(standby, WRITE_SQL);
+  }
+
+  @Test
   void acceptsWritesAfterRestartAndCrash() throws Exception {
     standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
 

@@ -5,6 +5,7 @@ import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.Iterator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -78,10 +79,34 @@ public final class PrimaryConfirmation {
             guard.setExclusions(roles.exclusions());
             guard.verifyListedCandidates(instance.nodeId(), position, resultHandler);
           } else {
-            verifyCandidate(roles, status, resultHandler);
+            checkExclusions(
+                guard.listOtherWritableExecutors(instance.nodeId()).iterator(),
+                () -> verifyCandidate(roles, status, resultHandler),
+                resultHandler);
           }
         },
         failureHandler);
+  }
+
+  /** A server that missed a failover names a former primary, so each writable server is queried. */
+  private void checkExclusions(
+      Iterator<SqlExecutor> servers, Runnable nextAction, Consumer<@Nullable String> handler) {
+    if (!servers.hasNext()) {
+      nextAction.run();
+      return;
+    }
+    servers
+        .next()
+        .submitTask(
+            StoredRoles::load,
+            roles -> {
+              if (roles.isExcluded(instance.nodeId())) {
+                handler.accept("the old primary has excluded node_id=" + instance.nodeId());
+              } else {
+                checkExclusions(servers, nextAction, handler);
+              }
+            },
+            _ -> checkExclusions(servers, nextAction, handler));
   }
 
   private void verifyCandidate(

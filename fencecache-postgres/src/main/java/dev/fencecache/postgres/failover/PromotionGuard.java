@@ -238,6 +238,14 @@ public final class PromotionGuard implements AutoCloseable {
     return status != null && status.isStandby() ? null : monitor.getExecutor();
   }
 
+  /** Applies {@link #findWritableExecutor} to each instance other than {@code nodeId}. */
+  List<SqlExecutor> listOtherWritableExecutors(String nodeId) {
+    return streamOtherMonitors(nodeId)
+        .filter(monitor -> findWritableExecutor(monitor.getInstance().nodeId()) != null)
+        .map(InstanceMonitor::getExecutor)
+        .toList();
+  }
+
   private void advanceExclusion(String primaryId, Exclusion exclusion) {
     submitIfIdle(
         getMonitor(primaryId).getExecutor(),
