@@ -24,7 +24,20 @@ import org.jspecify.annotations.Nullable;
  * loop.
  */
 public final class CommitOrder {
-  private record SessionKey(SessionState session, Key key) {}
+  /** A record's generated methods would keep the client's class loader softly reachable. */
+  private record SessionKey(SessionState session, Key key) {
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof SessionKey that
+          && session.equals(that.session)
+          && key.equals(that.key);
+    }
+
+    @Override
+    public int hashCode() {
+      return 31 * session.hashCode() + key.hashCode();
+    }
+  }
 
   /** A commit, until it and all its predecessors have finished. */
   static final class Entry {
