@@ -5,4 +5,4 @@
 - **Cause:** The gateway merged consecutive commits.
 - **Fix:** Each command is a transaction. On the built-in store they are in flight together, and each names its predecessor.
 - **Test:** `PipelineTest.commitsEachCommandAsItsOwnTransaction`, `RequestHistoryTest.appliesAttemptOnlyAfterItsPredecessor`.
-- **Cost:** On PostgreSQL a connection commits one command per round trip.
+- **Cost:** On PostgreSQL a connection commits one command per round trip. See [the measurement of all fixes together](../correctness-costs.md).

@@ -5,4 +5,4 @@
 - **Cause:** Each process estimated the dropped ids from its clock and id count.
 - **Fix:** The replicated state has up to 32 ranges of the times in dropped ids. A chosen id has no time, so after its retention it cannot be told from a new one.
 - **Test:** `RequestHistoryTest.refusesRepeatOfDroppedGeneratedIdWithAnyClientClock`.
-- **Cost:** None measured.
+- **Cost:** See [the measurement of all fixes together](../correctness-costs.md).

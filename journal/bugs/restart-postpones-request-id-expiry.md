@@ -5,4 +5,4 @@
 - **Cause:** A restart reset the age of every id.
 - **Fix:** Entries carry the leaders' elapsed monotonic time, and snapshots the ages.
 - **Test:** `RequestHistoryTest.restartDoesNotPostponeExpiry`.
-- **Cost:** 16 bytes per entry.
+- **Cost:** 16 bytes per entry. See [the measurement of all fixes together](../correctness-costs.md).

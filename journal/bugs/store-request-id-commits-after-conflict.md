@@ -5,4 +5,4 @@
 - **Cause:** The store recorded only the ids of commits.
 - **Fix:** Format 3 records conflicts.
 - **Test:** `RequestHistoryTest.repeatGetsConflictOfFirstAttempt`.
-- **Cost:** A conflict counts against the limit of ids.
+- **Cost:** A conflict counts against the limit of ids. See [the measurement of all fixes together](../correctness-costs.md).
