@@ -296,6 +296,18 @@ class PipelineTest {
   }
 
   @Test
+  void reportsNoLossForTokenOfRefusedCommit() {
+    Caller other = gateway.openResp(RedisWriteMode.REJECT);
+    client.errorForKey =
+        key -> key.equals(Key.of("b")) ? new UnavailableException("no primary") : null;
+    assertThat(other.sendCommands("DB.PUT b 2 TOKEN 1@7")).startsWith("-UNAVAILABLE");
+
+    client.forks = List.of(new LogPosition(client.historyId++, client.position));
+
+    assertThat(other.sendCommands("GET a")).isEqualTo(joinLines("$1", "1"));
+  }
+
+  @Test
   void answersAcceptedCommitBeforeDrainCompletes() {
     var drained = new AtomicBoolean();
     client.paused = true;

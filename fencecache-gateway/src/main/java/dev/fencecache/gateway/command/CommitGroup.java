@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive commits of one connection that are in flight together. Each is a transaction of its
@@ -29,6 +30,7 @@ final class CommitGroup {
   private final List<CommitCommand> commands = new ArrayList<>();
 
   private final Set<Key> keys = new HashSet<>();
+  private @Nullable LogPosition tokenFloor;
 
   CommitGroup(CommandQueue queue) {
     this.queue = queue;
@@ -63,9 +65,8 @@ final class CommitGroup {
     }
   }
 
-  private void applyToken(LogPosition tokenFloor) {
-    // The next token must cover this one, and a repeated request id gets an earlier receipt.
-    queue.getFloor().observePosition(tokenFloor.historyId(), tokenFloor.position());
+  private void applyToken(LogPosition verifiedFloor) {
+    tokenFloor = verifiedFloor;
     sendCommands();
   }
 
@@ -164,6 +165,10 @@ final class CommitGroup {
 
   private void recordResult(CommitCommand command, CountingCommit.Result result) {
     Receipt receipt = result.receipt();
+    if (tokenFloor != null) {
+      // The next token must cover this one, and a repeated request id gets an earlier receipt.
+      queue.getFloor().observePosition(tokenFloor.historyId(), tokenFloor.position());
+    }
     queue.getFloor().observePosition(receipt.historyId(), receipt.position());
     var results = new ArrayList<WriteResult>();
     for (Write write : command.getTransaction().writes()) {
