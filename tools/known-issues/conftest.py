@@ -17,9 +17,19 @@ def create_directory() -> Iterator[Path]:
 @pytest.fixture(name="database")
 def start_database(directory: Path) -> Iterator[Database]:
     database = Database(directory / "postgres")
+    database.run_program("initdb", "--auth=trust", "--encoding=UTF8", "--no-sync")
     database.start_server()
     yield database
     database.stop_server()
+
+
+@pytest.fixture(name="standby")
+def start_standby(directory: Path, database: Database) -> Iterator[Database]:
+    standby = Database(directory / "standby")
+    database.run_program("pg_basebackup", "--write-recovery-conf", "--checkpoint=fast", "--no-sync", "--pgdata", standby.directory)
+    standby.start_server()
+    yield standby
+    standby.stop_server()
 
 
 @pytest.fixture(name="cluster")

@@ -55,10 +55,12 @@ class Cluster:
 
 
 class Database:
-    """A PostgreSQL primary."""
+    """A PostgreSQL server."""
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
+        directory.mkdir(0o700)
+        shutil.chown(directory, "postgres")
         with socket.create_server(("127.0.0.1", 0)) as listener:
             self.port: int = listener.getsockname()[1]
         self.url = f"jdbc:postgresql://127.0.0.1:{self.port}/postgres?user=postgres"
@@ -71,9 +73,6 @@ class Database:
             env={"PGDATA": str(self.directory), "PGHOST": "127.0.0.1", "PGPORT": str(self.port)})
 
     def start_server(self) -> None:
-        self.directory.mkdir()
-        shutil.chown(self.directory, "postgres")
-        self.run_program("initdb", "--auth=trust", "--encoding=UTF8", "--no-sync")
         self.run_program("pg_ctl", "start", "--log=server.log", "--options=-c unix_socket_directories=''")
 
     def stop_server(self) -> None:

@@ -1,4 +1,8 @@
+import contextlib
+import time
+
 import psycopg
+import redis
 from deployment import Cluster, Database, expect_failure
 
 
@@ -21,6 +25,41 @@ def test_data_only_restore_after_failover_blocks_no_write(database: Database, cl
     database.run_program("pg_restore", "--data-only", "--disable-triggers", "--dbname=postgres", "all.dump", check=False)
 
     assert not is_refused(database, "INSERT INTO product VALUES (2, 'Desk')")
+
+
+@expect_failure("commits do not wait for the standby behind a writer endpoint")
+def test_promotion_behind_writer_endpoint_keeps_commit(database: Database, standby: Database, cluster: Cluster) -> None:
+    install_table(database, cluster)
+    cluster.start_nodes("--postgres-url", database.url, "--postgres-writer-endpoint")
+    standby.stop_server()
+    acknowledged_rows = []
+    with contextlib.suppress(redis.ResponseError):
+        cluster.connect_gateway().execute_command("DB.PUT", "product:2", "{}")
+        acknowledged_rows.append((2,))
+
+    (standby.directory / "postgresql.auto.conf").write_text("")
+    standby.start_server()
+    standby.run_program("pg_ctl", "promote")
+
+    assert standby.run_sql("SELECT id FROM product WHERE id = 2") == acknowledged_rows
+
+
+@expect_failure("an unlisted standby that disconnects may have been promoted", is_race=True)
+def test_reads_continue_after_unlisted_standby_restarts(database: Database, standby: Database, cluster: Cluster) -> None:
+    install_table(database, cluster)
+    standby.stop_server()
+    cluster.start_nodes("--postgres-url", database.url)
+    standby.start_server()
+    time.sleep(3)
+    standby.run_program("pg_ctl", "restart", "--log=server.log")
+    time.sleep(6)
+
+    try:
+        reply = cluster.connect_gateway().get("product:1")
+    except redis.ResponseError as error:
+        reply = error
+
+    assert isinstance(reply, bytes)
 
 
 def install_table(database: Database, cluster: Cluster) -> None:
