@@ -48,7 +48,9 @@ final class DiskBudget {
       throws IOException {
     reclaimableBytes = writtenBytes;
     long freeBytes = freeBytesSupplier.getAsLong();
-    long requiredBytes = Math.max(0, snapshotBytes - writtenBytes) + logReserveBytes;
+    // Only a snapshot frees the space of deleted rows, so a small one may use part of the reserve.
+    long requiredBytes =
+        Math.max(0, snapshotBytes - writtenBytes) + Math.min(logReserveBytes, snapshotBytes);
     if (freeBytes < requiredBytes) {
       throw new IOException(
           "free_bytes=" + freeBytes + " is below required_bytes=" + requiredBytes);
