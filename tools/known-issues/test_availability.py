@@ -1,5 +1,6 @@
 import json
 import os
+import shutil
 import signal
 import socket
 import struct
@@ -25,6 +26,29 @@ def test_store_commits_after_restart_while_a_member_is_down(cluster: Cluster) ->
     except redis.ResponseError as error:
         reply = error
     assert isinstance(reply, int)
+
+
+@expect_failure("a starting member copies its open log segment", is_race=True)
+def test_store_member_starts_on_nearly_full_disk(cluster: Cluster) -> None:
+    cluster.start_nodes("--replicas=0")
+    connection = cluster.connect_gateway()
+    for _ in range(6):
+        connection.execute_command("DB.PUT", "page:1", bytes(2**20))
+    leader_id = json.loads(cluster.run_command("status", "--json").stdout)["primary_id"]
+    # Stopping the leader would start a new term, and thus an empty segment.
+    member_id = "primary-2" if leader_id == "primary-1" else "primary-1"
+    cluster.run_command("stop", member_id)
+    mount_point = cluster.directory / "nodes" / member_id
+    saved_directory = shutil.copytree(mount_point, cluster.directory / "saved")
+    subprocess.run(["mount", "--types=tmpfs", "--options=size=64m", "tmpfs", mount_point], check=True)
+    try:
+        shutil.copytree(saved_directory, mount_point, dirs_exist_ok=True)
+        (mount_point / "padding").write_bytes(bytes(shutil.disk_usage(mount_point).free - 4 * 2**20))
+
+        result = cluster.run_command("start", member_id, check=False)
+    finally:
+        subprocess.run(["umount", "--lazy", mount_point], check=True)
+    assert result.returncode == 0, result.stdout + result.stderr
 
 
 @expect_failure("followers replace only a leader that is silent or whose disk stalls", is_race=True)

@@ -169,6 +169,9 @@ final class LogVerifier {
       reader.writeReadBytes(file);
       file.setLength(Files.size(segment));
       file.getChannel().force(true);
+    } catch (IOException e) {
+      Files.deleteIfExists(copy);
+      throw e;
     }
     Files.move(copy, segment, StandardCopyOption.ATOMIC_MOVE);
   }

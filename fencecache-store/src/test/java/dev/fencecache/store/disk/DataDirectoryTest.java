@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.store.state.StoreState;
 import java.io.IOException;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -59,6 +60,25 @@ class DataDirectoryTest {
 
     assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(root)))
         .isEqualTo("rwx------");
+  }
+
+  @Test
+  void deletesSegmentCopyAfterFailedRewrite() throws IOException {
+    Path segment = TestFiles.findFile(root, "log_inprogress_");
+    byte[] original = Files.readAllBytes(segment);
+
+    try (var directory = new DataDirectory(root, IoMode.BUFFERED)) {
+      // The sync of the copy is the first interruptible call.
+      Thread.currentThread().interrupt();
+      assertThatThrownBy(directory::planRecovery)
+          .isInstanceOf(ClosedByInterruptException.class)
+          .hasStackTraceContaining("rewriteSegment");
+    } finally {
+      var _ = Thread.interrupted();
+    }
+
+    assertThat(segment.resolveSibling("segment.partial")).doesNotExist();
+    assertThat(segment).hasBinaryContent(original);
   }
 
   @Test
