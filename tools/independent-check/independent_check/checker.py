@@ -7,6 +7,7 @@ and a reported age is only a claim to check.
 
 import math
 from collections import Counter, defaultdict
+from collections.abc import Iterator
 from itertools import permutations
 
 from .histories import assign_histories
@@ -318,7 +319,8 @@ class Checker:
             self.check_promise("error_is_typed", call.error in allowed_errors, call)
         if call.error == "CONFLICT" and call.end < self.record.versions_raised_at:
             holds = any(
-                self.could_conflict(history, call, write)
+                self.could_conflict(history, attempt, write)
+                for attempt in self.find_conflict_attempts(call)
                 for history in histories
                 for write in call.writes
             )
@@ -333,6 +335,18 @@ class Checker:
                 self.check_promise(
                     "rolling_restart_fails_no_read", not call.error or must_reconnect, call
                 )
+
+    def find_conflict_attempts(self, call: Call) -> Iterator[Call]:
+        """Yields `call`, and each attempt whose recorded conflict it can have repeated."""
+        yield call
+        if call.sends_request_id:
+            for attempt in self.record.calls:
+                if (
+                    attempt.transaction_id == call.transaction_id
+                    and attempt.start < call.end
+                    and attempt.error in {"CONFLICT", "INDETERMINATE", "DISCONNECTED"}
+                ):
+                    yield attempt
 
     @staticmethod
     def could_conflict(history: History, call: Call, write: Write) -> bool:

@@ -168,6 +168,15 @@ class CheckerTest(unittest.TestCase):
         self.add_commit(11, "next", None, writes=[Write(KEY, "next", 2)], error="CONFLICT")
         self.assert_violations("conflict_is_real")
 
+    def test_resent_request_id_repeats_conflict(self) -> None:
+        fields = {"writes": [Write(KEY, "next", 0)], "error": "CONFLICT", "sends_request_id": True}
+        self.add_commit(11, "next", None, **fields)
+        self.add_commit(12, None, 3)
+        self.add_commit(13, "next", None, **fields)
+        self.assert_violations()
+        self.add_commit(14, "next", None, transaction_id="other", **fields)
+        self.assert_violations("conflict_is_real")
+
     def test_call_gets_no_reply(self) -> None:
         self.add_call(11, keys=[KEY], error="NO_REPLY")
         self.assert_violations("error_is_typed")
