@@ -3,6 +3,6 @@
 - **Found by:** independent tests of the Java client and of recorded histories.
 - **How it showed:** after the database lost a commit, a timed-out call, an abandoned future or a `getAll` with a repeated key took the session's only `HistoryChangedException`. The next read returned the older row.
 - **Cause:** the session discarded its floors when the error was created.
-- **Fix:** the floors stay, in the session and its tokens, and fail every call until a wait throws the error, a dependent stage of a call that was not abandoned gets it, or a `KeyResult` returns it. A successful `completeExceptionally` would not be enough: nobody may look at the future, or its `get` may have timed out. `allOf` takes over an error without calling the future, so reading the error's message also counts. The client cannot see whether the application then ignores such a foreign future.
+- **Fix:** the floors stay, in the session and its tokens, and fail every call until a wait throws the error, a handler of a call that was not abandoned gets it, or a `KeyResult` returns it. A successful `completeExceptionally` would not be enough: nobody may look at the future, or its `get` may have timed out. `allOf` takes over an error without calling the future. A first fix counted that as receipt, and an independent test lost the error in an `allOf` whose `get` had timed out. Repeating the `Transaction` of an unused future lost it too. Futures now carry it in a `PendingHistoryException`, which they pass on unread.
 - **Test:** `HistoryErrorTest`, `StarterIT.keepsUnreceivedHistoryErrorInCookie`.
 - **Cost:** concurrent calls all get the error, and a session whose outcomes nobody examines keeps failing.

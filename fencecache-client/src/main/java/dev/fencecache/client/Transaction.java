@@ -13,7 +13,6 @@ import dev.fencecache.core.text.Utf8;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +27,7 @@ public final class Transaction {
 
   final dev.fencecache.core.data.Transaction request;
   // The earliest call that has committed the transaction, or still may.
-  private @Nullable CompletableFuture<?> firstCall;
+  private @Nullable ClientFuture<?> firstCall;
 
   private Transaction(@Nullable RequestId chosenId, List<Write> writes) {
     this.request =
@@ -50,8 +49,8 @@ public final class Transaction {
    * Returns the request that {@code call} sends. A repeat can be of any age, so its id counts as
    * supplied by the caller.
    */
-  synchronized dev.fencecache.core.data.Transaction registerCall(CompletableFuture<?> call) {
-    if (firstCall == null || firstCall.handle((result, error) -> isRefusal(error)).getNow(false)) {
+  synchronized dev.fencecache.core.data.Transaction registerCall(ClientFuture<?> call) {
+    if (firstCall == null || isRefusal(firstCall.peekError())) {
       firstCall = call;
       return request;
     }

@@ -17,7 +17,6 @@ import dev.fencecache.simulatedruntime.LinkBehavior;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -75,10 +74,10 @@ class CommitTest {
   @Test
   void marksRepeatOfGeneratedIdUnlessEarlierCallsWereRefused() {
     Transaction transaction = Transaction.builder().delete("a").build();
-    var refused = CompletableFuture.failedFuture(new UnavailableException("no primary"));
-    var unknown =
-        CompletableFuture.failedFuture(
-            new CommitOutcomeUnknownException("no reply", transaction.getRequestId()));
+    var refused = new ClientFuture<>(client.guard);
+    refused.failCall(new UnavailableException("no primary"));
+    var unknown = new ClientFuture<>(client.guard);
+    unknown.failCall(new CommitOutcomeUnknownException("no reply", transaction.getRequestId()));
 
     assertThat(List.of(refused, unknown, refused, refused))
         .map(call -> transaction.registerCall(call).callerChosenId())

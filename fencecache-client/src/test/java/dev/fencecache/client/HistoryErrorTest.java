@@ -37,6 +37,24 @@ class HistoryErrorTest {
         named("timed out", future -> future.completeExceptionally(new TimeoutException())),
         named("completed with a default", future -> future.complete(null)),
         named("wait timed out", HistoryErrorTest::expireWait),
+        named("wait for allOf timed out", future -> expireWait(CompletableFuture.allOf(future))),
+        named(
+            "wait for allOf of dependent stage timed out",
+            future -> expireWait(CompletableFuture.allOf(future.thenApply(String::valueOf)))),
+        named(
+            "wait for allOf timed out before the future's own timeouts",
+            future ->
+                expireWait(
+                    CompletableFuture.allOf(
+                        future
+                            .orTimeout(1, TimeUnit.HOURS)
+                            .completeOnTimeout(null, 1, TimeUnit.HOURS)))),
+        named(
+            "wait for composing future timed out",
+            future -> expireWait(CompletableFuture.completedFuture(1).thenCompose(id -> future))),
+        named(
+            "wait for handler timed out",
+            future -> expireWait(future.copy().handle((result, error) -> String.valueOf(error)))),
         named("dependent stage cancelled", future -> future.copy().copy().cancel(false)),
         named("wait for dependent stage timed out", future -> expireWait(future.copy())));
   }
@@ -59,6 +77,16 @@ class HistoryErrorTest {
         named("get", future -> catchThrowable(future::get).getCause()),
         named("getNow", future -> catchThrowable(() -> future.getNow(null)).getCause()),
         named("handle", future -> future.handle((result, error) -> error).join()),
+        named(
+            "exceptionally",
+            future ->
+                future
+                    .<Throwable>thenApply(result -> null)
+                    .exceptionally(Throwable::getCause)
+                    .join()),
+        named(
+            "get of allOf",
+            future -> catchThrowable(CompletableFuture.allOf(future)::get).getCause()),
         named("allOf", future -> catchThrowable(CompletableFuture.allOf(future)::join).getCause()));
   }
 
@@ -83,6 +111,27 @@ class HistoryErrorTest {
         .hasCauseInstanceOf(HistoryChangedException.class);
 
     assertThat(cluster.readText(session, "a")).isNull();
+  }
+
+  @Test
+  void keepsErrorPendingWhenTransactionOfUnusedFutureIsRepeated() {
+    Transaction transaction = Transaction.builder().delete("b").build();
+    var unused = session.commitAsync(transaction);
+    cluster.advanceMillis(100);
+
+    assertThat(cluster.awaitFailure(session.commitAsync(transaction)))
+        .isInstanceOf(HistoryChangedException.class);
+  }
+
+  @Test
+  void completesFutureAtItsOwnTimeout() {
+    CompletableFuture<?> failed = session.getAsync("a").orTimeout(1, TimeUnit.NANOSECONDS);
+    CompletableFuture<?> completed =
+        session.getAsync("a").completeOnTimeout(null, 1, TimeUnit.NANOSECONDS);
+
+    assertThatThrownBy(CompletableFuture.allOf(failed, completed)::join)
+        .hasCauseInstanceOf(TimeoutException.class);
+    assertThat(completed).isCompleted();
   }
 
   @Test

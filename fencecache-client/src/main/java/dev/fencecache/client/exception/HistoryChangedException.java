@@ -26,19 +26,4 @@ public final class HistoryChangedException extends FenceCacheException {
       acknowledgement.run();
     }
   }
-
-  /** Returns a copy whose receipt leaves the session unchanged. */
-  public HistoryChangedException copyWithoutAcknowledgement() {
-    return new HistoryChangedException(String.valueOf(super.getMessage()));
-  }
-
-  /**
-   * Counts as receipt. A future that the client did not create, such as that of {@code allOf},
-   * takes over an error with no other overridable call.
-   */
-  @Override
-  public @Nullable String getMessage() {
-    acknowledgeReceipt();
-    return super.getMessage();
-  }
 }
