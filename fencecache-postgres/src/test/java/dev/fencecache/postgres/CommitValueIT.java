@@ -2,12 +2,14 @@ package dev.fencecache.postgres;
 
 import static dev.fencecache.postgres.TestOrigin.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.TableCatalog;
+import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.ssl.NonValidatingFactory;
+import org.postgresql.ssl.WrappedFactory;
 
 /** How a commit converts JSON fields to column values. */
 class CommitValueIT extends PostgresFixture {
@@ -69,6 +72,39 @@ class CommitValueIT extends PostgresFixture {
     assertThat(origin.readText("item:2")).isEqualToIgnoringWhitespace(copy);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          size   | {"%s":7}
+          size[] | [[null,{"%s":7}]]
+          sizes  | [{"%s":7}]
+          parcel | {"extra":{"any":1},"sizes":[{"%s":7}]}
+          """)
+  void rejectsUnknownFieldOfCompositeValue(String type, String template) throws SQLException {
+    runSql(
+        """
+        CREATE TYPE size AS (width integer);
+        CREATE DOMAIN sizes AS size[];
+        CREATE TYPE parcel AS (extra jsonb, sizes sizes);
+        CREATE TABLE item (id integer PRIMARY KEY, value %s)
+        """
+            .formatted(type));
+    installTable("item");
+    TestOrigin origin = startPrimaryOrigin();
+    String json = "{\"value\":" + template + "}";
+
+    assertThatThrownBy(() -> origin.commit(createWrite("item:1", json.formatted("widht"))))
+        .hasMessageContainingAll("INVALID_REQUEST", "widht");
+    origin.commit(createWrite("item:1", json.formatted("width")));
+    assertThatThrownBy(() -> origin.commit(createWrite("item:1", json.formatted("Width"))))
+        .hasMessageContainingAll("INVALID_REQUEST", "Width");
+
+    assertThat(origin.readText("item:1")).contains("\"width\":7");
+  }
+
   @Test
   void parsesTimesWithSettingsOfRoleAndDatabase() throws SQLException {
     runSql(
@@ -92,6 +128,8 @@ class CommitValueIT extends PostgresFixture {
   @ParameterizedTest
   @CsvSource({
     "sslmode=disable",
+    "sslmode=disable&socketFactory=dev.fencecache.postgres.CommitValueIT$PlainSocketFactory",
+    "sslmode=require&socketFactory=dev.fencecache.postgres.CommitValueIT$PlainSocketFactory",
     "sslmode=verify-full&channelBinding=require",
     "sslmode=require&sslfactory=org.postgresql.ssl.NonValidatingFactory",
     "sslfactory=dev.fencecache.postgres.CommitValueIT$ParameterizedTlsFactory&custom=1"
@@ -137,6 +175,13 @@ class CommitValueIT extends PostgresFixture {
         Duration.ofMinutes(1));
 
     assertThat(readRow(1)).isEqualTo("(1,2026-01-02)");
+  }
+
+  public static final class PlainSocketFactory extends WrappedFactory {
+    @Override
+    public Socket createSocket() {
+      return new Socket();
+    }
   }
 
   /** Reads its parameter as a map entry, which excludes the defaults of {@link Properties}. */

@@ -16,27 +16,39 @@ import org.postgresql.util.PSQLException;
  */
 public final class DriverSocketFactory extends WrappedFactory {
   private static final String TLS_FACTORY_PROPERTY = "fencecache.sslfactory";
+  private static final String SOCKET_FACTORY_PROPERTY = "fencecache.socketFactory";
 
   private final Properties properties;
 
   public DriverSocketFactory(Properties driverProperties) {
     properties = (Properties) driverProperties.clone();
     PGProperty.SSL_FACTORY.set(properties, properties.getProperty(TLS_FACTORY_PROPERTY));
+    PGProperty.SOCKET_FACTORY.set(properties, properties.getProperty(SOCKET_FACTORY_PROPERTY));
   }
 
   /**
-   * Makes a connection with {@code properties} use this factory, which wraps its {@code
-   * sslfactory}.
+   * Makes a connection with {@code properties} use this factory, which wraps its {@code sslfactory}
+   * and {@code socketFactory}.
    */
   static void registerFactory(Properties properties) {
     String className = DriverSocketFactory.class.getName();
     properties.setProperty(TLS_FACTORY_PROPERTY, PGProperty.SSL_FACTORY.getOrDefault(properties));
     PGProperty.SSL_FACTORY.set(properties, className);
-    properties.putIfAbsent(PGProperty.SOCKET_FACTORY.getName(), className);
+    Object socketFactory = properties.put(PGProperty.SOCKET_FACTORY.getName(), className);
+    if (socketFactory != null) {
+      properties.put(SOCKET_FACTORY_PROPERTY, socketFactory);
+    }
   }
 
   @Override
   public Socket createSocket() throws IOException {
+    if (PGProperty.SOCKET_FACTORY.isPresent(properties)) {
+      try {
+        return new FilteredSocket(SocketFactoryFactory.getSocketFactory(properties).createSocket());
+      } catch (PSQLException e) {
+        throw new IOException(e.getMessage(), e);
+      }
+    }
     Socket socket =
         new Socket() {
           @Override
@@ -57,7 +69,8 @@ public final class DriverSocketFactory extends WrappedFactory {
     } catch (PSQLException e) {
       throw new IOException(e.getMessage(), e);
     }
+    Socket transport = socket instanceof FilteredSocket filtered ? filtered.getDelegate() : socket;
     return new FilteredTlsSocket(
-        (SSLSocket) super.createSocket(socket, host, port, autoClose), factory);
+        (SSLSocket) super.createSocket(transport, host, port, autoClose), factory);
   }
 }

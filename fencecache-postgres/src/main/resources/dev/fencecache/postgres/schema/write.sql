@@ -55,6 +55,43 @@ BEGIN
   RETURN new_value;
 END $$;
 
+-- Returns true, unless document has a field that json_to_record would drop from a composite value.
+CREATE OR REPLACE FUNCTION fencecache.require_known_fields(document json, type_id oid) RETURNS boolean
+LANGUAGE plpgsql STABLE AS $$
+DECLARE
+  relation_id CONSTANT oid := fencecache.find_composite_relation(type_id);
+  field record;
+BEGIN
+  IF relation_id IS NULL THEN
+    NULL;
+  ELSIF json_typeof(document) = 'array' THEN
+    PERFORM fencecache.require_known_fields(element, type_id) FROM json_array_elements(document) element;
+  ELSIF json_typeof(document) = 'object' THEN
+    FOR field IN
+      SELECT *, (SELECT atttypid FROM pg_attribute
+                  WHERE attrelid = relation_id AND attname::text = key AND attnum > 0 AND NOT attisdropped)
+        FROM json_each(document)
+    LOOP
+      IF field.atttypid IS NULL THEN
+        RAISE invalid_parameter_value USING MESSAGE =
+          format('field=%s is not an attribute of type=%s', to_json(left(field.key, 64)), relation_id::regclass);
+      ELSIF json_typeof(field.value) IN ('array', 'object') THEN
+        PERFORM fencecache.require_known_fields(field.value, field.atttypid);
+      END IF;
+    END LOOP;
+  END IF;
+  RETURN true;
+END $$;
+
+-- Returns the pg_class row of the composite type beneath any domains and arrays, or NULL.
+CREATE OR REPLACE FUNCTION fencecache.find_composite_relation(type_id oid) RETURNS oid
+LANGUAGE plpgsql STABLE STRICT AS $$
+BEGIN
+  RETURN (SELECT coalesce(nullif(typrelid, 0),
+                          fencecache.find_composite_relation(nullif(greatest(typbasetype, typelem), 0)))
+            FROM pg_type WHERE oid = type_id);
+END $$;
+
 -- Returns the type as which a column's JSON field is parsed into the row f, and the SQL for the
 -- column's value in a new row and in the existing row t.
 CREATE OR REPLACE FUNCTION fencecache.map_field(
@@ -70,6 +107,12 @@ BEGIN
     type_id := base.typbasetype;
   END LOOP;
   insert_value := format('f.%I', column_name);
+  IF base.typcategory IN ('A', 'C') AND fencecache.find_composite_relation(type_id) IS NOT NULL THEN
+    -- Without the ELSE, the result would have a domain's base type.
+    insert_value := format(
+      $sql$CASE WHEN fencecache.require_known_fields(convert_from(w.value, 'UTF8')::json -> %L, %s::oid)
+                THEN %3$s ELSE %3$s END$sql$, column_name, type_id, insert_value);
+  END IF;
   IF type_id = ANY ('{json[],jsonb[]}'::regtype[]) THEN
     -- json_to_record would take an element that is an array for another dimension.
     insert_value := format(
