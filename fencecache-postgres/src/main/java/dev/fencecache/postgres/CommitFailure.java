@@ -77,6 +77,14 @@ final class CommitFailure {
     return Kind.UNKNOWN_OUTCOME;
   }
 
+  /** Returns whether the isolation level, and not a {@code RAISE}, aborted the transaction. */
+  static boolean isIsolationConflict(SQLException exception) {
+    return Sql.hasState(exception, "40001")
+        && (exception instanceof RollbackException rollback
+            ? !rollback.isRaised
+            : exception instanceof PSQLException);
+  }
+
   private static boolean hasAbortedTransaction(Connection connection) throws SQLException {
     return !connection.isClosed()
         && connection.unwrap(BaseConnection.class).getTransactionState() == TransactionState.FAILED;

@@ -6,6 +6,7 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.CommitStatement.Outcome;
 import dev.fencecache.postgres.CommitStatement.Request;
 import dev.fencecache.postgres.CommitStatement.Result;
+import dev.fencecache.postgres.jdbc.IsolationLevel;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
 import java.nio.charset.StandardCharsets;
@@ -34,6 +35,9 @@ final class CommitQueue {
   private static final int MAX_QUEUED_COMMIT_COUNT = 8192;
   private static final long MAX_QUEUED_BYTES = 64L * 1024 * 1024;
   private static final Duration MAX_QUEUE_TIME = Duration.ofSeconds(2);
+
+  /** A commit runs alone after this many isolation conflicts, which can be due to other rows. */
+  private static final int MAX_GROUP_CONFLICT_COUNT = 3;
 
   /** A group plans each ordered write anew, which for more rows could outlast a timeout. */
   private static final int MAX_SHARING_ROW_COUNT = 1000;
@@ -75,6 +79,7 @@ final class CommitQueue {
     long queuedAtNanos;
     boolean isRunning;
     boolean mustRunAlone;
+    int conflictCount;
 
     /** The earliest start of another {@link Pool#NON_WAITING} attempt. */
     long backoffEndNanos;
@@ -173,7 +178,20 @@ final class CommitQueue {
     }
   }
 
+  /**
+   * Concurrent SERIALIZABLE attempts would abort each other, because all read and write the same
+   * index pages of the outbox. So one runs at a time, and none waits long for a lock.
+   */
+  private boolean isSerial() {
+    return catalogCache.getCatalog().defaultIsolation() == IsolationLevel.SERIALIZABLE;
+  }
+
   private int countFreeConnections(Pool pool) {
+    if (isSerial()) {
+      return pool == Pool.WAITING || attemptCounts.values().stream().anyMatch(count -> count > 0)
+          ? 0
+          : 1;
+    }
     return pool.connectionCount - attemptCounts.getOrDefault(pool, 0);
   }
 
@@ -195,6 +213,12 @@ final class CommitQueue {
     for (Entry entry : entries) {
       Pool pool = countFreeConnections(Pool.WAITING) > 0 ? Pool.WAITING : Pool.NON_WAITING;
       if (countFreeConnections(pool) == 0) {
+        return;
+      }
+      if (isSerial()
+          && !entry.mustRunAlone
+          && Collections.disjoint(earlierKeys, entry.commit.getKeys())) {
+        // The next attempt is the group of this older commit.
         return;
       }
       if (entry.mustRunAlone
@@ -304,6 +328,12 @@ final class CommitQueue {
   }
 
   private void handleFailure(Entry entry, Pool pool, SQLException exception) {
+    if (CommitFailure.isIsolationConflict(exception)) {
+      // Only MAX_QUEUE_TIME limits these attempts.
+      entry.mustRunAlone |= ++entry.conflictCount >= MAX_GROUP_CONFLICT_COUNT;
+      releaseEntry(entry);
+      return;
+    }
     boolean isBlocked = Sql.hasState(exception, CommitFailure.LOCK_TIMEOUT_STATE);
     entry.mustRunAlone = true;
     if (!isBlocked || pool == Pool.WAITING) {

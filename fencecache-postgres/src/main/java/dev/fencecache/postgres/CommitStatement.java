@@ -7,6 +7,7 @@ import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
+import dev.fencecache.postgres.jdbc.IsolationLevel;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.AffectedViews;
@@ -102,28 +103,29 @@ final class CommitStatement {
 
   /** The commit waits for the synchronous standbys, whatever the role or a trigger has set. */
   private static final String SQL =
-      Sql.wrapInTransaction(
-          """
-          SELECT set_config('lock_timeout', ?, true),
-                 set_config('fencecache.offset_sum', sum(version_offset)::text, true),
-                 set_config('fencecache.synchronous_commit', current_setting('synchronous_commit'), true)
-            FROM fencecache.cached_table;
-          SELECT * FROM fencecache.apply_transactions(ARRAY(
-            SELECT ROW(w.*)::fencecache.api_write
-              FROM unnest(?::integer[], ?::uuid[], ?::bytea[], ?::integer[], ?::text[], ?::text[],
-                          ?::bytea[], ?::bigint[], ?::integer[], ?::interval[], ?::bigint[],
-                          ?::bigint[], ?::bigint[], ?::bigint[], ?::text[]) w))
-           ORDER BY index;
-          SELECT fencecache.require_current_tables(?::uuid, ?::text[]),
-                 set_config('client_min_messages', 'warning', true),
-                 set_config('synchronous_commit',
-                            CASE current_setting('fencecache.synchronous_commit')
-                              WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true);
-          SELECT ARRAY(SELECT key FROM fencecache.outbox
-                        WHERE transaction_id = pg_current_xact_id_if_assigned() LIMIT ?) AS keys,
-                 concat(current_setting('fencecache.table_markers', true)) AS table_markers,
-                 fencecache.has_unrecorded_keys()
-          """);
+      """
+      SELECT set_config('lock_timeout', ?, true),
+             set_config('fencecache.offset_sum', sum(version_offset)::text, true),
+             set_config('fencecache.synchronous_commit', current_setting('synchronous_commit'), true)
+        FROM fencecache.cached_table;
+      SELECT * FROM fencecache.apply_transactions(ARRAY(
+        SELECT ROW(w.*)::fencecache.api_write
+          FROM unnest(?::integer[], ?::uuid[], ?::bytea[], ?::integer[], ?::text[], ?::text[],
+                      ?::bytea[], ?::bigint[], ?::integer[], ?::interval[], ?::bigint[],
+                      ?::bigint[], ?::bigint[], ?::bigint[], ?::text[]) w))
+       ORDER BY index;
+      SELECT fencecache.require_current_tables(?::uuid, ?::text[]),
+             set_config('client_min_messages', 'warning', true),
+             set_config('synchronous_commit',
+                        CASE current_setting('fencecache.synchronous_commit')
+                          WHEN 'remote_apply' THEN 'remote_apply' ELSE 'on' END, true);
+      SELECT ARRAY(SELECT key FROM fencecache.outbox
+                    WHERE transaction_id = pg_current_xact_id_if_assigned() LIMIT ?) AS keys,
+             concat(current_setting('fencecache.table_markers', true)) AS table_markers,
+             fencecache.has_unrecorded_keys()
+      """;
+
+  private static final String READ_COMMITTED_SQL = Sql.wrapInTransaction(SQL);
 
   private CommitStatement() {}
 
@@ -150,7 +152,7 @@ final class CommitStatement {
     List<List<Row>> results =
         Sql.runReplicatedStatements(
             connection,
-            SQL,
+            createSql(catalog.defaultIsolation(), writes, lockTimeoutMillis),
             Long.toString(lockTimeoutMillis),
             writes.stream().mapToInt(PlannedWrite::transactionIndex).toArray(),
             writes.stream().map(PlannedWrite::formatRequestId).toArray(String[]::new),
@@ -189,6 +191,29 @@ final class CommitStatement {
             ? null
             : hashIndirectKeys(catalog, appliedWrites, recorded);
     return results.get(2).stream().map(row -> decodeResult(row, indirectKeyHashes)).toList();
+  }
+
+  /**
+   * A transaction with one snapshot takes it after its table locks, so that it sees every migration
+   * for which it has waited.
+   */
+  private static String createSql(
+      IsolationLevel isolationLevel, List<PlannedWrite> writes, long lockTimeoutMillis) {
+    if (isolationLevel == IsolationLevel.READ_COMMITTED) {
+      return READ_COMMITTED_SQL;
+    }
+    String tableNames =
+        writes.stream()
+            .filter(planned -> planned.request.rejection == null)
+            .map(planned -> planned.address.table().table().toSql() + ", ")
+            .distinct()
+            .sorted()
+            .collect(Collectors.joining());
+    return Sql.wrapInLockedSnapshot(
+        isolationLevel,
+        "SET LOCAL lock_timeout = %s; LOCK %sfencecache.key_version IN ROW EXCLUSIVE MODE"
+            .formatted(lockTimeoutMillis, tableNames),
+        SQL);
   }
 
   /**

@@ -109,22 +109,33 @@ class CommitDifferentialIT extends PostgresFixture {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void commitsHaveEffectOfPlainSql(int seed) throws SQLException {
-    compareWithPlainSql(seed, 1);
+    compareWithPlainSql(seed, 1, "read committed");
   }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
   void largeCommitsHaveEffectOfPlainSql(int seed) throws SQLException {
-    compareWithPlainSql(seed, 64);
+    compareWithPlainSql(seed, 64, "read committed");
   }
 
-  private void compareWithPlainSql(int seed, int commonKeyCount) throws SQLException {
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void commitsWithOneSnapshotHaveEffectOfPlainSql(int seed) throws SQLException {
+    compareWithPlainSql(seed, 1, seed % 2 == 0 ? "serializable" : "repeatable read");
+  }
+
+  private void compareWithPlainSql(int seed, int commonKeyCount, String isolationLevel)
+      throws SQLException {
     var random = new SplittableRandom(seed);
     String schema = generateSchema(random);
     runSql("DROP SCHEMA IF EXISTS reference CASCADE; CREATE SCHEMA reference");
     runSql(schema.formatted("public"));
     runSql(schema.formatted("reference"));
     installTables(TableOptions.of("product"), TableOptions.of("account"), TableOptions.of("entry"));
+    registerResource(() -> runSql("ALTER DATABASE postgres RESET ALL"));
+    runSql(
+        "ALTER DATABASE postgres SET default_transaction_isolation = "
+            + Sql.quoteLiteral(isolationLevel));
     TestOrigin origin = startPrimaryOrigin();
     Connection reference = beginTransaction("SELECT");
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Write;
+import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.TableOptions;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -127,6 +128,37 @@ class UserTriggerIT extends PostgresFixture {
     assertThatThrownBy(() -> origin.commit(createWrite("product:8", "{\"price\":9}")))
         .hasMessageContainingAll("INVALID_REQUEST", "child_id_fkey");
     assertThat(queryLong(connection, "SELECT sum(id) FROM child")).isEqualTo(7);
+  }
+
+  @Test
+  void runsNestedDeferredTriggersInOrderOfPlainCommit() throws SQLException {
+    runSql(
+        """
+        CREATE TABLE event (ordinal serial, name text);
+        CREATE TABLE other (id integer CONSTRAINT c_log CHECK (id > 0));
+        CREATE FUNCTION log_event() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+          UPDATE product SET price = NEW.price + 1 WHERE id = NEW.id AND NEW.price < 4;
+          INSERT INTO event (name) VALUES (TG_NAME || NEW.price);
+          RETURN NULL;
+        END $$;
+        CREATE CONSTRAINT TRIGGER a_log AFTER UPDATE ON product INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION log_event();
+        CREATE CONSTRAINT TRIGGER b_log AFTER UPDATE ON product INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION log_event();
+        CREATE CONSTRAINT TRIGGER c_log AFTER DELETE ON product INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION log_event();
+        CREATE CONSTRAINT TRIGGER d_log AFTER UPDATE ON product DEFERRABLE
+        FOR EACH ROW EXECUTE FUNCTION log_event()
+        """);
+    String query =
+        "WITH e AS (DELETE FROM event RETURNING *) SELECT array_agg(name ORDER BY ordinal) FROM e";
+    runSql("UPDATE product SET price = 1 WHERE id = 1");
+    List<String> expectedEvents = Sql.queryRow(connection, query).getStrings("array_agg");
+
+    Receipt receipt = origin.commit(createWrite("product:1", "{\"price\":1}"));
+
+    assertThat(Sql.queryRow(connection, query).getStrings("array_agg")).isEqualTo(expectedEvents);
+    assertThat(receipt.versions()).containsExactly(origin.read("product:1").version());
   }
 
   @Test

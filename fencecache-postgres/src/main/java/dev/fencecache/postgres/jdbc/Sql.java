@@ -110,8 +110,18 @@ public final class Sql {
     return createTransaction("REPEATABLE READ", statements, settings);
   }
 
+  /**
+   * Like {@link #wrapInTransaction}, at {@code isolationLevel}.
+   *
+   * @param lockStatements run before the transaction takes its snapshot
+   */
+  public static String wrapInLockedSnapshot(
+      IsolationLevel isolationLevel, String lockStatements, String statements) {
+    return createTransaction(isolationLevel.toSql() + "; " + lockStatements, statements);
+  }
+
   private static String createTransaction(
-      String isolationLevel, String statements, String[] settings) {
+      String isolationLevel, String statements, String... settings) {
     String setCalls =
         Stream.concat(PLANNER_SETTINGS.stream(), Stream.of(settings))
             .map(setting -> "set_config('" + setting.replace("=", "', '") + "', true)")

@@ -3,6 +3,7 @@ package dev.fencecache.postgres.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.fencecache.core.data.Key;
+import dev.fencecache.postgres.jdbc.IsolationLevel;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
@@ -17,10 +18,16 @@ import org.jspecify.annotations.Nullable;
  * The cached tables and views of one database.
  *
  * @param definitionId changes whenever {@code definitions} does
+ * @param defaultIsolation that of the session that loaded the catalog
  */
-public record TableCatalog(long formatVersion, String definitionId, List<Definition> definitions) {
+public record TableCatalog(
+    long formatVersion,
+    String definitionId,
+    List<Definition> definitions,
+    IsolationLevel defaultIsolation) {
   /** The catalog of a database in which nothing is installed. */
-  public static final TableCatalog EMPTY = new TableCatalog(0, "", List.of());
+  public static final TableCatalog EMPTY =
+      new TableCatalog(0, "", List.of(), IsolationLevel.READ_COMMITTED);
 
   private static final int FORMAT_VERSION = 4;
 
@@ -36,7 +43,8 @@ public record TableCatalog(long formatVersion, String definitionId, List<Definit
         Sql.queryRows(
             connection,
             Sql.wrapInTransaction(
-                "SELECT * FROM fencecache.installation, fencecache.cached_table ORDER BY key_prefix"));
+                "SELECT *, current_setting('default_transaction_isolation') AS default_isolation"
+                    + " FROM fencecache.installation, fencecache.cached_table ORDER BY key_prefix"));
     if (rows.isEmpty()) {
       return EMPTY;
     }
@@ -55,7 +63,8 @@ public record TableCatalog(long formatVersion, String definitionId, List<Definit
                     formatVersion < 3
                         ? decodeOldTable(row)
                         : Definition.parseJson(row.getString("definition")))
-            .toList());
+            .toList(),
+        IsolationLevel.parseSetting(rows.getFirst().getString("default_isolation")));
   }
 
   /** A database from a schema-only dump has the schema although nothing is installed. */

@@ -10,19 +10,78 @@ BEGIN
     ORDER BY setrole, setdatabase;
 END $$;
 
+-- A receipt needs the effects of the deferred triggers before COMMIT. SET CONSTRAINTS IMMEDIATE runs the
+-- queued ones, but would also run those that they fire too early. So the first queued event is ours,
+-- and defers the triggers again.
+
+-- Queues an event of restore_deferral if is_queued. Returns the transaction's count of writing commands.
+CREATE OR REPLACE FUNCTION fencecache.insert_deferral_marker(is_queued boolean, OUT command_id bigint)
+LANGUAGE plpgsql SET enable_seqscan = off SET enable_tidscan = on AS $$
+DECLARE
+  row_id tid;
+BEGIN
+  INSERT INTO fencecache.deferral_marker VALUES (is_queued) RETURNING ctid, cmin::text INTO row_id, command_id;
+  DELETE FROM fencecache.deferral_marker WHERE ctid = row_id;
+END $$;
+
+CREATE OR REPLACE FUNCTION fencecache.restore_deferral() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+  -- At a greater depth, one of the user's triggers has run SET CONSTRAINTS.
+  IF current_setting('fencecache.deferred_names', true) <> '' AND pg_trigger_depth() = 1 THEN
+    EXECUTE format('SET CONSTRAINTS %s DEFERRED', current_setting('fencecache.deferred_names'));
+    PERFORM fencecache.insert_deferral_marker(true);
+  END IF;
+  RETURN NULL;
+END $$;
+
+DO $$
+BEGIN
+  IF EXISTS (SELECT FROM pg_trigger WHERE tgrelid = 'fencecache.deferral_marker'::regclass) THEN
+    DROP TRIGGER IF EXISTS guard_deferral ON fencecache.deferral_marker;
+  END IF;
+  CREATE CONSTRAINT TRIGGER guard_deferral AFTER INSERT ON fencecache.deferral_marker INITIALLY DEFERRED
+  FOR EACH ROW WHEN (NEW.has_event) EXECUTE FUNCTION fencecache.restore_deferral();
+  ALTER TABLE fencecache.deferral_marker ENABLE ALWAYS TRIGGER guard_deferral;
+END $$;
+
+-- Must precede the writes whose triggers run_deferred_triggers runs.
+CREATE OR REPLACE FUNCTION fencecache.prepare_deferred_triggers(OUT has_triggers boolean)
+LANGUAGE plpgsql AS $$
+BEGIN
+  has_triggers := EXISTS (SELECT FROM pg_trigger WHERE tgdeferrable AND NOT tgisinternal
+                             AND tgrelid <> 'fencecache.deferral_marker'::regclass);
+  IF has_triggers THEN
+    PERFORM fencecache.insert_deferral_marker(true);
+  END IF;
+END $$;
+
 -- Runs the deferred triggers while foreign keys and unique constraints stay deferred, as in a COMMIT.
 CREATE OR REPLACE FUNCTION fencecache.run_deferred_triggers() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  constraint_names CONSTANT text := (
-    SELECT string_agg(DISTINCT (
-             SELECT format('%s.%I', connamespace::regnamespace, conname) FROM pg_constraint c
-              WHERE c.oid = tgconstraint AND has_schema_privilege(connamespace, 'USAGE')
-                AND NOT pg_is_other_temp_schema(connamespace)), ', ')
-      FROM pg_trigger WHERE tgdeferrable AND NOT tgisinternal);
+  own_command_count CONSTANT integer := 4;  -- Two calls of insert_deferral_marker per iteration.
+  command_id bigint := fencecache.insert_deferral_marker(false);
+  previous_command_id bigint;
+  constraint_names text;
+  deferred_names text;
 BEGIN
-  IF constraint_names IS NOT NULL THEN
+  -- A name denotes all constraints that have it in its schema.
+  SELECT string_agg(name, ', '), string_agg(name, ', ') FILTER (WHERE is_deferred)
+    INTO constraint_names, deferred_names
+    FROM (SELECT DISTINCT format('%s.%I', connamespace::regnamespace, conname),
+                 (SELECT bool_and(condeferred) FROM pg_constraint other
+                   WHERE (other.conname, other.connamespace) = (c.conname, c.connamespace))
+            FROM pg_trigger, LATERAL (SELECT * FROM pg_constraint WHERE oid = tgconstraint OFFSET 0) c
+           WHERE tgdeferrable AND NOT tgisinternal AND has_schema_privilege(connamespace, 'USAGE')
+             AND NOT pg_is_other_temp_schema(connamespace)) constraints (name, is_deferred);
+  PERFORM set_config('fencecache.deferred_names', deferred_names, true);
+  LOOP
     EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', constraint_names);
-  END IF;
+    previous_command_id := command_id;
+    command_id := fencecache.insert_deferral_marker(false);
+    -- Triggers that wrote nothing have queued no event.
+    EXIT WHEN command_id - previous_command_id <= own_command_count;
+  END LOOP;
+  PERFORM set_config('fencecache.deferred_names', '', true);
 END $$;
 
 -- Whether a trigger, rule or cascade of this transaction also wrote a key of these applied writes.
@@ -97,6 +156,7 @@ DECLARE
   is_shared CONSTANT boolean := writes[cardinality(writes)].transaction_index > 0;
   exclusive_prefixes text[];
   is_ordered boolean := true;
+  has_deferred_triggers boolean := false;
   stage_writes fencecache.api_write[];
   refused_indexes integer[];
   skipped_indexes integer[] := '{}';
@@ -109,6 +169,10 @@ BEGIN
   IF NOT fencecache.has_current_history() THEN
     RAISE serialization_failure USING MESSAGE = 'the restarted or promoted server has no history yet';
   END IF;
+  IF current_setting('transaction_isolation') NOT IN ('serializable', current_setting('default_transaction_isolation'))
+     AND current_setting('default_transaction_isolation') IN ('serializable', 'repeatable read') THEN
+    RAISE serialization_failure USING MESSAGE = 'default_transaction_isolation has changed';
+  END IF;
   PERFORM fencecache.apply_role_settings();
   IF cardinality(writes) > 1 THEN
     SELECT * INTO exclusive_prefixes, is_ordered FROM fencecache.classify_prefixes(key_prefixes);
@@ -119,6 +183,9 @@ BEGIN
              min(key_prefix) FILTER (WHERE key_prefix = ANY (exclusive_prefixes))
         FROM unnest(writes) GROUP BY 1;
     RETURN;
+  END IF;
+  IF cardinality(writes) = 1 OR exclusive_prefixes IS NOT NULL THEN
+    has_deferred_triggers := fencecache.prepare_deferred_triggers();
   END IF;
   FOR stage_writes IN
     SELECT array_agg(write ORDER BY write_index)
@@ -181,7 +248,7 @@ BEGIN
       RAISE serialization_failure USING MESSAGE = 'a table was altered during the commit';
     END IF;
   END IF;
-  IF cardinality(writes) = 1 OR exclusive_prefixes IS NOT NULL THEN
+  IF has_deferred_triggers THEN
     PERFORM fencecache.run_deferred_triggers();
   END IF;
   SET CONSTRAINTS ALL IMMEDIATE;
@@ -243,6 +310,18 @@ BEGIN
   END IF;
   -- The offsets cannot rise between this lock and the commit.
   PERFORM pg_advisory_xact_lock_shared('fencecache.cached_table'::regclass::integer, 0);
+  -- With one snapshot, only a row lock detects a later update. A checkpoint must be detected because it
+  -- lets the cleanup delete the tombstone on which a write would have conflicted.
+  IF current_setting('transaction_isolation') <> 'read committed' THEN
+    BEGIN
+      PERFORM FROM fencecache.cached_table FOR SHARE SKIP LOCKED;
+      PERFORM FROM fencecache.installation FOR SHARE SKIP LOCKED;
+      PERFORM FROM fencecache.history FOR SHARE SKIP LOCKED;
+      RAISE no_data_found;
+    EXCEPTION WHEN no_data_found THEN
+      NULL;  -- The rollback has released the row locks.
+    END;
+  END IF;
   IF current_setting('fencecache.offset_sum')::numeric
      <> (SELECT sum(version_offset) FROM fencecache.cached_table) THEN
     RAISE serialization_failure USING MESSAGE = 'the versions of a table rose during the commit';

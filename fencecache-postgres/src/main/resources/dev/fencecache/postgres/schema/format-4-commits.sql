@@ -32,3 +32,6 @@ SELECT coalesce(max(position), 0),
        int8multirange(int8range(extract(epoch FROM now() - interval '7 days')::bigint,
                                 extract(epoch FROM now() - interval '9 minutes')::bigint))
   FROM fencecache.batch;
+
+-- Always empty. An insert queues a deferred trigger; see commit.sql.
+CREATE UNLOGGED TABLE fencecache.deferral_marker (has_event boolean NOT NULL);
