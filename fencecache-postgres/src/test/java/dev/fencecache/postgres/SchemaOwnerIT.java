@@ -3,7 +3,9 @@ package dev.fencecache.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fencecache.postgres.schema.DefinitionCheck;
 import dev.fencecache.postgres.schema.Installer;
+import dev.fencecache.postgres.schema.TableCatalog;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -45,6 +47,26 @@ class SchemaOwnerIT extends PostgresFixture {
     runSql("ROLLBACK; ALTER ROLE fencecache SET search_path = public");
     registerResource(() -> runSql("ALTER ROLE fencecache RESET search_path"));
     installTable("product");
+  }
+
+  @Test
+  void refusesUpgradeWhileUsersTableIsShadowed() throws IOException, SQLException {
+    runSql("CREATE TABLE outbox (message text)");
+    installOldFormat(2);
+
+    assertThatThrownBy(this::installTables).hasMessageContaining("public.outbox");
+    runSql("ROLLBACK");
+  }
+
+  @Test
+  void reportsShadowedTableThatWasCreatedAfterInstall() throws SQLException {
+    installTable("product");
+    runSql("CREATE TABLE public.history (message text)");
+
+    var report =
+        DefinitionCheck.checkDefinitions(connection, TableCatalog.load(connection), List.of());
+
+    assertThat(report.warnings()).singleElement().asString().contains("public.history");
   }
 
   @Test

@@ -52,6 +52,11 @@ public final class DefinitionCheck {
     if (catalog.isInstalled()) {
       Sql.queryRows(connection, OWNER_QUERY)
           .forEach(row -> report.warnings.add(row.getString("problem") + ADVICE));
+      Row shadowing =
+          Sql.queryRow(connection, "SELECT fencecache.describe_shadowed_table() AS problem");
+      if (!shadowing.isNull("problem")) {
+        report.warnings.add(shadowing.getString("problem"));
+      }
       PublicationCheck.listPublications(connection)
           .forEach(publication -> report.warnings.add(PublicationCheck.describeRisk(publication)));
     }

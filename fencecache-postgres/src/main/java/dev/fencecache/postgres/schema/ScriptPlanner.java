@@ -100,11 +100,11 @@ final class ScriptPlanner {
     if (!definitions.isEmpty()) {
       parts.addAll(planUpgrade());
       if (!catalog.isInstalled()) {
-        parts.add(
-            "SELECT fencecache.require_no_shadowed_table(), fencecache.restore_version_floor();\n");
+        parts.add("SELECT fencecache.restore_version_floor();\n");
       }
       if (!requested.isEmpty()) {
-        parts.add("SELECT fencecache.grant_statistics_access();\n");
+        parts.add(
+            "SELECT fencecache.require_no_shadowed_table(), fencecache.grant_statistics_access();\n");
       }
       parts.addAll(triggerStatements);
       parts.add("SELECT fencecache.update_truncate_triggers();\n");

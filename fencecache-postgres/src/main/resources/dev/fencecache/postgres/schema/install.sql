@@ -86,7 +86,7 @@ BEGIN
 END $$;
 
 -- For a role named fencecache, "$user" in the default search_path puts this schema before its own.
-CREATE OR REPLACE FUNCTION fencecache.require_no_shadowed_table() RETURNS void LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION fencecache.describe_shadowed_table() RETURNS text LANGUAGE plpgsql AS $$
 DECLARE
   role_id CONSTANT oid := to_regrole('fencecache');
   role_search_path CONSTANT text := (
@@ -98,11 +98,21 @@ DECLARE
     SELECT min(format('%s.%I', other.relnamespace::regnamespace, relname))
       FROM pg_class own JOIN pg_class other USING (relname)
      WHERE own.relnamespace = 'fencecache'::regnamespace AND other.relnamespace <> own.relnamespace
-       AND other.relkind <> 'i');
+       AND other.relkind <> 'i' AND other.relpersistence <> 't');
 BEGIN
   IF role_id IS NOT NULL AND shadowed_name IS NOT NULL AND coalesce(role_search_path, '$user') LIKE '%$user%' THEN
-    RAISE 'schema fencecache would hide table=% from role=fencecache; run "ALTER ROLE fencecache SET search_path = public" and reconnect its sessions',
-          shadowed_name;
+    RETURN format('schema fencecache hides table=%s from role=fencecache; run "ALTER ROLE fencecache SET search_path = public" and reconnect its sessions',
+                  shadowed_name);
+  END IF;
+  RETURN NULL;
+END $$;
+
+CREATE OR REPLACE FUNCTION fencecache.require_no_shadowed_table() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  problem CONSTANT text := fencecache.describe_shadowed_table();
+BEGIN
+  IF problem IS NOT NULL THEN
+    RAISE USING MESSAGE = problem;
   END IF;
 END $$;
 
