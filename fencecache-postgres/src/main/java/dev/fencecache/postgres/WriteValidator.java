@@ -19,30 +19,39 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.core.BaseConnection;
+import org.postgresql.core.TransactionState;
 
 /**
  * Finds the writes that PostgreSQL would refuse, by applying them in transactions that never
  * commit. Not thread-safe.
  *
- * <p>Successive calls share a transaction up to a row limit, which bounds how long rows stay
- * locked.
+ * <p>Successive calls share a transaction. A large one ends once it blocks another session.
  */
 public final class WriteValidator implements AutoCloseable {
   private static final Duration SOCKET_TIMEOUT = Duration.ofMinutes(1);
-  private static final int MAX_LOCKED_ROW_COUNT = 10_000;
+  private static final int LARGE_ROW_COUNT = 10_000;
+
+  /**
+   * A trigger that updates one row for each write gets slower with each version of that row in the
+   * transaction. A large transaction therefore also ends once a call takes this much longer than
+   * twice its first.
+   */
+  private static final Duration MAX_SLOWDOWN = Duration.ofSeconds(5);
 
   /** The lock timeout is below the default deadlock_timeout, so the application's writers win. */
   private static final String APPLY_SQL =
       """
       SELECT set_config('lock_timeout', '300ms', true), set_config('jit', 'off', true),
-             fencecache.apply_role_settings(), set_config('DateStyle', 'ISO', true);
-      SELECT fencecache.apply_writes(
-               array_agg(jsonb_populate_record(NULL::fencecache.api_write, to_jsonb(w)) ORDER BY ordinality),
-               (fencecache.classify_prefixes(array_agg(DISTINCT key_prefix))).is_ordered)
+             set_config('enable_seqscan', 'off', true);
+      SELECT fencecache.validate_writes(
+               array_agg(jsonb_populate_record(NULL::fencecache.api_write, to_jsonb(w)) ORDER BY ordinality))
         FROM (SELECT *, 0 AS step, -1 AS expected_version
-                FROM unnest(?::text[], ?::text[], ?::bytea[]) WITH ORDINALITY w (key_prefix, primary_key, value)) w;
-      SAVEPOINT deferred; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO deferred
+                FROM unnest(?::text[], ?::text[], ?::bytea[]) WITH ORDINALITY w (key_prefix, primary_key, value)) w
       """;
+
+  private static final String BLOCKED_SESSION_QUERY =
+      "SELECT pid FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))";
 
   private static final String COLUMN_QUERY =
       """
@@ -67,6 +76,8 @@ public final class WriteValidator implements AutoCloseable {
   private final Map<String, Map<String, Column>> columnsByPrefix = new HashMap<>();
   private final Set<TableName> writtenTables = new HashSet<>();
   private int lockedRowCount;
+  private long firstCallNanos;
+  private long lastCallNanos;
   private boolean seesAllEarlierWrites = true;
 
   /** Connects. Writes that meet a lock are repeated for up to {@code retryTimeout}. */
@@ -119,11 +130,18 @@ public final class WriteValidator implements AutoCloseable {
       addresses.add(address);
       writtenTables.add(address.table().table());
     }
-    if (lockedRowCount + writes.size() > MAX_LOCKED_ROW_COUNT) {
+    if (lockedRowCount + writes.size() > LARGE_ROW_COUNT
+        && (lastCallNanos > 2 * firstCallNanos + MAX_SLOWDOWN.toNanos()
+            || isBlockingOtherSession())) {
       releaseLocks();
     }
+    long startNanos = System.nanoTime();
     SQLException failure = applyWrites(addresses, writes, /* keepsRows= */ true);
     if (failure == null) {
+      lastCallNanos = System.nanoTime() - startNanos;
+      if (lockedRowCount == 0) {
+        firstCallNanos = lastCallNanos;
+      }
       lockedRowCount += writes.size();
       return null;
     }
@@ -157,6 +175,10 @@ public final class WriteValidator implements AutoCloseable {
       throws SQLException {
     long startNanos = System.nanoTime();
     while (true) {
+      if (connection.unwrap(BaseConnection.class).getTransactionState() == TransactionState.IDLE) {
+        // At a stricter level, a long transaction would conflict with the application's.
+        Sql.runStatements(connection, "SET TRANSACTION ISOLATION LEVEL READ COMMITTED");
+      }
       Savepoint savepoint = connection.setSavepoint();
       try {
         CommitFailure.classifyFailures(
@@ -175,6 +197,7 @@ public final class WriteValidator implements AutoCloseable {
         if (!keepsRows) {
           connection.rollback(savepoint);
         }
+        connection.releaseSavepoint(savepoint);
         return null;
       } catch (SQLException e) {
         if (CommitFailure.getKind(e) == CommitFailure.Kind.INVALID) {
@@ -185,9 +208,17 @@ public final class WriteValidator implements AutoCloseable {
             || !Sql.hasState(e, "40", CommitFailure.LOCK_TIMEOUT_STATE)) {
           throw e;
         }
-        releaseLocks();
+        connection.rollback(savepoint);
+        connection.releaseSavepoint(savepoint);
+        if (isBlockingOtherSession()) {
+          releaseLocks();
+        }
       }
     }
+  }
+
+  private boolean isBlockingOtherSession() throws SQLException {
+    return !Sql.queryRows(connection, BLOCKED_SESSION_QUERY).isEmpty();
   }
 
   private boolean isIndependentOfEarlierWrites(

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Recognizes where a further export starts in concatenated CSV files, during one pass. */
 final class RepeatedHeaderCheck {
@@ -14,11 +15,16 @@ final class RepeatedHeaderCheck {
 
   private final CsvHeader header;
   private final int keyIndex;
+
+  /** By column, how many more cells had the length of the key's name than another nonzero one. */
+  private final long[] sameLengthMargins;
+
   private boolean hasOnlyNumericKeys = true;
 
   RepeatedHeaderCheck(CsvHeader header, int keyIndex) {
     this.header = header;
     this.keyIndex = keyIndex;
+    sameLengthMargins = new long[header.names().size()];
   }
 
   /**
@@ -32,7 +38,7 @@ final class RepeatedHeaderCheck {
     boolean hasMark = cells.getFirst().startsWith(BYTE_ORDER_MARK);
     boolean hasNumericKey = keyIndex < cells.size() && hasDigit(cells.get(keyIndex));
     if (!hasMark && cells.stream().noneMatch(cell -> isName(cell, keyName))) {
-      hasOnlyNumericKeys &= hasNumericKey;
+      recordRow(cells, hasNumericKey);
       return false;
     }
     List<String> names = normalizeNames(cells);
@@ -64,8 +70,31 @@ final class RepeatedHeaderCheck {
           "another export starts here, whose first line differs from the header on line %d; import each export separately"
               .formatted(header.lineNumber()));
     }
-    hasOnlyNumericKeys &= hasNumericKey;
+    if (!hasNumericKey && hasUnexpectedKeyName(cells)) {
+      throw new InputException(
+          lineNumber,
+          "this line may be the header of another export, since it has the cell \"%s\"; import each export separately, or if it is a row, rename the key's column on line %d and pass --key-column"
+              .formatted(keyName, header.lineNumber()));
+    }
+    recordRow(cells, hasNumericKey);
     return false;
+  }
+
+  private void recordRow(List<String> cells, boolean hasNumericKey) {
+    hasOnlyNumericKeys &= hasNumericKey;
+    int nameLength = header.names().get(keyIndex).length();
+    for (int index = 0; index < Math.min(cells.size(), sameLengthMargins.length); index++) {
+      if (!cells.get(index).isEmpty()) {
+        sameLengthMargins[index] += cells.get(index).length() == nameLength ? 1 : -1;
+      }
+    }
+  }
+
+  /** Returns whether the key's name is in a column that does not hold codes of its length. */
+  private boolean hasUnexpectedKeyName(List<String> cells) {
+    String keyName = header.names().get(keyIndex);
+    return IntStream.range(0, Math.min(cells.size(), sameLengthMargins.length))
+        .anyMatch(index -> sameLengthMargins[index] <= 0 && isName(cells.get(index), keyName));
   }
 
   private boolean hasOtherPadding(List<String> cells) {

@@ -86,6 +86,11 @@ class ImportCommandTest {
         Arguments.of("id,name\n1,Pan\nid,cost\n2,3\n", "line 3: another export"),
         Arguments.of("id,name\na,Pan\nid, name\nb, Pot\n", "line 3: another export"),
         Arguments.of("id,name\na,Pan\n\uFEFFsku,cost\nb,3\n", "line 3: another export"),
+        Arguments.of(
+            "id,title\nlamp,Lamp\nid,price\ndesk,3\n", "line 3: this line may be the header"),
+        Arguments.of(
+            "id,title\nlamp,Lamp\nprice,ID\n3,desk\n", "line 3: this line may be the header"),
+        Arguments.of("id,title\nid,price\ndesk,3\n", "line 2: this line may be the header"),
         Arguments.of("May,\nid,name\n1,Pan\nJune,\nid,name\n2,Pot\n", "line 5: the line above"),
         Arguments.of("key,value\n4.01e+012,1\n", "line 2: key=4.01e+012 is a number"),
         Arguments.of("{\"id\":1}\n{\"id\":2,\"key\":\"C major\"}\n", "line 2: only some records"),

@@ -7,6 +7,7 @@ import dev.fencecache.cli.CommandResult;
 import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Write;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.postgres.WriteValidator;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
@@ -17,6 +18,8 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -39,7 +42,7 @@ class TableImportIT extends DatabaseFixture {
 
   @Test
   void commitsNoRowOfAFileThatTheTableRefuses() throws IOException {
-    // Each row refers to the one before it, also beyond the first transaction of the validation.
+    // Each row refers to the one before it.
     String rows =
         IntStream.rangeClosed(1, ROW_COUNT)
             .mapToObj(id -> id + "," + id + "," + Math.max(1, id - 1) + "\n")
@@ -48,6 +51,7 @@ class TableImportIT extends DatabaseFixture {
     importText(rows.replace("\n1500,1500,", "\n1500,7,")).assertError(2, "line 1501", "unique");
     importText(rows.replace("\n1500,", "\nx,")).assertError(2, "line 1501");
     importText(rows.replace("\n10001,10001,", "\n10001,n/a,")).assertError(2, "line 10002", "n/a");
+    importText(rows.replace("\n11000,11000,", "\n11000,7,")).assertError(2, "line 11001", "unique");
     cluster.runCommand("get", "product:1", "--fail-if-absent").assertError(1, "no such row");
 
     assertThat(importText(rows).assertSuccess()).contains("Imported 11,500 rows");
@@ -105,6 +109,48 @@ class TableImportIT extends DatabaseFixture {
                   "SELECT pid FROM pg_stat_activity WHERE state = 'idle in transaction' AND query LIKE '%AS is_json%'"))
           .isEmpty();
     }
+  }
+
+  @Test
+  void endsLargeValidationTransactionThatBlocksApplication() throws Exception {
+    var url = new JdbcUrl(server.getUrl());
+    try (var validator = new WriteValidator(url, Duration.ofMinutes(1));
+        Connection connection = url.openConnection(Duration.ofMinutes(1))) {
+      for (int firstId = 1; firstId <= 10_000; firstId += 1000) {
+        assertThat(validator.validateWrites(createWrites(firstId, 1000))).isNull();
+      }
+      var insert =
+          new FutureTask<>(() -> Sql.runStatements(connection, "INSERT INTO product VALUES (1)"));
+      Thread thread = Thread.startVirtualThread(insert);
+
+      for (int id = 10_001; !thread.join(Duration.ofMillis(50)); id++) {
+        assertThat(validator.validateWrites(createWrites(id, 1))).isNull();
+      }
+
+      assertThat(insert.get()).isEmpty();
+    }
+  }
+
+  @Test
+  void keepsInitialModeOfConstraintsInLaterBatches() throws IOException {
+    server.runSql(
+        """
+        ALTER TABLE product ALTER CONSTRAINT product_parent_id_fkey INITIALLY DEFERRED,
+          ADD FOREIGN KEY (sku) REFERENCES product DEFERRABLE
+        """);
+    String rows =
+        IntStream.rangeClosed(1, 1000)
+            .mapToObj(id -> id + ",,\n")
+            .collect(Collectors.joining("", "id,sku,parent_id\n", ""));
+
+    importText(rows + "1001,1002,\n1002,,\n").assertError(2, "line 1002", "product_sku_fkey");
+    importText(rows + "1001,,1002\n1002,,\n").assertSuccess();
+  }
+
+  private static List<Write> createWrites(int firstId, int rowCount) {
+    return IntStream.range(firstId, firstId + rowCount)
+        .mapToObj(id -> new Write(Key.of("product:" + id), "{}".getBytes(UTF_8), Write.ANY_VERSION))
+        .toList();
   }
 
   private CommandResult importText(String text) throws IOException {

@@ -84,6 +84,32 @@ BEGIN
   PERFORM set_config('fencecache.deferred_names', '', true);
 END $$;
 
+-- Applies the writes and checks all constraints, for a caller that will roll back. Afterwards each
+-- constraint has its initial mode again, so further calls can share the transaction.
+CREATE OR REPLACE FUNCTION fencecache.validate_writes(writes fencecache.api_write[]) RETURNS void
+LANGUAGE plpgsql SET DateStyle = ISO AS $$
+DECLARE
+  has_deferred_triggers CONSTANT boolean := fencecache.prepare_deferred_triggers();
+  immediate_names CONSTANT text := (
+    SELECT string_agg(name, ', ') FROM (
+      SELECT format('%s.%I', connamespace::regnamespace, conname) FROM pg_constraint
+       WHERE condeferrable AND has_schema_privilege(connamespace, 'USAGE')
+         AND NOT pg_is_other_temp_schema(connamespace)
+       GROUP BY 1 HAVING NOT bool_or(condeferred)) constraints (name));
+BEGIN
+  PERFORM fencecache.apply_role_settings();
+  PERFORM fencecache.apply_writes(
+    writes, (fencecache.classify_prefixes(ARRAY(SELECT DISTINCT key_prefix FROM unnest(writes)))).is_ordered);
+  IF has_deferred_triggers THEN
+    PERFORM fencecache.run_deferred_triggers();
+  END IF;
+  SET CONSTRAINTS ALL IMMEDIATE;
+  SET CONSTRAINTS ALL DEFERRED;
+  IF immediate_names IS NOT NULL THEN
+    EXECUTE format('SET CONSTRAINTS %s IMMEDIATE', immediate_names);
+  END IF;
+END $$;
+
 -- Whether a trigger, rule or cascade of this transaction also wrote a key of these applied writes.
 CREATE OR REPLACE FUNCTION fencecache.has_rewritten_key(writes fencecache.api_write[]) RETURNS boolean
 LANGUAGE plpgsql AS $$
