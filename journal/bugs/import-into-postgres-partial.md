@@ -3,6 +3,6 @@
 - **Found by:** an independent test of the operator's tools.
 - **Symptom:** One bad cell left 4,000 rows committed, of which the error reported 1,000. From a CSV export, `jsonb` objects became strings and NULL became empty text.
 - **Cause:** Validation did not know the table, and later batches were in flight at the failure.
-- **Fix:** `WriteValidator` applies the rows in transactions that it rolls back, and gives the column types. Batches then commit one at a time, and a failure lists the outcome of each. One transaction for the whole file would lock rows for minutes, so it covers 10,000 rows. A refusal that depends on rows beyond that, or on a concurrent change, still stops the import midway.
+- **Fix:** `WriteValidator` applies the rows in transactions that it rolls back, and gives the column types. Batches then commit one at a time, and a failure lists the outcome of each. A limit of 10,000 rows per transaction missed later unique violations. One transaction now covers the file, unless it blocks another session or a trigger slows it down. A refusal that depends on the rows that were then rolled back, or on a concurrent change, still stops the import midway.
 - **Test:** `TableImportIT`, `ImporterTest`.
-- **Cost:** Each row is written twice, and the command needs the database's URL.
+- **Cost:** Each row is written twice, vacuum waits for the validation, and the command needs the database's URL.

@@ -5,4 +5,4 @@
 - **Cause:** one preceding key with a digit counted as evidence that keys are numeric.
 - **Fix:** every earlier key must have a digit, unless the name is in the key's own column.
 - **Test:** `ImportCommandTest.keepsCountryCodeIdAmongTextKeysOfWhichSomeHaveDigits`.
-- **Cost:** after a key without digits, a second header that shares only the key's name, in another column, is read as data.
+- **Cost:** below such codes, a second header that shares only the key's name is read as data.

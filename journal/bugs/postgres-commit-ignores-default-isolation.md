@@ -1,6 +1,8 @@
-# A commit ignores `default_transaction_isolation` (open)
+# A commit ignored `default_transaction_isolation`
 
 - **Found by:** a review of the commit path.
-- **Symptom:** a commit runs as `READ COMMITTED` in a database whose default is `serializable`, so a trigger that relies on that level is not protected.
-- **Cause:** the checks of fingerprints, version offsets and request ids need a snapshot from after the commit's locks.
-- **Tried:** beginning the transaction as `SERIALIZABLE`. 1,920 commits of distinct keys by 32 callers all succeeded, but only after 3,423 serialization failures. Those checks then also read a snapshot from before the locks, and so could miss a concurrent migration. The change was dropped.
+- **Symptom:** a commit ran as `READ COMMITTED` in a database whose default is `serializable`, so a trigger that relied on that level allowed write skew.
+- **Cause:** the checks of fingerprints, version offsets and request ids needed a snapshot from after the commit's locks.
+- **Fix:** a commit at a stricter level locks its tables before its snapshot, and finds later changes to our own tables with row locks. A concurrent attempt of its request id or key causes a serialization failure, which is retried for 2 s. Changing only the level had failed: 1,920 commits of distinct keys caused 3,423 serialization failures, because all read and write the same index pages. `SERIALIZABLE` attempts therefore run one at a time.
+- **Test:** `CommitIsolationIT`, `CommitDifferentialIT.commitsWithOneSnapshotHaveEffectOfPlainSql`.
+- **Cost:** a lower commit rate at `serializable`, where a slow commit also delays all others.
