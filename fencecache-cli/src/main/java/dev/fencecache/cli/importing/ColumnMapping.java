@@ -32,7 +32,8 @@ record ColumnMapping(@Nullable String keyColumn, String keyPrefix, @Nullable Str
   /** Returns the index of the value, or {@link #NOT_FOUND} if the value is the whole record. */
   int findValueIndex(long lineNumber, List<String> names) {
     if (valueColumn == null) {
-      return names.size() == 2 ? findIndex(names, "value") : NOT_FOUND;
+      int index = names.size() == 2 ? findIndex(names, "value") : NOT_FOUND;
+      return index == findKeyIndex(names) ? NOT_FOUND : index;
     }
     int index = findIndex(names, valueColumn);
     if (index == NOT_FOUND) {

@@ -52,6 +52,13 @@ final class PostgresTarget implements AutoCloseable {
       throw new InputException(
           lineNumber, "the cell of the JSON column \"" + columnName + "\" is not valid JSON");
     }
+    if (text.strip().equals("null")) {
+      throw new InputException(
+          lineNumber,
+          "a commit cannot store a JSON null in the column \""
+              + columnName
+              + "\"; leave the cell empty for SQL NULL");
+    }
     return new RawValue(text);
   }
 

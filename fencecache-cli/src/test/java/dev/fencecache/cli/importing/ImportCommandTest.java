@@ -173,6 +173,13 @@ class ImportCommandTest {
     assertThat(parseRows(result)).isEqualTo(Map.of("product:42", " a\nb "));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"value,label\nDE,Germany\n", "{\"value\":\"DE\",\"label\":\"Germany\"}"})
+  void storesWholeRecordIfKeyColumnIsNamedValue(String text) throws IOException {
+    assertThat(parseRows(importText(text, UTF_8, "--key-column=value")))
+        .isEqualTo(Map.of("DE", "{\"value\":\"DE\",\"label\":\"Germany\"}"));
+  }
+
   @Test
   void keepsRowWhoseCellEqualsTheKeyColumnName() throws IOException {
     assertThat(parseRows(importText("id,value\nde,German\nid,Indonesian\n7,id\n", UTF_8)))

@@ -62,6 +62,7 @@ class TableImportIT extends DatabaseFixture {
     importText("id,sku,attributes,note,title\n1,,\"{\"\"a\"\": 1}\",\"\",\n2,5,,,x\n")
         .assertSuccess();
     importText("id,attributes\n1,\"1,\"\"sku\"\":9\"\n").assertError(2, "line 2", "not valid JSON");
+    importText("id,attributes\n1,null\n").assertError(2, "line 2", "JSON null");
 
     try (FenceCacheClient client =
         cluster
