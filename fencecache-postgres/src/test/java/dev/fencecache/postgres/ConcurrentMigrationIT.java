@@ -2,6 +2,7 @@ package dev.fencecache.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
@@ -9,6 +10,7 @@ import dev.fencecache.postgres.RowQuery.Refused;
 import dev.fencecache.postgres.RowQuery.Result;
 import dev.fencecache.postgres.RowQuery.Sequenced;
 import dev.fencecache.postgres.RowQuery.Untracked;
+import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.TableOptions;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -81,6 +83,27 @@ class ConcurrentMigrationIT extends ViewFixture {
     lock.commit();
 
     assertThat(getAnswer(read.join()).value()).asString(UTF_8).contains("21");
+  }
+
+  /**
+   * A commit cannot be paused between its visibility and its invalidations, so this fakes its lock.
+   */
+  @Test
+  void storesNoFingerprintWhileMigrationIsCommitting() throws SQLException {
+    Connection session = openSession();
+    Sql.runStatements(
+        session,
+        """
+        CREATE TEMPORARY TABLE pg_locks AS
+        SELECT '9/0' AS virtualtransaction, 1 AS pid, 'relation' AS locktype, 'ShareUpdateExclusiveLock' AS mode
+        """);
+    Sql.runStatements(session, ROUND);
+    runSql(ATTACH);
+
+    assertThatThrownBy(() -> Sql.runStatements(session, ROUND))
+        .hasMessageContaining("has not finished its commit");
+
+    Sql.runStatements(session, "UPDATE pg_locks SET virtualtransaction = '9/10'; " + ROUND);
   }
 
   @Test
