@@ -13,8 +13,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The origin and the application share one pool of PgBouncer. */
 class SharedPoolIT extends PostgresFixture {
@@ -22,16 +23,16 @@ class SharedPoolIT extends PostgresFixture {
   private JdbcUrl url;
   private TestOrigin origin;
 
-  @BeforeEach
-  void installAndStart() throws Exception {
+  private void installAndStart(int poolSize) throws Exception {
     installTable("product");
-    pooler = registerResource(new TestPooler(server));
+    pooler = registerResource(new TestPooler(server, poolSize));
     url = new JdbcUrl(pooler.getUrl());
     origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(new Instance(PRIMARY_ID, url, true)));
   }
 
   @Test
   void answersProbesWhileApplicationFillsPool() throws Exception {
+    startWithReservations();
     runSql("CREATE TABLE seller ()");
     beginTransaction("LOCK seller");
     var sessions = new ArrayList<Connection>();
@@ -55,7 +56,8 @@ class SharedPoolIT extends PostgresFixture {
   }
 
   @Test
-  void letsPoolerPause() throws InterruptedException {
+  void letsPoolerPause() throws Exception {
+    startWithReservations();
     runProbes();
 
     assertThat(CompletableFuture.runAsync(() -> pooler.runCommand("PAUSE")))
@@ -63,6 +65,31 @@ class SharedPoolIT extends PostgresFixture {
 
     pooler.runCommand("RESUME");
     TestOrigin.waitUntil(origin::canProbe);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void reservesNoConnectionOfSmallPool(int poolSize) throws Exception {
+    installAndStart(poolSize);
+    runProbes();
+
+    for (int sampleIndex = 0; sampleIndex < 10; sampleIndex++) {
+      origin.probe();
+      Thread.sleep(Duration.ofMillis(20));
+      assertThat(countReservations()).isZero();
+    }
+  }
+
+  private void startWithReservations() throws Exception {
+    installAndStart(TestPooler.POOL_SIZE);
+    TestOrigin.waitUntil(() -> origin.canProbe() && countReservations() == 2);
+  }
+
+  /** A reservation ends with the statement that sets its timeout. */
+  private long countReservations() {
+    return queryLong(
+        connection,
+        "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction' AND query ~ '10s'");
   }
 
   /** Each probe follows the expiry of the previous one's evidence. */

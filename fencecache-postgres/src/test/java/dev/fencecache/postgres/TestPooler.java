@@ -16,6 +16,10 @@ final class TestPooler implements AutoCloseable {
   private final Process process;
 
   TestPooler(LocalServer server) throws IOException {
+    this(server, POOL_SIZE);
+  }
+
+  TestPooler(LocalServer server, int poolSize) throws IOException {
     this.server = server;
     Files.writeString(
         server.getDirectory().resolve("pgbouncer.ini"),
@@ -29,13 +33,15 @@ final class TestPooler implements AutoCloseable {
         auth_type = any
         admin_users = postgres
         pool_mode = transaction
+        default_pool_size = %d
         server_round_robin = 1
         ignore_startup_parameters = extra_float_digits
         """
             .formatted(
                 new JdbcUrl(server.getUrl()).getPort(),
                 server.getUrl().replaceAll(".*=", ""),
-                port));
+                port,
+                poolSize));
     process =
         Programs.createCommand(server.getDirectory(), "pgbouncer", "pgbouncer.ini")
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)

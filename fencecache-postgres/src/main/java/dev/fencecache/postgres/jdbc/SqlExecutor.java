@@ -56,6 +56,7 @@ public final class SqlExecutor implements AutoCloseable {
   private final JdbcUrl url;
   private final Duration timeout;
   private final NodeContext context;
+  private final PoolSizeCheck poolSizeCheck;
   private final Map<Connection, Long> openedAtNanosByConnection = new ConcurrentHashMap<>();
   private final ConcurrentLinkedDeque<IdleConnection> idleConnections =
       new ConcurrentLinkedDeque<>();
@@ -79,6 +80,7 @@ public final class SqlExecutor implements AutoCloseable {
     this.url = url;
     this.timeout = timeout;
     this.context = context;
+    this.poolSizeCheck = new PoolSizeCheck(url);
   }
 
   public JdbcUrl getUrl() {
@@ -108,7 +110,11 @@ public final class SqlExecutor implements AutoCloseable {
               new TaskDeadline(timeout, connection -> abandonTask(connection, failureHandler));
           Runnable completion;
           try {
-            T result = runTask(task, isProbeTask && isBehindPooler, deadline);
+            T result =
+                runTask(
+                    task,
+                    isProbeTask && isBehindPooler && poolSizeCheck.allowsReservation(),
+                    deadline);
             completion = () -> successHandler.accept(result);
           } catch (SQLException e) {
             completion = () -> failureHandler.accept(e);
