@@ -9,9 +9,11 @@ import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.core.signing.Signer;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.config.Secrets;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.server.admin.NodeState;
 import dev.fencecache.server.admin.NodeStatus;
@@ -52,9 +54,7 @@ public final class Membership {
           stored.members().isEmpty()
               && config.uncachedPrefixes().containsAll(stored.uncachedPrefixes());
       if (!isStored && !keepsRestoredRow && version > config.publishedVersion()) {
-        throw new IllegalStateException(
-            "the cluster's member list has version=%d, but %s has published_version=%d; use the latest copy of the file, or set published_version=%d to overwrite the list"
-                .formatted(version, deployment.configFile(), config.publishedVersion(), version));
+        throw createOutdatedFileError(deployment, config, version);
       }
       // After a restore, the file and the running nodes can be ahead of the row.
       var running = new ArrayList<>(ViewCheck.fetchRunningViews(deployment));
@@ -70,6 +70,11 @@ public final class Membership {
         ViewCheck.checkOrigins(deployment, config);
         ClusterView primaryView =
             ViewCheck.awaitPrimaryView(deployment, config, /* minVersion= */ 0);
+        if (primaryView.version() > config.publishedVersion()
+            && primaryView.version() > version
+            && !config.uncachedPrefixes().containsAll(primaryView.uncachedPrefixes())) {
+          throw createOutdatedFileError(deployment, config, primaryView.version());
+        }
         addsPrefix = !primaryView.uncachedPrefixes().containsAll(config.uncachedPrefixes());
         running.add(primaryView);
         version =
@@ -79,7 +84,9 @@ public final class Membership {
                 + 1;
         byte[] newValue =
             ClusterViewCodec.encodeRow(
-                createView(config, version), listRemovedPrefixes(config, value, running));
+                createView(config, version),
+                listRemovedPrefixes(config, value, running),
+                computeFingerprint(deployment.secrets()));
         client.commit(
             Transaction.builder().putIfVersion(rowKey, newValue, row.getVersion()).build());
       }
@@ -162,6 +169,20 @@ public final class Membership {
     }
   }
 
+  private static IllegalStateException createOutdatedFileError(
+      Deployment deployment, ClusterConfig config, long version) {
+    return new IllegalStateException(
+        "the cluster's member list has version=%d, but %s has published_version=%d; use the latest copy of the file, or set published_version=%d to overwrite the list"
+            .formatted(version, deployment.configFile(), config.publishedVersion(), version));
+  }
+
+  /** A publication needs only the admin credential. */
+  private static long computeFingerprint(Secrets secrets) {
+    return secrets.hasSigningSecret()
+        ? new Signer(secrets.readSigningSecret()).computeFingerprint()
+        : ClusterViewCodec.ANY_CLUSTER;
+  }
+
   private static ClusterView createView(ClusterConfig config, long version) {
     ClusterView view = config.toView();
     return new ClusterView(version, view.members(), view.copyCount(), view.uncachedPrefixes());
@@ -170,7 +191,10 @@ public final class Membership {
   private static List<String> listRemovedPrefixes(
       ClusterConfig config, byte @Nullable [] row, List<ClusterView> running) {
     return Stream.concat(
-            row == null ? Stream.empty() : ClusterViewCodec.decodeRemovedPrefixes(row).stream(),
+            row == null
+                ? Stream.empty()
+                : ClusterViewCodec.decodeRemovedPrefixes(row, ClusterViewCodec.ANY_CLUSTER)
+                    .stream(),
             running.stream().flatMap(view -> view.uncachedPrefixes().stream()))
         .filter(prefix -> !config.uncachedPrefixes().contains(prefix))
         .distinct()

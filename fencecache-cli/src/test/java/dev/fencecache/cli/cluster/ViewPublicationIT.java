@@ -43,6 +43,42 @@ class ViewPublicationIT {
   }
 
   @Test
+  void appliesConfiguredPrefixThatEarlierClusterRemoved(@TempDir Path directory) {
+    try (var cluster =
+        TestCluster.start(
+            directory, "--replicas=0", "--relays=1", "--caches=1", "--uncached-prefix=stock:")) {
+      Deployment original = cluster.loadDeployment();
+      publishPrefixes(original);
+      cluster.runCommand("down").assertSuccess();
+      ConfigFile.write(original.configFile(), original.config());
+      original.secrets().writeSecret("signing.secret", "0".repeat(64));
+
+      cluster.runCommand("up").assertSuccess();
+
+      assertStockIsUncached(cluster);
+    }
+  }
+
+  @Test
+  void keepsPrefixAfterRowIsSetBackToItsEarlierRemoval(@TempDir Path directory) {
+    try (var cluster =
+            TestCluster.start(
+                directory, "--replicas=0", "--relays=1", "--caches=1", "--uncached-prefix=stock:");
+        FenceCacheClient client = connectClient(cluster)) {
+      Deployment removed = publishPrefixes(cluster.loadDeployment());
+      byte[] earlierRow = client.get(ROW_KEY, ReadOptions.primary()).getValue();
+      publishPrefixes(removed, "stock:");
+      client.commitValue(ROW_KEY, earlierRow);
+      cluster.runCommand("down").assertSuccess();
+      ConfigFile.write(removed.configFile(), removed.config());
+
+      cluster.runCommand("up").assertError(1, "published_version=2 to overwrite");
+
+      assertStockIsUncached(cluster);
+    }
+  }
+
+  @Test
   void failsStartIfRowRemovesConfiguredPrefix(@TempDir Path directory) {
     try (var cluster =
         TestCluster.start(
@@ -70,10 +106,9 @@ class ViewPublicationIT {
       cluster.runCommand("restore", backup).assertSuccess();
       cluster.runCommand("up").assertSuccess();
 
-      try (FenceCacheClient client = connectClient(cluster)) {
-        assertThat(Polling.waitUntil(TIMEOUT, () -> isCached(client, "title:1"))).isTrue();
-        assertThat(isCached(client, "stock:1")).isFalse();
-      }
+      assertStockIsUncached(cluster);
+      cluster.runCommand("up").assertError(1, "published_version=1 to overwrite");
+      assertStockIsUncached(cluster);
     }
   }
 
@@ -107,6 +142,13 @@ class ViewPublicationIT {
         publishPrefixes(cluster.loadDeployment());
         assertThat(Polling.waitUntil(TIMEOUT, () -> isCached(client, "stock:1"))).isTrue();
       }
+    }
+  }
+
+  private static void assertStockIsUncached(TestCluster cluster) {
+    try (FenceCacheClient client = connectClient(cluster)) {
+      assertThat(Polling.waitUntil(TIMEOUT, () -> isCached(client, "title:1"))).isTrue();
+      assertThat(isCached(client, "stock:1")).isFalse();
     }
   }
 

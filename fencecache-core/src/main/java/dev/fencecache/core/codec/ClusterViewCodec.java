@@ -13,6 +13,9 @@ import java.util.List;
  * The versioned encoding of a view, on the wire and as the value of {@link ClusterView#ROW_KEY}.
  */
 public final class ClusterViewCodec {
+  /** The fingerprint of an unknown cluster. It matches every other. */
+  public static final long ANY_CLUSTER = 0;
+
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_LIST_SIZE = 16_384;
 
@@ -37,21 +40,30 @@ public final class ClusterViewCodec {
 
   /**
    * Encodes the row. An uncached prefix in the primary's configuration file applies too, unless it
-   * is among {@code removedPrefixes}.
+   * is among {@code removedPrefixes} and the primary has {@code clusterFingerprint}.
    */
-  public static byte[] encodeRow(ClusterView view, List<String> removedPrefixes) {
+  public static byte[] encodeRow(
+      ClusterView view, List<String> removedPrefixes, long clusterFingerprint) {
     ByteBuf buffer = Unpooled.buffer().writeBytes(encodeView(view));
-    new WireWriter(buffer).writeList(removedPrefixes, WireWriter::writeString);
+    new WireWriter(buffer)
+        .writeList(removedPrefixes, WireWriter::writeString)
+        .writeLong(clusterFingerprint);
     return ByteBufUtil.getBytes(buffer);
   }
 
-  /** Decodes the {@code removedPrefixes} of {@link #encodeRow}. */
-  public static List<String> decodeRemovedPrefixes(byte[] row) {
+  /** Decodes the {@code removedPrefixes} of {@link #encodeRow}, or none for another cluster. */
+  public static List<String> decodeRemovedPrefixes(byte[] row, long clusterFingerprint) {
     return WireReader.decodeKnownFields(
         Unpooled.wrappedBuffer(row),
         in -> {
           readView(in);
-          return in.readAppended(ClusterViewCodec::readPrefixes, List.of());
+          List<String> prefixes = in.readAppended(ClusterViewCodec::readPrefixes, List.of());
+          long publisher = in.readAppended(WireReader::readLong, ANY_CLUSTER);
+          return publisher == clusterFingerprint
+                  || publisher == ANY_CLUSTER
+                  || clusterFingerprint == ANY_CLUSTER
+              ? prefixes
+              : List.of();
         });
   }
 

@@ -20,6 +20,7 @@ public final class Signer {
   private static final String ALGORITHM = "HmacSHA256";
   private static final byte ANSWER_DOMAIN = 1;
   private static final byte INVALIDATION_DOMAIN = 2;
+  private static final byte FINGERPRINT_DOMAIN = 3;
   private final Mac mac;
   private final ByteBuffer word = ByteBuffer.allocate(Long.BYTES);
 
@@ -59,6 +60,13 @@ public final class Signer {
 
   public boolean verifyInvalidation(long historyId, OutboxRecord record, Signature signature) {
     return isEqualInConstantTime(signInvalidation(historyId, record), signature);
+  }
+
+  /** Returns a nonzero number that identifies the secret, and so its cluster. */
+  public long computeFingerprint() {
+    mac.reset();
+    addWord(FINGERPRINT_DOMAIN);
+    return finishSignature().high() | 1;
   }
 
   private void startHeader(byte domain, long historyId, Key key) {

@@ -59,6 +59,10 @@ public record Secrets(Path directory) {
     return hasSecret(formatCredentialName(permission));
   }
 
+  public boolean hasSigningSecret() {
+    return hasSecret(SIGNING_SECRET);
+  }
+
   public byte[] readSigningSecret() {
     return readSecret(SIGNING_SECRET).getBytes(UTF_8);
   }

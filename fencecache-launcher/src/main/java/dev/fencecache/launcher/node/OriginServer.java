@@ -12,6 +12,7 @@ import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.server.control.FreshnessMonitor;
 import dev.fencecache.server.origin.Origin;
 import dev.fencecache.server.origin.OriginSettings;
+import dev.fencecache.server.origin.RetainedPrefixes;
 import dev.fencecache.transport.NettyRuntime;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -49,11 +50,14 @@ final class OriginServer implements RoleServer {
         OriginSettings.DEFAULTS.withReadsPerSecond(
             config.getReadCapacity(environment.member().role()));
     prefixFile = new UncachedPrefixFile(environment.dataDirectory());
-    ClusterView view = config.toView().addUncachedPrefixes(prefixFile.getPrefixes());
+    ClusterView view = config.toView().addUncachedPrefixes(prefixFile.getPrefixes().prefixes());
     origin = runtime.call(() -> new Origin(runtime, view, instance.database(), signer, settings));
     runtime.execute(
         () -> {
           origin.setViewListener(createViewListener());
+          origin.retainPrefixes(prefixFile.getPrefixes());
+          origin.retainPrefixes(
+              new RetainedPrefixes(config.publishedVersion(), config.uncachedPrefixes()));
           origin.start();
           if (environment.member().role() == Role.REPLICA) {
             startFreshnessMonitor();

@@ -3,6 +3,7 @@ package dev.fencecache.launcher.node;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.server.admin.Json;
+import dev.fencecache.server.origin.RetainedPrefixes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,7 +21,7 @@ final class UncachedPrefixFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(UncachedPrefixFile.class);
 
   private final Path file;
-  private List<String> prefixes;
+  private RetainedPrefixes prefixes;
   private CompletableFuture<Void> lastWrite = CompletableFuture.allOf();
 
   UncachedPrefixFile(Path nodeDirectory) {
@@ -28,25 +29,24 @@ final class UncachedPrefixFile {
     try {
       prefixes =
           Files.exists(file)
-              ? List.of(Json.parse(Files.readAllBytes(file), String[].class))
-              : List.of();
+              ? Json.parse(Files.readAllBytes(file), RetainedPrefixes.class)
+              : new RetainedPrefixes(0, List.of());
     } catch (IOException e) {
       throw new IllegalStateException(
           "file=" + file + " is unreadable; delete it, start the node and run `config publish`", e);
     }
   }
 
-  synchronized List<String> getPrefixes() {
+  synchronized RetainedPrefixes getPrefixes() {
     return prefixes;
   }
 
-  /** Starts to write the prefixes of {@code view} if they have changed. Does not block. */
+  /** Starts to write the prefixes of {@code view} if it is newer. Does not block. */
   synchronized void savePrefixes(ClusterView view) {
-    if (!view.uncachedPrefixes().equals(prefixes)) {
-      prefixes = view.uncachedPrefixes();
-      lastWrite =
-          lastWrite.thenRunAsync(
-              () -> writeFile(view.uncachedPrefixes()), Thread::startVirtualThread);
+    if (view.version() > prefixes.version()) {
+      var newPrefixes = new RetainedPrefixes(view.version(), view.uncachedPrefixes());
+      prefixes = newPrefixes;
+      lastWrite = lastWrite.thenRunAsync(() -> writeFile(newPrefixes), Thread::startVirtualThread);
     }
   }
 
@@ -55,7 +55,7 @@ final class UncachedPrefixFile {
     return lastWrite;
   }
 
-  private void writeFile(List<String> newPrefixes) {
+  private void writeFile(RetainedPrefixes newPrefixes) {
     try {
       FileOperations.replaceFile(file, Json.formatIndented(newPrefixes));
     } catch (UncheckedIOException e) {

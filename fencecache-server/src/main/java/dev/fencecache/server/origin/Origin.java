@@ -63,7 +63,8 @@ public final class Origin implements ConnectionHandler {
     this.control =
         new ControlService(
             context, view, this::probeDatabase, database::getLineage, this::getHashedView);
-    this.viewPublisher = new ViewPublisher(context, database, gate, admission, control);
+    this.viewPublisher =
+        new ViewPublisher(context, database, gate, admission, control, signer.computeFingerprint());
     this.probeBatcher = new ProbeBatcher(context, viewPublisher::probeDatabase);
     this.floorWaiter = new FloorWaiter(context, database, gate, probeBatcher);
     this.reads =
@@ -97,6 +98,11 @@ public final class Origin implements ConnectionHandler {
     metrics.registerGauge("applied_position", () -> (double) state.position());
     metrics.registerGauge("is_primary", () -> state.mode() == Mode.PRIMARY ? 1 : 0);
     metrics.registerGauge("read_capacity", settings::readsPerSecond);
+  }
+
+  /** Records the version of some of the initial view's prefixes. Must precede {@link #start}. */
+  public void retainPrefixes(RetainedPrefixes retained) {
+    viewPublisher.retainPrefixes(retained);
   }
 
   public void start() {

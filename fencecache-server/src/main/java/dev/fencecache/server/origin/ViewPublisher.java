@@ -24,7 +24,10 @@ import dev.fencecache.server.control.ControlService;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +50,11 @@ final class ViewPublisher implements ConnectionHandler {
   private final AdmissionController admission;
   private final ControlService control;
   private final List<String> configuredPrefixes;
+  private final long clusterFingerprint;
+  // The latest version of the view that is known to have had each configured prefix.
+  private final Map<String, Long> retainedVersions = new HashMap<>();
+  // The prefixes that each watched origin has started with, which this one's files may lack.
+  private final Map<String, List<String>> peerPrefixes = new TreeMap<>();
   private List<PeerLink> links = List.of();
   // Every write to the member list at or before this position has caused a load.
   private long checkedPosition;
@@ -58,23 +66,31 @@ final class ViewPublisher implements ConnectionHandler {
   // Counts changes of history and mode, after each of which the row may have changed unnoticed.
   private long epoch;
   private long loadedEpoch = -1;
-  private HashedView hashedView = HashedView.EMPTY;
-  // They apply even if a peer's view without them was adopted before the row was read.
-  private List<String> unremovedPrefixes;
+  private HashedView hashedView;
+  private List<String> removedPrefixes = List.of();
 
   ViewPublisher(
       NodeContext context,
       Database database,
       RequestGate gate,
       AdmissionController admission,
-      ControlService control) {
+      ControlService control,
+      long clusterFingerprint) {
     this.context = context;
     this.database = database;
     this.gate = gate;
     this.admission = admission;
     this.control = control;
     this.configuredPrefixes = control.getView().uncachedPrefixes();
-    this.unremovedPrefixes = configuredPrefixes;
+    this.clusterFingerprint = clusterFingerprint;
+    this.hashedView = HashedView.of(control.getView());
+  }
+
+  void retainPrefixes(RetainedPrefixes retained) {
+    retained
+        .prefixes()
+        .forEach(prefix -> retainedVersions.merge(prefix, retained.version(), Math::max));
+    updateHashedView();
   }
 
   void start() {
@@ -142,14 +158,21 @@ final class ViewPublisher implements ConnectionHandler {
   }
 
   HashedView getHashedView() {
-    if (hashedView.view().version() != control.getView().version()) {
-      hashedView = computeHashedView();
-    }
     return hashedView;
   }
 
-  private HashedView computeHashedView() {
-    return HashedView.of(control.getView().addUncachedPrefixes(unremovedPrefixes));
+  /** Configured prefixes apply even if a peer's view without them has been adopted. */
+  private void updateHashedView() {
+    ClusterView view = control.getView();
+    var prefixes = new ArrayList<>(configuredPrefixes);
+    peerPrefixes.values().forEach(prefixes::addAll);
+    prefixes.removeAll(removedPrefixes);
+    // After a restore, only this version shows that a file without a retained prefix is outdated.
+    long version = retainedVersions.values().stream().reduce(view.version(), Math::max);
+    hashedView =
+        HashedView.of(
+            new ClusterView(version, view.members(), view.copyCount(), view.uncachedPrefixes())
+                .addUncachedPrefixes(prefixes));
   }
 
   private void loadView() {
@@ -183,18 +206,23 @@ final class ViewPublisher implements ConnectionHandler {
 
   private void adoptView(ClusterView view) {
     if (control.updateView(view)) {
+      updateHashedView();
       updateWatchedMembers();
     }
   }
 
   @Override
   public void onOpen(Connection connection) {
-    connection.send(new ControlMessage.WatchView(control.getView().version()));
+    connection.send(new ControlMessage.WatchView(ClusterView.EMPTY.version()));
   }
 
   @Override
   public void onMessage(Connection connection, Message message) {
     if (message instanceof ControlMessage.ViewUpdate(ClusterView view)) {
+      if (view.version() == 0) {
+        peerPrefixes.put(connection.getPeerId(), view.uncachedPrefixes());
+        updateHashedView();
+      }
       adoptView(view);
     }
   }
@@ -226,13 +254,16 @@ final class ViewPublisher implements ConnectionHandler {
 
   private void publishView(byte[] row) {
     try {
-      // The row can be that of an earlier cluster, which never had this configuration's prefixes.
+      ClusterView stored = ClusterViewCodec.decodeView(row);
+      // The row can be that of an earlier cluster or time, which never had the configured prefixes.
+      removedPrefixes =
+          ClusterViewCodec.decodeRemovedPrefixes(row, clusterFingerprint).stream()
+              .filter(prefix -> retainedVersions.getOrDefault(prefix, 0L) < stored.version())
+              .toList();
       var prefixes = new ArrayList<>(configuredPrefixes);
-      prefixes.removeAll(ClusterViewCodec.decodeRemovedPrefixes(row));
-      adoptView(
-          replaceForeignMembers(ClusterViewCodec.decodeView(row)).addUncachedPrefixes(prefixes));
-      unremovedPrefixes = prefixes;
-      hashedView = computeHashedView();
+      prefixes.removeAll(removedPrefixes);
+      adoptView(replaceForeignMembers(stored).addUncachedPrefixes(prefixes));
+      updateHashedView();
     } catch (MalformedMessageException | IllegalArgumentException e) {
       // Commits are validated, so the row was edited directly. The current view stays in use.
       context.getMetrics().getCounter("invalid_views_total").increment();

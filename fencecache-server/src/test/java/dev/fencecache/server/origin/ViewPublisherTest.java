@@ -31,7 +31,9 @@ class ViewPublisherTest {
   @Test
   void addsConfiguredPrefixesThatNoPublicationRemoved() {
     restartPrimary(
-        ClusterViewCodec.encodeRow(published, List.of("title:")), List.of("stock:", "title:"));
+        ClusterViewCodec.encodeRow(
+            published, List.of("title:"), cluster.signer.computeFingerprint()),
+        List.of("stock:", "title:"));
 
     assertThat(probeViews().getFirst().uncachedPrefixes()).containsExactly("price:", "stock:");
   }
@@ -43,6 +45,18 @@ class ViewPublisherTest {
         List.of());
 
     assertThat(probeViews()).containsExactly(published);
+  }
+
+  @Test
+  void addsPrefixesThatAnotherMemberHasStartedWith() {
+    for (List<String> prefixes : List.of(List.of("stock:"), List.<String>of())) {
+      cluster.network.findProcess("primary-2").kill();
+      cluster.startOrigin(
+          cluster.view.members().get(1), cluster.view.addUncachedPrefixes(prefixes));
+      cluster.runMillis(5000);
+
+      assertThat(probeViews().getFirst().uncachedPrefixes()).isEqualTo(prefixes);
+    }
   }
 
   private void restartPrimary(byte[] row, List<String> configuredPrefixes) {
