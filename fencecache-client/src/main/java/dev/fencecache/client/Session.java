@@ -8,6 +8,7 @@ import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.InvalidTokenException;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
@@ -231,6 +232,14 @@ public sealed class Session permits FenceCacheClient {
    */
   public String exportToken() {
     return engine.exportToken(state);
+  }
+
+  /**
+   * Returns whether a call has failed with {@link InvalidTokenException}, even if no caller has
+   * received that error. Open a new session then.
+   */
+  public boolean hasInvalidToken() {
+    return state.isTokenRefused();
   }
 
   private ReadRequirement selectRequirement(ReadOptions options) {

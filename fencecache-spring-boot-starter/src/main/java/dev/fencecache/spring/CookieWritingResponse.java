@@ -7,20 +7,19 @@ import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.springframework.http.HttpHeaders;
 
 /** Runs {@code cookieWriter} before each call after which the headers may be sent. */
 final class CookieWritingResponse extends HttpServletResponseWrapper {
   private final Runnable cookieWriter;
-  private final Predicate<String> isStarterCookie;
+  private final SessionCookies cookies;
 
   CookieWritingResponse(
-      HttpServletResponse response, Runnable cookieWriter, Predicate<String> isStarterCookie) {
+      HttpServletResponse response, Runnable cookieWriter, SessionCookies cookies) {
     super(response);
     this.cookieWriter = cookieWriter;
-    this.isStarterCookie = isStarterCookie;
+    this.cookies = cookies;
   }
 
   /** Prefers the application's first cookie to the starter's, which can precede it. */
@@ -28,7 +27,7 @@ final class CookieWritingResponse extends HttpServletResponseWrapper {
   public @Nullable String getHeader(String name) {
     return HttpHeaders.SET_COOKIE.equalsIgnoreCase(name)
         ? getHeaders(name).stream()
-            .filter(isStarterCookie.negate())
+            .filter(header -> !cookies.isOwnHeader(header))
             .findFirst()
             .orElse(super.getHeader(name))
         : super.getHeader(name);
@@ -119,6 +118,7 @@ final class CookieWritingResponse extends HttpServletResponseWrapper {
     @Override
     public void close() throws IOException {
       cookieWriter.run();
+      cookies.getBarrier().awaitVisibility();
       target.close();
     }
   }
@@ -143,8 +143,9 @@ final class CookieWritingResponse extends HttpServletResponseWrapper {
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
       cookieWriter.run();
+      cookies.getBarrier().awaitVisibility();
       target.close();
     }
   }

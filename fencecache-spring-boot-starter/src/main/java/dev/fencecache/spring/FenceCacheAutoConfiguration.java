@@ -104,6 +104,7 @@ public final class FenceCacheAutoConfiguration {
     }
     ObjectMapper mapper =
         JsonMapper.builder()
+            .annotationIntrospector(new ColumnAliasIntrospector())
             // The last registration wins, also for a bean of a discovered module's class.
             .disable(MapperFeature.IGNORE_DUPLICATE_MODULE_REGISTRATIONS)
             .findAndAddModules()
@@ -143,6 +144,11 @@ public final class FenceCacheAutoConfiguration {
     @Bean
     RefusalResolver fenceCacheRefusalResolver() {
       return new RefusalResolver();
+    }
+
+    @Bean
+    CommitBarrierInterceptor fenceCacheCommitBarrierInterceptor() {
+      return new CommitBarrierInterceptor();
     }
   }
 

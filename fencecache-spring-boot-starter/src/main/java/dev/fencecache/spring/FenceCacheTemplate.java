@@ -93,15 +93,18 @@ public final class FenceCacheTemplate {
     try {
       return session.execute(options, read);
     } catch (InvalidTokenException e) {
-      // The failure has replaced the session.
+      // The next call replaces the session.
       return session.execute(options, read);
     }
   }
 
   private <T> Optional<T> decodeValue(String key, ReadResult result, JavaType type) {
     byte[] value = result.getValue();
-    try {
-      return value == null ? Optional.empty() : Optional.ofNullable(mapper.readValue(value, type));
+    if (value == null) {
+      return Optional.empty();
+    }
+    try (var parser = new SignedByteParser(mapper.createParser(value))) {
+      return Optional.ofNullable(mapper.readValue(parser, type));
     } catch (IOException e) {
       throw new TypeMismatchDataAccessException(
           "the value of key="

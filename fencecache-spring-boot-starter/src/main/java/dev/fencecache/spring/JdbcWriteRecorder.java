@@ -50,6 +50,10 @@ final class JdbcWriteRecorder implements BeanPostProcessor, PriorityOrdered {
           // A pool recognizes its connections by their identity or class.
           Arrays.asList(invocation.getArguments()).replaceAll(RecordingConnection::unwrapProxy);
           Object result = invocation.proceed();
+          if (invocation.getMethod().getName().equals("unwrap") && !bean.equals(result)) {
+            // A proxy for the result would hide its fields from Spring Boot's pool metrics.
+            locator.recordCommitStart();
+          }
           return result instanceof Connection connection
               ? RecordingConnection.wrapConnection(
                   connection, () -> locator.getCurrentSession().recordCommit())

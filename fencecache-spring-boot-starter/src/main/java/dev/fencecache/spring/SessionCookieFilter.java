@@ -25,6 +25,7 @@ final class SessionCookieFilter extends OncePerRequestFilter implements OrderedF
 
   private final FenceCacheClient client;
   private final FenceCacheProperties.Cookie properties;
+  private final MarkerLimiter markerLimiter = new MarkerLimiter();
 
   SessionCookieFilter(FenceCacheClient client, FenceCacheProperties.Cookie properties) {
     this.client = client;
@@ -35,15 +36,19 @@ final class SessionCookieFilter extends OncePerRequestFilter implements OrderedF
   static Optional<UserSession> findRequestSession() {
     try {
       return RequestContextHolder.getRequestAttributes()
-                  instanceof ServletRequestAttributes attributes
-              && attributes.getRequest().getAttribute(ATTRIBUTE_NAME)
-                  instanceof SessionCookies cookies
-          ? Optional.of(cookies.getSession())
+              instanceof ServletRequestAttributes attributes
+          ? findCookies(attributes.getRequest()).map(SessionCookies::getSession)
           : Optional.empty();
     } catch (RuntimeException e) {
       // A task can outlive its request. The container decides what a recycled request throws.
       return Optional.empty();
     }
+  }
+
+  static Optional<SessionCookies> findCookies(HttpServletRequest request) {
+    return request.getAttribute(ATTRIBUTE_NAME) instanceof SessionCookies cookies
+        ? Optional.of(cookies)
+        : Optional.empty();
   }
 
   @Override
@@ -66,20 +71,22 @@ final class SessionCookieFilter extends OncePerRequestFilter implements OrderedF
       HttpServletRequest request, HttpServletResponse response, FilterChain chain)
       throws ServletException, IOException {
     SessionCookies cookies =
-        request.getAttribute(ATTRIBUTE_NAME) instanceof SessionCookies existing
-            ? existing
-            : new SessionCookies(client, properties, request);
+        findCookies(request)
+            .orElseGet(() -> new SessionCookies(client, properties, markerLimiter, request));
     request.setAttribute(ATTRIBUTE_NAME, cookies);
     Runnable cookieWriter = () -> cookies.writeCookies(response);
     cookieWriter.run();
     try {
       chain.doFilter(
           new CookieWritingRequest(request, cookieWriter),
-          new CookieWritingResponse(response, cookieWriter, cookies::isOwnHeader));
+          new CookieWritingResponse(response, cookieWriter, cookies));
     } finally {
       if (!request.isAsyncStarted()) {
         cookieWriter.run();
       }
+    }
+    if (!request.isAsyncStarted()) {
+      cookies.getBarrier().awaitVisibility();
     }
   }
 

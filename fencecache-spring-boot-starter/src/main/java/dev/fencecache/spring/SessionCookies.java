@@ -17,6 +17,7 @@ import org.springframework.http.HttpHeaders;
 import org.springframework.http.ResponseCookie;
 import org.springframework.http.ResponseCookie.ResponseCookieBuilder;
 import org.springframework.util.DigestUtils;
+import org.springframework.util.function.SingletonSupplier;
 
 /**
  * Carries a {@link UserSession} through one request.
@@ -54,13 +55,18 @@ final class SessionCookies {
   private final List<String> markers;
   private final boolean hasLostToken;
   private final UserSession session;
+  private final CommitBarrier barrier = new CommitBarrier(System::nanoTime);
+  private final SingletonSupplier<Boolean> mayAddMarker;
   private List<String> commitHeaders = List.of();
   private List<String> sessionHeaders = List.of();
   private String encodedSessionValue = "";
   private List<String> writtenPairs = List.of();
 
   SessionCookies(
-      FenceCacheClient client, FenceCacheProperties.Cookie properties, HttpServletRequest request) {
+      FenceCacheClient client,
+      FenceCacheProperties.Cookie properties,
+      MarkerLimiter limiter,
+      HttpServletRequest request) {
     namePrefix = properties.prefix() + "_";
     domain = properties.domain();
     secure = request.isSecure();
@@ -85,7 +91,14 @@ final class SessionCookies {
     hasLostToken =
         sessionValues.size() > 1
             || markers.stream().anyMatch(marker -> !marker.equals(computeMarker(token)));
-    session = new UserSession(() -> client, token, hasLostToken || !observedId.equals(commitId));
+    session =
+        new UserSession(
+            () -> client,
+            token,
+            hasLostToken || !observedId.equals(commitId),
+            barrier::recordCommit);
+    int requestHash = MarkerLimiter.hashRequest(request);
+    mayAddMarker = SingletonSupplier.of(() -> limiter.tryAcquire(requestHash));
     if (!SAFE_METHODS.contains(request.getMethod())) {
       session.markWriting();
     } else if (!findValues(cookies, "writing").isEmpty()) {
@@ -95,6 +108,10 @@ final class SessionCookies {
 
   UserSession getSession() {
     return session;
+  }
+
+  CommitBarrier getBarrier() {
+    return barrier;
   }
 
   /** Sets the cookies that have changed since the request, in place of those of an earlier call. */
@@ -108,6 +125,9 @@ final class SessionCookies {
               List.of(
                   createCookie("commit", UUID.randomUUID().toString()),
                   createCookie("writing", "1").maxAge(WRITING_MAX_AGE)));
+    }
+    if (!commitHeaders.isEmpty()) {
+      barrier.recordCookie(WRITING_MAX_AGE);
     }
     if (session.isUsed()) {
       updateSessionHeaders();
@@ -141,6 +161,7 @@ final class SessionCookies {
   }
 
   private void updateSessionHeaders() {
+    session.replaceSessionIfTokenIsInvalid();
     // Read before the token, which must cover the observation.
     boolean hasObserved = session.hasObservedEarlierCommits();
     String token = session.exportToken();
@@ -150,7 +171,9 @@ final class SessionCookies {
     }
     encodedSessionValue = value;
     String newMarker =
-        markers.size() > MAX_DELETED_MARKER_COUNT ? OVERFLOW_MARKER : computeMarker(token);
+        markers.size() > MAX_DELETED_MARKER_COUNT || !mayAddMarker.obtain()
+            ? OVERFLOW_MARKER
+            : computeMarker(token);
     var cookies = new ArrayList<ResponseCookieBuilder>();
     if (domain != null && sessionValues.size() > 1) {
       cookies.add(createCookie("session", "").domain(null).maxAge(0));

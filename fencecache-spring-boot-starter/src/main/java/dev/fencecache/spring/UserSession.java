@@ -23,6 +23,7 @@ final class UserSession {
 
   private final Supplier<FenceCacheClient> client;
   private final @Nullable String token;
+  private final Runnable commitListener;
   private final AtomicLong commitCount = new AtomicLong();
 
   // Invariant: the session reflects the first observedCount commits. With -1, not even the commits
@@ -39,15 +40,20 @@ final class UserSession {
    * @param hasUnobservedCommits whether the user has commits that {@code token} may not cover
    */
   UserSession(
-      Supplier<FenceCacheClient> client, @Nullable String token, boolean hasUnobservedCommits) {
+      Supplier<FenceCacheClient> client,
+      @Nullable String token,
+      boolean hasUnobservedCommits,
+      Runnable commitListener) {
     this.client = client;
     this.token = token;
+    this.commitListener = commitListener;
     observedCount.set(hasUnobservedCommits ? -1 : 0);
   }
 
   void recordCommit() {
     lastCommitNanos = System.nanoTime();
     commitCount.incrementAndGet();
+    commitListener.run();
   }
 
   /** Assumes that this request can commit at any time, without a call of {@link #recordCommit}. */
@@ -89,19 +95,15 @@ final class UserSession {
    * options} less the time that this took.
    */
   <T> T execute(ReadOptions options, BiFunction<Session, ReadOptions, T> action) {
+    replaceSessionIfTokenIsInvalid();
     Session current = getSession();
-    try {
-      long requiredCount = commitCount.get();
-      ReadOptions remaining = options;
-      if (observesBeforeEachCall || observedCount.get() < requiredCount) {
-        remaining = current.observeDatabaseCommits(options);
-        recordObservation(current, requiredCount);
-      }
-      return action.apply(current, remaining);
-    } catch (InvalidTokenException e) {
-      replaceSession(current);
-      throw e;
+    long requiredCount = commitCount.get();
+    ReadOptions remaining = options;
+    if (observesBeforeEachCall || observedCount.get() < requiredCount) {
+      remaining = current.observeDatabaseCommits(options);
+      recordObservation(current, requiredCount);
     }
+    return action.apply(current, remaining);
   }
 
   private Session getSession() {
@@ -126,6 +128,14 @@ final class UserSession {
   private synchronized void recordObservation(Session observer, long count) {
     if (observer.equals(session)) {
       observedCount.accumulateAndGet(count, Math::max);
+    }
+  }
+
+  /** An asynchronous call or a batch can have failed without an exception on this thread. */
+  void replaceSessionIfTokenIsInvalid() {
+    Session current = session;
+    if (current != null && current.hasInvalidToken()) {
+      replaceSession(current);
     }
   }
 

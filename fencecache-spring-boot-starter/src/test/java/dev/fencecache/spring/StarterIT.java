@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -49,10 +50,12 @@ import javax.sql.DataSource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.ds.PGSimpleDataSource;
 import org.springframework.beans.factory.DisposableBean;
+import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.actuate.health.HealthIndicator;
 import org.springframework.boot.actuate.health.Status;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
@@ -63,6 +66,7 @@ import org.springframework.boot.test.context.FilteredClassLoader;
 import org.springframework.boot.test.context.runner.ApplicationContextRunner;
 import org.springframework.boot.test.context.runner.ReactiveWebApplicationContextRunner;
 import org.springframework.boot.test.context.runner.WebApplicationContextRunner;
+import org.springframework.core.Ordered;
 import org.springframework.core.task.TaskDecorator;
 import org.springframework.dao.TypeMismatchDataAccessException;
 import org.springframework.http.HttpMethod;
@@ -185,6 +189,24 @@ class StarterIT {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void endsResponseOnlyOnceEditWithoutCookieIsVisibleToAll(boolean closesBody) {
+    webRunner.run(
+        context -> {
+          var browser = new Browser(context);
+          long startNanos = System.nanoTime();
+          browser.sendRequest("/edit-after-headers?closesBody=" + closesBody);
+
+          assertStalenessBoundHasPassed(startNanos);
+        });
+  }
+
+  private static void assertStalenessBoundHasPassed(long startNanos) {
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(5));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"/edit-with-writer", "/edit-with-stream"})
   void setsCookieBeforeFirstByteOfBody(String path) {
     webRunner.run(
@@ -214,13 +236,13 @@ class StarterIT {
         });
   }
 
-  @Test
-  void boundsMarkersOfConcurrentResponsesAndKeepsTheirFloors() {
-    int requestCount = 24;
+  @ParameterizedTest
+  @CsvSource({"24, 8", "200, 1"})
+  void boundsMarkersOfConcurrentResponsesAndKeepsTheirFloors(int requestCount, int roundCount) {
     webRunner.run(
         context -> {
           var browser = new Browser(context);
-          for (int round = 0; round < 8; round++) {
+          for (int round = 0; round < roundCount; round++) {
             var responses = new ArrayDeque<MockHttpServletResponse>();
             for (int index = 0; index < requestCount; index++) {
               responses.push(browser.fetchResponse(HttpMethod.GET, "/read-new-count"));
@@ -228,7 +250,7 @@ class StarterIT {
             String floor = responses.getFirst().getCookie("fencecache_session").getValue();
             responses.forEach(browser::storeCookies);
 
-            assertThat(browser.cookies).hasSizeLessThan(2 * requestCount);
+            assertThat(browser.cookies).hasSizeLessThan(48);
             assertThat(getHighestFloor(browser.sendRequest("/token").getContentAsString()))
                 .isGreaterThanOrEqualTo(getHighestFloor(floor));
           }
@@ -511,6 +533,95 @@ class StarterIT {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/prefetch", "/prefetch-asynchronously"})
+  void replacesForgedTokenWhoseErrorIsNotThrown(String path) {
+    writer.commitValue("count", "7", Codec.UTF_8);
+    var position = new LogPosition(writer.get("count").getHistoryId(), Long.MAX_VALUE / 2);
+    var cookie = new Cookie("fencecache_session", "." + ClientEngine.formatToken(position));
+    webRunner.run(
+        context -> {
+          var browser = new Browser(context);
+          browser.cookies.put(cookie.getName(), cookie);
+
+          browser.sendRequest(path);
+
+          assertThat(getHighestFloor(browser.cookies.get(cookie.getName()).getValue()))
+              .isLessThan(position.position());
+        });
+  }
+
+  @Test
+  void wrapsDataSourceThatPostProcessorDependsOn() {
+    record Auditor(DataSource dataSource) implements BeanPostProcessor, Ordered {
+      @Override
+      public int getOrder() {
+        return HIGHEST_PRECEDENCE;
+      }
+    }
+    plainRunner
+        .withPropertyValues(seeds)
+        .withBean(PGSimpleDataSource.class)
+        .withBean(Auditor.class)
+        .run(
+            context ->
+                assertThat(context.getBean(Auditor.class).dataSource())
+                    .isInstanceOf(JdbcWriteRecorder.DataSourceProxy.class));
+  }
+
+  @Test
+  void refusesNumberBeyondRangeOfByte() {
+    record Stock(byte count) {}
+    writer.commitValue("lowest", "{\"count\":-128}", Codec.UTF_8);
+    writer.commitValue("row", "{\"count\":200}", Codec.UTF_8);
+    writer.commitValue("array", "[128]", Codec.UTF_8);
+    webRunner.run(
+        context -> {
+          FenceCacheTemplate cache = context.getBean(FenceCacheTemplate.class);
+
+          assertThat(cache.get("lowest", Stock.class)).contains(new Stock(Byte.MIN_VALUE));
+          Map.of("row", Stock.class, "array", byte[].class)
+              .forEach(
+                  (key, type) ->
+                      assertThatThrownBy(() -> cache.get(key, type))
+                          .isInstanceOf(TypeMismatchDataAccessException.class));
+        });
+  }
+
+  @Test
+  void decodesColumnsWithDigitsOrCapitals() {
+    record Address(String addressLine1, String postCode, @JsonProperty("town") String city) {}
+    writer.commitValue(
+        "address",
+        "{\"address_line_1\":\"a\",\"postCode\":\"b\",\"city\":\"d\",\"town\":\"c\"}",
+        Codec.UTF_8);
+    webRunner.run(
+        context -> {
+          FenceCacheTemplate cache = context.getBean(FenceCacheTemplate.class);
+
+          assertThat(cache.get("address", Address.class)).contains(new Address("a", "b", "c"));
+          assertThat(cache.get("address", AddressBean.class).orElseThrow())
+              .extracting("addressLine1", "postCode", "city")
+              .containsExactly("a", "b", null);
+        });
+  }
+
+  static final class AddressBean {
+    public String addressLine1;
+    String postCode;
+
+    @JsonProperty("village")
+    String city;
+
+    public void setPostCode(String postCode) {
+      this.postCode = postCode;
+    }
+
+    public void setCity(String city) {
+      this.city = city;
+    }
+  }
+
   @Test
   void keepsUnreceivedHistoryErrorInCookie() {
     String token = ClientEngine.formatToken(new LogPosition(12345, 1));
@@ -637,7 +748,7 @@ class StarterIT {
       database.runSql("CREATE TABLE product (updated_at date, id serial PRIMARY KEY)");
       database.runSql(
           "CREATE FUNCTION remove_all() RETURNS void LANGUAGE sql AS 'DELETE FROM product'");
-      var dataSource = new PGSimpleDataSource();
+      var dataSource = new WrappingDataSource();
       dataSource.setUrl(database.getUrl());
       webRunner
           .withBean(PGSimpleDataSource.class, () -> dataSource)
@@ -650,6 +761,7 @@ class StarterIT {
                         "/insert-returning",
                         "/commit-batch",
                         "/copy",
+                        "/unwrap",
                         "/update-row",
                         "/function")) {
                   assertThat(new Browser(context).sendRequest(path).getCookie("fencecache_commit"))
@@ -684,6 +796,13 @@ class StarterIT {
     @GetMapping("/function")
     boolean callFunction() throws SQLException {
       return runQuery("SELECT remove_all()");
+    }
+
+    @GetMapping("/unwrap")
+    int deleteThroughUnwrappedDataSource() throws SQLException {
+      try (Connection connection = dataSource.unwrap(PGSimpleDataSource.class).getConnection()) {
+        return connection.createStatement().executeUpdate("DELETE FROM product WHERE id = 0");
+      }
     }
 
     @GetMapping("/copy")
@@ -759,6 +878,18 @@ class StarterIT {
     protected void doRollback(DefaultTransactionStatus status) {}
   }
 
+  /** Unwraps to a data source that is no bean, as a pool does. */
+  static class WrappingDataSource extends PGSimpleDataSource {
+    @Override
+    public <T> T unwrap(Class<T> type) {
+      var target = new PGSimpleDataSource();
+      target.setUrl(getUrl());
+      target.setUser(getUser());
+      target.setPassword(getPassword());
+      return type.cast(target);
+    }
+  }
+
   /** Recognizes its connection by identity, as Spring's and Hikari's data sources do. */
   static class SingleConnectionPool extends PGSimpleDataSource {
     private final Object connection =
@@ -818,6 +949,25 @@ class StarterIT {
     @GetMapping("/prefetch")
     void prefetchCount() {
       cache.execute(session -> session.getAll(List.of("count")));
+    }
+
+    @GetMapping("/prefetch-asynchronously")
+    CompletableFuture<Boolean> prefetchCountAsynchronously() {
+      return cache
+          .execute(session -> session.getAsync("count"))
+          .handle((row, error) -> row != null);
+    }
+
+    @GetMapping("/edit-after-headers")
+    void commitEditAfterHeaders(boolean closesBody, HttpServletResponse response)
+        throws IOException {
+      response.flushBuffer();
+      long startNanos = System.nanoTime();
+      response.getWriter().print(commitEdit());
+      if (closesBody) {
+        response.getWriter().close();
+        assertStalenessBoundHasPassed(startNanos);
+      }
     }
 
     @GetMapping("/token")

@@ -22,6 +22,7 @@ public final class SessionState {
 
   // While this is set, the session accepts no answer.
   private @Nullable LogPosition unverifiedFloor;
+  private volatile boolean tokenRefused;
 
   /** Opens a session with no past. */
   public SessionState(ProbeWindow window, int maxKeyCount) {
@@ -123,6 +124,14 @@ public final class SessionState {
   /** Returns the highest floor of the session's token until a probe has confirmed it. */
   public @Nullable LogPosition getUnverifiedFloor() {
     return unverifiedFloor;
+  }
+
+  public void markTokenRefused() {
+    tokenRefused = true;
+  }
+
+  public boolean isTokenRefused() {
+    return tokenRefused;
   }
 
   /** Ends verification: the token's positions exist, or its history has ended. */

@@ -230,6 +230,7 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
       awaitProbe();
     } else {
       scheduler.context.getMetrics().getCounter("refused_tokens_total").increment();
+      session.markTokenRefused();
       fail(
           new InvalidTokenException(
               "token has position=" + floor.position() + ", which the primary never handed out"));
