@@ -3,6 +3,6 @@
 - **Found by:** a review of the commit path.
 - **Symptom:** `{"size":{"widht":7}}` was acknowledged, and stored a NULL width.
 - **Cause:** `json_to_record` ignores unknown fields, and only the top level was checked.
-- **Fix:** `require_known_fields` checks composite values at any depth of arrays and domains.
+- **Fix:** `format_literal` checks composite values at any depth of arrays and domains.
 - **Test:** `CommitValueIT.rejectsUnknownFieldOfCompositeValue`.
-- **Cost:** one more parse of the value per composite column, not measured.
+- **Cost:** a PL/pgSQL call per field, not measured.

@@ -12,8 +12,11 @@ import org.postgresql.util.PSQLException;
 final class CommitFailure {
   static final String LOCK_TIMEOUT_STATE = "55P03";
 
-  /** Data exceptions, constraints, generated columns and size limits. */
-  private static final String[] INVALID_STATES = {"22", "23", "428C9", "54"};
+  /**
+   * Data exceptions, constraints, generated columns, size limits, and the syntax errors with which
+   * types such as tsvector reject input.
+   */
+  private static final String[] INVALID_STATES = {"22", "23", "42601", "428C9", "54"};
 
   /** Failures to connect, rollbacks, access rule violations and lock timeouts. */
   private static final String[] ABORTED_STATES = {
@@ -72,7 +75,10 @@ final class CommitFailure {
     } else if (Sql.hasState(exception, ABORTED_STATES)) {
       return Kind.ABORTED;
     } else if (exception instanceof RollbackException) {
-      return Sql.hasState(exception, SERVER_STATES) ? Kind.ABORTED : Kind.INVALID;
+      // Extensions such as hstore and PostGIS report malformed input as internal_error.
+      return Sql.hasState(exception, SERVER_STATES) && !Sql.hasState(exception, "XX000")
+          ? Kind.ABORTED
+          : Kind.INVALID;
     }
     return Kind.UNKNOWN_OUTCOME;
   }

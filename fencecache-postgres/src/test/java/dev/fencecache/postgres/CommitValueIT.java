@@ -4,6 +4,7 @@ import static dev.fencecache.postgres.TestOrigin.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
@@ -15,6 +16,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +49,13 @@ class CommitValueIT extends PostgresFixture {
           integer[]     | '[0:1]={7,8}'
           timestamptz[] | '[0:0]={2026-01-01}'
           pair          | ROW('null', '[0:0]={1}')
+          document[]    | '{"[1,2]","[3,4]"}'
+          steps[]       | '{"{1,2}","{3,4}"}'
+          section       | ROW('{"[1,2]","[3,4]"}', 'a=>1', concat(' (a,"b") ', chr(92)))
+          section       | ROW('{{1,2},{3,4}}', '', '')
+          section[]     | '{{NULL,"(,,)"},{"({},,NULL)",NULL}}'
+          hstore[]      | ARRAY['a=>1']
+          money[]       | '{1.50,NULL}'
           hstore        | 'a=>1,b=>NULL'
           """)
   void keepsColumnWhenReadValueIsWrittenBack(String type, String expression) throws SQLException {
@@ -54,6 +63,8 @@ class CommitValueIT extends PostgresFixture {
         """
         CREATE EXTENSION hstore;
         CREATE DOMAIN steps AS jsonb[];
+        CREATE DOMAIN document AS jsonb;
+        CREATE TYPE section AS (blocks jsonb[], tags hstore, title text);
         CREATE TYPE pair AS (a jsonb, b integer[]);
         CREATE TABLE item (id integer PRIMARY KEY, value %1$s);
         INSERT INTO item VALUES (1, %2$s::%1$s)
@@ -103,6 +114,59 @@ class CommitValueIT extends PostgresFixture {
         .hasMessageContainingAll("INVALID_REQUEST", "Width");
 
     assertThat(origin.readText("item:1")).contains("\"width\":7");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          tsvector | "size:"
+          hstore   | "size=>"
+          label    | {"code":"too long"}
+          label    | ["a"]
+          label[]  | {}
+          """)
+  void rejectsMalformedValue(String type, String json) throws SQLException {
+    runSql(
+        """
+        CREATE EXTENSION hstore;
+        CREATE TYPE label AS (code varchar(2));
+        CREATE TABLE item (id integer PRIMARY KEY, value %s)
+        """
+            .formatted(type));
+    installTable("item");
+    TestOrigin origin = startPrimaryOrigin();
+
+    assertThatThrownBy(() -> origin.commit(createWrite("item:1", "{\"value\":" + json + "}")))
+        .hasMessageContaining("INVALID_REQUEST");
+  }
+
+  /** No locale's notation for money has an exponent. */
+  @Test
+  void convertsNumberToMoneyAsNumeric() throws SQLException {
+    runSql("CREATE TABLE item (id integer PRIMARY KEY, price money, prices money[])");
+    installTable("item");
+
+    startPrimaryOrigin().commit(createWrite("item:1", "{\"price\":1.5e1,\"prices\":[2.5e2]}"));
+
+    assertThat(queryLong(connection, "SELECT (price + prices[1])::numeric FROM item"))
+        .isEqualTo(265);
+  }
+
+  @Test
+  void writesCompositeValuesInLargeOrderedTransaction() throws SQLException {
+    runSql("CREATE TYPE size AS (width integer); ALTER TABLE product ADD size size UNIQUE");
+    installTable("product");
+
+    startPrimaryOrigin()
+        .commit(
+            IntStream.rangeClosed(1, 100)
+                .mapToObj(id -> createWrite("product:" + id, "{\"size\":{\"width\":" + id + "}}"))
+                .toArray(Write[]::new));
+
+    assertThat(queryLong(connection, "SELECT sum((size).width) FROM product")).isEqualTo(5050);
   }
 
   @Test

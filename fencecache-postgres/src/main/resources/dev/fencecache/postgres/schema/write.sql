@@ -55,41 +55,73 @@ BEGIN
   RETURN new_value;
 END $$;
 
--- Returns true, unless document has a field that json_to_record would drop from a composite value.
-CREATE OR REPLACE FUNCTION fencecache.require_known_fields(document json, type_id oid) RETURNS boolean
-LANGUAGE plpgsql STABLE AS $$
+-- Returns the type beneath any domains, and with skips_arrays beneath any arrays too.
+CREATE OR REPLACE FUNCTION fencecache.get_base_type(type_id oid, skips_arrays boolean) RETURNS oid
+LANGUAGE plpgsql STABLE STRICT AS $$
 DECLARE
-  relation_id CONSTANT oid := fencecache.find_composite_relation(type_id);
-  field record;
+  first_domain_oid CONSTANT oid := 10000;  -- The first domains are those of information_schema.
 BEGIN
-  IF relation_id IS NULL THEN
-    NULL;
-  ELSIF json_typeof(document) = 'array' THEN
-    PERFORM fencecache.require_known_fields(element, type_id) FROM json_array_elements(document) element;
-  ELSIF json_typeof(document) = 'object' THEN
-    FOR field IN
-      SELECT *, (SELECT atttypid FROM pg_attribute
-                  WHERE attrelid = relation_id AND attname::text = key AND attnum > 0 AND NOT attisdropped)
-        FROM json_each(document)
-    LOOP
-      IF field.atttypid IS NULL THEN
-        RAISE invalid_parameter_value USING MESSAGE =
-          format('field=%s is not an attribute of type=%s', to_json(left(field.key, 64)), relation_id::regclass);
-      ELSIF json_typeof(field.value) IN ('array', 'object') THEN
-        PERFORM fencecache.require_known_fields(field.value, field.atttypid);
-      END IF;
-    END LOOP;
+  IF type_id < first_domain_oid AND NOT skips_arrays THEN
+    RETURN type_id;
   END IF;
-  RETURN true;
+  RETURN coalesce(fencecache.get_base_type(
+    (SELECT CASE WHEN typbasetype <> 0 THEN typbasetype WHEN skips_arrays AND typcategory = 'A' THEN typelem END
+       FROM pg_type WHERE oid = type_id), skips_arrays), type_id);
 END $$;
 
--- Returns the pg_class row of the composite type beneath any domains and arrays, or NULL.
-CREATE OR REPLACE FUNCTION fencecache.find_composite_relation(type_id oid) RETURNS oid
+-- Quotes an element of an array, composite or hstore literal.
+CREATE OR REPLACE FUNCTION fencecache.quote_element(literal text) RETURNS text LANGUAGE sql IMMUTABLE AS $$
+  SELECT '"' || replace(replace(literal, E'\\', E'\\\\'), '"', E'\\"') || '"'
+$$;
+
+-- Returns the input text of the value that document denotes. type_id is not a domain. json_to_record
+-- would drop unknown fields, take a JSON element that is an array for another dimension, and parse a
+-- number as money in the notation of lc_monetary.
+CREATE OR REPLACE FUNCTION fencecache.format_literal(document json, type_id oid) RETURNS text
 LANGUAGE plpgsql STABLE STRICT AS $$
+DECLARE
+  kind CONSTANT text := json_typeof(document);
+  base record;
+  element_id oid;
+  has_dimensions boolean;
+  unknown_field text;
+  literal text;
 BEGIN
-  RETURN (SELECT coalesce(nullif(typrelid, 0),
-                          fencecache.find_composite_relation(nullif(greatest(typbasetype, typelem), 0)))
-            FROM pg_type WHERE oid = type_id);
+  IF type_id = ANY ('{json,jsonb}'::regtype[]) AND kind <> 'null' THEN
+    RETURN document;
+  ELSIF type_id = 'money'::regtype AND kind = 'number' THEN
+    RETURN document::text::numeric::money;
+  ELSIF kind NOT IN ('array', 'object') THEN
+    RETURN document #>> '{}';
+  END IF;
+  SELECT typname, typcategory, typelem, typrelid INTO base FROM pg_type WHERE oid = type_id;
+  IF base.typcategory = 'A' THEN
+    element_id := fencecache.get_base_type(base.typelem, false);
+    has_dimensions := element_id <> ALL ('{json,jsonb}'::regtype[])
+                      AND element_id = fencecache.get_base_type(element_id, true);
+    SELECT concat('{', string_agg(
+             CASE WHEN has_dimensions AND json_typeof(element) = 'array'
+                  THEN fencecache.format_literal(element, type_id)
+                  ELSE coalesce(fencecache.quote_element(fencecache.format_literal(element, element_id)), 'NULL')
+             END, ','), '}')
+      INTO literal FROM json_array_elements(document) element;
+  ELSIF base.typrelid <> 0 THEN
+    SELECT concat('(', string_agg(coalesce(fencecache.quote_element(fencecache.format_literal(
+             document -> attname::text, fencecache.get_base_type(atttypid, false))), ''), ',' ORDER BY attnum), ')'),
+           (SELECT min(field) FROM json_object_keys(document) field
+             WHERE field <> ALL (coalesce(array_agg(attname::text), '{}')))
+      INTO literal, unknown_field
+      FROM pg_attribute WHERE attrelid = base.typrelid AND attnum > 0 AND NOT attisdropped;
+    IF unknown_field IS NOT NULL THEN
+      RAISE invalid_parameter_value USING MESSAGE =
+        format('field=%s is not an attribute of type=%I', to_json(left(unknown_field, 64)), base.typname);
+    END IF;
+  ELSIF base.typname = 'hstore' AND base.typcategory = 'U' THEN
+    SELECT concat(string_agg(
+             fencecache.quote_element(key) || '=>' || coalesce(fencecache.quote_element(value), 'NULL'), ','))
+      INTO literal FROM json_each_text(document);
+  END IF;
+  RETURN coalesce(literal, document::text);
 END $$;
 
 -- Returns the type as which a column's JSON field is parsed into the row f, and the SQL for the
@@ -98,41 +130,27 @@ CREATE OR REPLACE FUNCTION fencecache.map_field(
   column_name name, type_id oid, type_modifier integer,
   OUT field_type text, OUT insert_value text, OUT update_value text) LANGUAGE plpgsql STABLE AS $$
 DECLARE
-  base record;
+  leaf_id CONSTANT oid := fencecache.get_base_type(type_id, true);
+  is_array CONSTANT boolean := leaf_id <> fencecache.get_base_type(type_id, false);
+  is_json CONSTANT boolean := leaf_id = ANY ('{json,jsonb}'::regtype[]);
 BEGIN
   field_type := format_type(type_id, type_modifier);
-  LOOP
-    SELECT typname, typnamespace, typcategory, typbasetype INTO base FROM pg_type WHERE oid = type_id;
-    EXIT WHEN NOT FOUND OR base.typbasetype = 0;
-    type_id := base.typbasetype;
-  END LOOP;
   insert_value := format('f.%I', column_name);
-  IF base.typcategory IN ('A', 'C') AND fencecache.find_composite_relation(type_id) IS NOT NULL THEN
-    -- Without the ELSE, the result would have a domain's base type.
+  IF (is_array AND is_json) OR leaf_id = 'money'::regtype
+     OR (SELECT typrelid <> 0 FROM pg_type WHERE oid = leaf_id)
+     OR EXISTS (SELECT FROM pg_cast WHERE castsource = leaf_id AND casttarget = 'json'::regtype AND NOT is_json) THEN
+    -- An explicit cast would truncate a value that is too long.
     insert_value := format(
-      $sql$CASE WHEN fencecache.require_known_fields(convert_from(w.value, 'UTF8')::json -> %L, %s::oid)
-                THEN %3$s ELSE %3$s END$sql$, column_name, type_id, insert_value);
-  END IF;
-  IF type_id = ANY ('{json[],jsonb[]}'::regtype[]) THEN
-    -- json_to_record would take an element that is an array for another dimension.
-    insert_value := format(
-      $sql$CASE json_typeof(%1$s)
-             WHEN 'array' THEN ARRAY(SELECT nullif(e.value::text, 'null')
-                                       FROM json_array_elements(%1$s) e)::text
-             ELSE %1$s #>> '{}' END::%2$s$sql$, insert_value, field_type);
+      '(SELECT p.v FROM json_to_record(json_build_object(''v'', fencecache.format_literal(%s, %s::oid))) p (v %s))',
+      insert_value, fencecache.get_base_type(type_id, false), field_type);
+    -- A string is a literal, which can have what a read omits.
     update_value := format(
-      'CASE WHEN to_%3$s(t.%1$I)::text = to_%3$s(%2$s)::text THEN t.%1$I ELSE %2$s END',
-      column_name, insert_value, ltrim(base.typname, '_'));
+      $sql$CASE WHEN to_%3$s(t.%1$I)::text = f.%1$I::%3$s::text THEN t.%1$I
+                WHEN json_typeof(f.%1$I) = 'string' THEN %2$s
+                ELSE fencecache.choose_value(t.%1$I, %2$s) END$sql$,
+      column_name, insert_value, CASE leaf_id WHEN 'jsonb'::regtype THEN 'jsonb' ELSE 'json' END);
     field_type := 'json';
-  ELSIF base.typname = 'hstore' AND base.typcategory = 'U' THEN
-    insert_value := format(
-      $sql$CASE json_typeof(%1$s)
-             WHEN 'object' THEN %3$s.hstore(ARRAY(SELECT ARRAY[e.key, e.value]
-                                                    FROM json_each_text(%1$s) e))::text
-             ELSE %1$s #>> '{}' END::%2$s$sql$, insert_value, field_type, base.typnamespace::regnamespace);
-    update_value := insert_value;
-    field_type := 'json';
-  ELSIF base.typcategory IN ('A', 'C') OR type_id = ANY ('{json,jsonb}'::regtype[]) THEN
+  ELSIF is_array OR is_json THEN
     update_value := format('fencecache.choose_value(t.%I, %s)', column_name, insert_value);
   ELSE
     update_value := insert_value;
