@@ -4,5 +4,10 @@
 - **How it showed:** `pg_restore --single-transaction` into another database fails on the trigger, whose function is missing there.
 - **Cause:** `pg_dump --table` includes every trigger that is not internal, and no function, as for any trigger.
 - **Fix:** none. Only a superuser can mark a trigger as internal, and a foreign key's internal triggers do not fire on an insert into the referenced table. A trigger that names only built-in functions was tried: its `WHEN` clause called the recorder through `query_to_xml` if that existed. It recorded all rows, but the clause runs with the writer's rights, so other writers failed with `permission denied for schema`. Granting the recorder to everyone would let any role change any key's version.
-- **Test:** none.
+- **Other designs,** each tried as the table's owner on PostgreSQL 15:
+  - A trigger cannot be a member of an extension. With its function as a member, or with `DEPENDS ON EXTENSION`, it is still dumped. With the table as a member, the dump lacks the table.
+  - A partition's inherited trigger is omitted, but the dump then attaches the table to a missing parent, and `ADD COLUMN` fails.
+  - Setting `tgisinternal` is denied.
+- **Why no fix remains:** every object through which a write runs our code (trigger, rule, default, constraint, index, policy) is dumped with the table, by name. So it can name only built-in functions, and those of a trigger run with the writer's rights. Logical decoding needs no such object, but needs `wal_level=logical` and the replication privilege, and cannot assign a version in the writer's transaction.
+- **Test:** `test_dump_of_one_table_restores_in_one_transaction`, an expected failure.
 - **Cost:** none.
