@@ -139,8 +139,7 @@ final class GuardedProtocol {
     if (request.getEntriesCount() > 0) {
       waitForSnapshotMemory();
     }
-    AppendEntriesReplyProto reply =
-        ratis.getProtocol().appendEntries(removeCommittedEntries(request));
+    AppendEntriesReplyProto reply = ratis.appendEntries(removeCommittedEntries(request));
     if (reply.getResult() != AppendResult.SUCCESS) {
       return reply;
     }
@@ -215,6 +214,10 @@ final class GuardedProtocol {
     TermIndex ownEntry = ratis.getLog().getTermIndex(snapshotEntry.getIndex());
     if (ownEntry != null && !ownEntry.equals(snapshotEntry)) {
       IOUtils.getFromFuture(ratis.getLog().truncate(snapshotEntry.getIndex()), () -> "truncation");
+      // Ratis ignores an IOException from the truncation, and then keeps its flush index.
+      if (ratis.getLog().getFlushIndex() >= snapshotEntry.getIndex()) {
+        throw new IOException("cannot truncate the log at index=" + snapshotEntry.getIndex());
+      }
     }
   }
 

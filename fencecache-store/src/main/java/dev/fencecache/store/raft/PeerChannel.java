@@ -24,6 +24,9 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Carries blocking calls to another group member over the cluster transport, and detects that
@@ -35,6 +38,7 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 final class PeerChannel {
   static final int HEARTBEATS_PER_FAILURE_TIMEOUT = 8;
 
+  private static final Logger LOG = LoggerFactory.getLogger(PeerChannel.class);
   private static final int HEARTBEATS_PER_RECONNECT = 8 * HEARTBEATS_PER_FAILURE_TIMEOUT;
 
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(20);
@@ -51,6 +55,7 @@ final class PeerChannel {
   private long silentHeartbeatCount;
   private volatile boolean reachable;
   private boolean format3Supported;
+  private @Nullable String lastRejectedId;
   private long spareDiskBytes = RaftMessage.UNKNOWN_SPARE_BYTES;
   private final AtomicLong unansweredHeartbeatCount = new AtomicLong();
 
@@ -204,6 +209,15 @@ final class PeerChannel {
     markUnreachable();
   }
 
+  /** The start-up checks would count a member that answers at both peers' addresses twice. */
+  private void rejectConnection(String answeringId) {
+    if (!answeringId.equals(lastRejectedId)) {
+      lastRejectedId = answeringId;
+      LOG.warn("node_id={} answers at the address of {}", answeringId, link.getMember());
+    }
+    link.reconnect();
+  }
+
   private void failExpiredCalls() {
     long nowNanos = context.getClock().readNanos();
     for (PendingCall call : pendingCalls.values()) {
@@ -227,6 +241,10 @@ final class PeerChannel {
   private final class LinkHandler implements ConnectionHandler {
     @Override
     public void onOpen(Connection connection) {
+      if (!connection.getPeerId().equals(peerId)) {
+        rejectConnection(connection.getPeerId());
+        return;
+      }
       format3Supported = connection.isSupported(RaftMessage.Format3Support.class);
       connection.send(new Heartbeat(processId));
       recordActivity();

@@ -8,6 +8,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
@@ -24,12 +26,14 @@ import org.apache.ratis.protocol.TransferLeadershipRequest;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
 import org.apache.ratis.server.protocol.RaftServerProtocol;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The running Ratis server, reduced to the operations that the store uses. Thread-safe. */
@@ -117,6 +121,15 @@ final class RatisMember implements Closeable {
                 .setType(RaftClientRequest.writeRequestType())
                 .setMessage(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry.bytes())))
                 .build());
+  }
+
+  /**
+   * Serves an append. Unlike that of {@link #getProtocol}, its wait can be interrupted: after a
+   * failed truncation, Ratis closes itself and never completes the call.
+   */
+  AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request) throws IOException {
+    return IOUtils.getFromFuture(
+        ((RaftServerAsynchronousProtocol) division).appendEntriesAsync(request), () -> "append");
   }
 
   /** Returns the request with which {@code leaderId} would transfer leadership to this member. */

@@ -73,6 +73,50 @@ class RecoveryIT {
   }
 
   @Test
+  void memberThatAnswersAtTwoAddressesDoesNotOpenStartupGate() throws IOException {
+    group.assertEveryMemberHas(group.commitValue("key", "old"), "old");
+    group.isolateMember("primary-3");
+    Receipt receipt = group.commitValue("key", "acknowledged");
+    group.stopMember("primary-1");
+    group.stopMember("primary-2");
+    FileUtils.deleteFully(group.getDirectory("primary-2"));
+
+    group.redirectAddress("primary-1", "primary-3");
+    group.healNetwork();
+    group.startMember("primary-2");
+
+    assertThat(
+            TestGroup.pollCondition(() -> group.getRatis("primary-2") != null, OBSERVATION_PERIOD))
+        .isFalse();
+    group.startMember("primary-1");
+    group.assertEveryMemberHas(receipt, "acknowledged");
+  }
+
+  @ParameterizedTest(name = "installsSnapshot={0}")
+  @ValueSource(booleans = {false, true})
+  void failedTruncationRestartsMember(boolean installsSnapshot) throws IOException {
+    group.assertEveryMemberHas(group.commitValue("key", "old"), "old");
+    String oldLeaderId = group.waitForLeader();
+    RatisMember oldLeader = group.getRatis(oldLeaderId);
+    long uncommittedIndex = appendUncommittedEntries(oldLeaderId);
+    RaftLog log = oldLeader.getLog();
+    group.waitUntil(() -> log.getFlushIndex() == log.getNextIndex() - 1);
+    Receipt receipt = group.commitValue("key", "acknowledged");
+    if (installsSnapshot) {
+      group.compactThrough(uncommittedIndex + 2, TestGroup.listOthers(oldLeaderId));
+    }
+    // A directory that is not empty can be neither truncated nor deleted.
+    Path segment = TestFiles.findFile(group.getDirectory(oldLeaderId), "log_inprogress_");
+    Files.delete(segment);
+    Files.createDirectories(segment.resolve("child"));
+
+    group.healNetwork();
+
+    group.waitUntil(() -> !oldLeader.equals(group.getRatis(oldLeaderId)));
+    group.assertEveryMemberHas(receipt, "acknowledged");
+  }
+
+  @Test
   void leaderRefillsFollowerThatReturnsWithOldDisk() throws IOException {
     String followerId = TestGroup.listOthers(group.waitForLeader()).getFirst();
     Path backup = backUpMember(followerId);
@@ -162,14 +206,9 @@ class RecoveryIT {
     group.assertEveryMemberHas(group.commitValue("key", "old"), "old");
     String oldLeaderId = group.waitForLeader();
     RatisMember oldLeader = group.getRatis(oldLeaderId);
-    long uncommittedIndex = oldLeader.getLog().getNextIndex();
-    var overwrittenEntry = TermIndex.valueOf(getTerm(), uncommittedIndex);
-    LogEntry barrier = LogEntry.encode(1, group.getState(oldLeaderId).historyId(), 0, List.of());
-    group.isolateMember(oldLeaderId);
-    for (int count = 0; count < 200; count++) {
-      var _ = oldLeader.submitEntry(barrier);
-    }
-    group.waitUntil(() -> !group.findPrimaries().contains(oldLeaderId));
+    long term = getTerm();
+    long uncommittedIndex = appendUncommittedEntries(oldLeaderId);
+    var overwrittenEntry = TermIndex.valueOf(term, uncommittedIndex);
     Receipt receipt = group.commitValue("key", "acknowledged");
     group.compactThrough(uncommittedIndex + 2, TestGroup.listOthers(oldLeaderId));
 
@@ -256,6 +295,19 @@ class RecoveryIT {
     group.stopMember("primary-1");
     group.startMember("primary-1");
     group.assertEveryMemberHas(receipt, "acknowledged");
+  }
+
+  /** Isolates the leader and appends entries to its log. Returns the index of the first. */
+  private long appendUncommittedEntries(String leaderId) throws IOException {
+    RatisMember leader = group.getRatis(leaderId);
+    long firstIndex = leader.getLog().getNextIndex();
+    LogEntry barrier = LogEntry.encode(1, group.getState(leaderId).historyId(), 0, List.of());
+    group.isolateMember(leaderId);
+    for (int count = 0; count < 200; count++) {
+      var _ = leader.submitEntry(barrier);
+    }
+    group.waitUntil(() -> !group.findPrimaries().contains(leaderId));
+    return firstIndex;
   }
 
   private RatisMember getLeader() {

@@ -252,6 +252,12 @@ final class TestGroup implements AutoCloseable {
     }
   }
 
+  /** Makes the address of the stopped member {@code id} reach the member {@code targetId}. */
+  void redirectAddress(String id, String targetId) {
+    Member target = members.get(targetId);
+    publishAddress(id, new InetSocketAddress(target.host(), target.port()));
+  }
+
   /** Makes the running members call those of {@code other} instead of each other. */
   void adoptAddresses(TestGroup other) {
     publishView(other.createView());
