@@ -1,5 +1,7 @@
 package dev.fencecache.store.state;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.fencecache.core.data.CommitAttempt;
 import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.Lineage;
@@ -7,9 +9,8 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.store.state.LogEntry.EncodedTransaction;
 import java.nio.LongBuffer;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +32,10 @@ final class RequestHistory {
   private final ForgottenSeconds forgottenSeconds = new ForgottenSeconds();
 
   // By writer id, in ascending order of position. Epoch 0 is not stored.
-  private final Map<Long, WriterEpoch> epochs = new LinkedHashMap<>();
+  private final SequencedMap<Long, WriterEpoch> epochs = new LinkedHashMap<>();
 
+  // The sum of hashEpoch over epochs.
+  private long epochHashSum;
   private boolean format3;
   private long elapsedMillis;
 
@@ -52,7 +55,7 @@ final class RequestHistory {
     generated.decodePeriods(in);
     chosen.decodePeriods(in);
     while (in.hasRemaining()) {
-      epochs.put(in.get(), new WriterEpoch(in.get(), in.get()));
+      putEpoch(in.get(), new WriterEpoch(in.get(), in.get()));
     }
   }
 
@@ -67,6 +70,19 @@ final class RequestHistory {
       epochs.forEach((writerId, last) -> out.add(writerId).add(last.epoch).add(last.position));
     }
     return out.build().toArray();
+  }
+
+  /** Returns a hash of the id counts and of all other fields that {@link #findRefusal} reads. */
+  long computeDigest() {
+    HashStream64 hash = Hashing.komihash5_0().hashStream();
+    forgottenSeconds.encodeRanges(hash::putLong);
+    return hash.putBoolean(format3)
+        .putLong(elapsedMillis)
+        .putLong(forgottenThrough)
+        .putLong(epochHashSum)
+        .putLong(generated.getRecordCount())
+        .putLong(chosen.getRecordCount())
+        .getAsLong();
   }
 
   boolean hasFormat3() {
@@ -126,9 +142,8 @@ final class RequestHistory {
     generated.expireThrough(header.generatedIdsThrough(), this::recordDroppedId);
     chosen.expireThrough(header.chosenIdsThrough(), this::recordDroppedId);
     // The attempts that these epochs superseded now count as expired.
-    Iterator<WriterEpoch> oldest = epochs.values().iterator();
-    while (oldest.hasNext() && oldest.next().position <= forgottenThrough) {
-      oldest.remove();
+    while (!epochs.isEmpty() && epochs.firstEntry().getValue().position <= forgottenThrough) {
+      removeEpoch(epochs.firstEntry().getKey());
     }
   }
 
@@ -162,8 +177,7 @@ final class RequestHistory {
         .addRequest(position, source, transaction.requestOffset());
     CommitAttempt attempt = transaction.attempt();
     if (attempt != null && attempt.epoch() > getEpoch(attempt.writerId())) {
-      epochs.remove(attempt.writerId());
-      epochs.put(attempt.writerId(), new WriterEpoch(attempt.epoch(), position));
+      putEpoch(attempt.writerId(), new WriterEpoch(attempt.epoch(), position));
     }
   }
 
@@ -172,6 +186,23 @@ final class RequestHistory {
       getTable(transaction.callerChosenId())
           .addRequest(-(position + 1), source, transaction.requestOffset());
     }
+  }
+
+  private void putEpoch(long writerId, WriterEpoch epoch) {
+    removeEpoch(writerId);
+    epochs.put(writerId, epoch);
+    epochHashSum += hashEpoch(writerId, epoch);
+  }
+
+  private void removeEpoch(long writerId) {
+    WriterEpoch epoch = epochs.remove(writerId);
+    if (epoch != null) {
+      epochHashSum -= hashEpoch(writerId, epoch);
+    }
+  }
+
+  private static long hashEpoch(long writerId, WriterEpoch epoch) {
+    return Hashing.komihash5_0().hashLongLongLongToLong(writerId, epoch.epoch, epoch.position);
   }
 
   private long getEpoch(long writerId) {

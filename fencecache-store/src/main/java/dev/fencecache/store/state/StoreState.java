@@ -1,5 +1,6 @@
 package dev.fencecache.store.state;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
@@ -178,16 +179,17 @@ public final class StoreState {
    * definition is part of the wire protocol.
    */
   public long computeDigest() {
-    return Hashing.komihash5_0()
-        .hashStream()
-        .putLong(getHistoryId())
+    HashStream64 hash = Hashing.komihash5_0().hashStream();
+    for (LogPosition fork : lineage.forks()) {
+      hash.putLong(fork.historyId()).putLong(fork.position());
+    }
+    return hash.putLong(getHistoryId())
         .putLong(position)
         .putLong(reservedPosition)
         .putLong(collectedThrough)
         .putLong(rows.getDigest())
         .putLong(slotHashSum)
-        .putLong(requests.generated.getRecordCount())
-        .putLong(requests.chosen.getRecordCount())
+        .putLong(requests.computeDigest())
         .getAsLong();
   }
 

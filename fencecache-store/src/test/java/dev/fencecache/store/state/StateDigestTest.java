@@ -6,6 +6,10 @@ import static dev.fencecache.store.Transactions.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fencecache.core.data.CommitAttempt;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import java.util.List;
 import java.util.stream.Stream;
@@ -40,6 +44,45 @@ class StateDigestTest {
   }
 
   @Test
+  void digestDependsOnForks() {
+    Stream<List<LogPosition>> forks =
+        Stream.of(
+            List.of(),
+            List.of(new LogPosition(1, 5)),
+            List.of(new LogPosition(1, 6)),
+            List.of(new LogPosition(2, 5)));
+
+    assertThat(forks).map(list -> loadState(list).computeDigest()).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void digestDependsOnEpochsAndOnSummaryOfDroppedIds() {
+    long[] fields = createStateWithEpochs(1).requests.encodeFields();
+    // elapsedMillis, forgottenThrough, a range of seconds, and a writer's id, epoch and position
+    int[] indexes = {0, 1, 3, 4, fields.length - 3, fields.length - 2, fields.length - 1};
+
+    for (int index : indexes) {
+      long[] changedFields = fields.clone();
+      changedFields[index]++;
+
+      assertThat(loadState(List.of(), changedFields).computeDigest())
+          .as("digest with changed index=%d", index)
+          .isNotEqualTo(loadState(List.of(), fields).computeDigest());
+    }
+  }
+
+  @Test
+  void snapshotKeepsDigestAfterEpochsAreReplacedAndDropped() {
+    StoreState state = createStateWithEpochs(1, 2);
+    assertSnapshotKeepsDigest(state);
+
+    applyFormat3Entry(state, /* expiredThroughMillis= */ 1_000_000, List.of());
+
+    assertThat(state.getRequestCount(false)).isZero();
+    assertSnapshotKeepsDigest(state);
+  }
+
+  @Test
   void snapshotKeepsDigestAfterOverwritesAndTruncation() {
     StoreState state =
         createState(
@@ -49,11 +92,7 @@ class StateDigestTest {
             createDelete("c"));
     state.applyEntry(LogEntry.encode(0, HISTORY_ID, 2, List.of()), _ -> {});
 
-    Snapshot snapshot = state.openSnapshot(true);
-    var loader = new SnapshotLoader(snapshot.readBlock(LogEntry.TARGET_BYTES));
-
-    assertThat(loader.addBlock(snapshot.readBlock(LogEntry.TARGET_BYTES))).isTrue();
-    assertThat(loader.getState().computeDigest()).isEqualTo(state.computeDigest());
+    assertSnapshotKeepsDigest(state);
   }
 
   @Test
@@ -63,6 +102,49 @@ class StateDigestTest {
     state.applyEntry(LogEntry.encode(0, HISTORY_ID, 7, List.of()), _ -> {});
 
     assertThat(state.getOutbox().getTruncatedThrough()).isEqualTo(1);
+  }
+
+  private static void assertSnapshotKeepsDigest(StoreState state) {
+    Snapshot snapshot = state.openSnapshot(true);
+    var loader = new SnapshotLoader(snapshot.readBlock(LogEntry.TARGET_BYTES));
+
+    assertThat(loader.addBlock(snapshot.readBlock(LogEntry.TARGET_BYTES))).isTrue();
+    assertThat(loader.getState().computeDigest()).isEqualTo(state.computeDigest());
+  }
+
+  private static StoreState loadState(List<LogPosition> forks, long... requestFields) {
+    return new StoreState(
+        new SnapshotHeader(
+            StoreState.createLineage(HISTORY_ID, forks),
+            10,
+            0,
+            0,
+            0,
+            new long[Key.SLOT_COUNT],
+            requestFields));
+  }
+
+  /** Returns an upgraded state in which one writer has committed in each of {@code epochs}. */
+  private static StoreState createStateWithEpochs(long... epochs) {
+    StoreState state = createState(createPut("a", "1"));
+    for (long epoch : epochs) {
+      var attempt =
+          new CommitAttempt(9, epoch, new LogPosition(HISTORY_ID, state.getPosition()), null);
+      applyFormat3Entry(
+          state, 0, List.of(createTransaction(createPut("a", "2")).withAttempt(attempt)));
+    }
+    return state;
+  }
+
+  private static void applyFormat3Entry(
+      StoreState state, long expiredThroughMillis, List<Transaction> transactions) {
+    var time = new LogEntry.Time(expiredThroughMillis + 1000, 1_800_000_000_000L);
+    var header =
+        new LogEntry.Header(
+            0, HISTORY_ID, 0, expiredThroughMillis, expiredThroughMillis, 0, 0, time);
+    state.applyEntry(
+        LogEntry.encode(header, transactions),
+        outcome -> assertThat(outcome).isInstanceOf(StoreState.Committed.class));
   }
 
   /** Returns a state that has committed each of {@code writes} as one transaction. */
