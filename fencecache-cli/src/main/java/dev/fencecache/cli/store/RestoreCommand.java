@@ -12,6 +12,9 @@ import dev.fencecache.store.disk.DamagedDataException;
 import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.IoMode;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -35,6 +38,7 @@ import picocli.CommandLine.Spec;
     description =
         "Replace the data of the built-in store with a backup. The three primary group members must be stopped.")
 public final class RestoreCommand implements Callable<Integer> {
+  private static final int CONNECT_TIMEOUT_MILLIS = 3000;
   private static final DateTimeFormatter PREVIOUS_DATA_NAME =
       DateTimeFormatter.ofPattern("'before-restore-'yyyyMMdd'T'HHmmss.SSS'Z'")
           .withZone(ZoneOffset.UTC);
@@ -71,7 +75,10 @@ public final class RestoreCommand implements Callable<Integer> {
     List<MemberConfig> members = deployment.config().getMembers(Role.PRIMARY_GROUP);
     List<String> memberIds = members.stream().map(MemberConfig::id).toList();
     checkNodeId(members, memberIds);
-    members.forEach(member -> Membership.checkStopped(deployment, member));
+    for (MemberConfig member : members) {
+      Membership.checkStopped(deployment, member);
+      checkPortClosed(member);
+    }
 
     List<String> restoredIds = nodeId == null ? memberIds : List.of(nodeId);
     ClusterDirectory clusterDirectory = selectClusterDirectory(restoredIds);
@@ -94,6 +101,22 @@ public final class RestoreCommand implements Callable<Integer> {
         "Any previous data is in %s",
         clusterDirectory.getNodeDirectory("NODE_ID").resolve(previousDataName));
     return CommandLine.ExitCode.OK;
+  }
+
+  /**
+   * Running members would replace the restored data with theirs. A firewall can hide their admin
+   * ports, but not the port that they need for that. A host that is unreachable cannot do so, and
+   * is what a stopped container looks like.
+   */
+  private static void checkPortClosed(MemberConfig member) {
+    try (var socket = new Socket(Proxy.NO_PROXY)) {
+      socket.connect(new InetSocketAddress(member.host(), member.port()), CONNECT_TIMEOUT_MILLIS);
+    } catch (IOException e) {
+      return;
+    }
+    throw new IllegalStateException(
+        "node_id=%s accepts connections on host=%s, port=%d; stop it first"
+            .formatted(member.id(), member.host(), member.port()));
   }
 
   private void checkNodeId(List<MemberConfig> members, List<String> memberIds) {

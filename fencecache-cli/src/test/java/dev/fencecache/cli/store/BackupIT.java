@@ -15,6 +15,8 @@ import dev.fencecache.launcher.Membership;
 import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -72,6 +74,11 @@ class BackupIT {
     cluster.runCommand("restore", backupFile).assertError(1, "stop it first");
     cluster.runCommand("stop", "primary-1", "primary-2", "primary-3").assertSuccess();
     cluster.runCommand("backup", directory.resolve("unused")).assertError(1, "no leader");
+    // To the command, this is a running member whose admin port is unreachable.
+    int memberPort = cluster.loadDeployment().config().getMember("primary-2").port();
+    try (var _ = new ServerSocket(memberPort, 1, InetAddress.getLoopbackAddress())) {
+      cluster.runCommand("restore", backupFile, "--id=primary-1").assertError(1, "stop it first");
+    }
     byte[] bytes = Files.readAllBytes(backupFile);
     assertRefused(Arrays.copyOf(bytes, bytes.length - 1), "ends before the last block");
     bytes[bytes.length / 2] ^= 1;
