@@ -38,10 +38,10 @@ public final class LogSegmentTarget implements FuzzTarget {
   @Override
   public void checkInput(byte[] input) throws IOException {
     Files.write(segment, input);
-    LogVerifier.verifyLog(directory, -1);
+    LogVerifier.verifyLog(directory, -1, Long.MAX_VALUE);
     byte[] verified = Files.readAllBytes(segment);
     assertThat(verified).isEqualTo(Arrays.copyOf(input, verified.length));
-    LogVerifier.verifyLog(directory, -1);
+    LogVerifier.verifyLog(directory, -1, Long.MAX_VALUE);
     assertThat(segment).hasBinaryContent(verified);
   }
 }

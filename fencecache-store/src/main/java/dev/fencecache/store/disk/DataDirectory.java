@@ -95,13 +95,18 @@ public final class DataDirectory implements Closeable {
 
   /** Verifies and repairs the log. */
   public RecoveryPlan planRecovery() throws IOException {
+    return planRecovery(root.toFile().getUsableSpace());
+  }
+
+  RecoveryPlan planRecovery(long freeBytes) throws IOException {
     SnapshotFile snapshot = findLatestSnapshot().orElse(null);
     if (snapshot != null) {
       LogVerifier.deleteConflictingSegments(getLogDirectory(), snapshot);
     }
     return new RecoveryPlan(
         snapshot,
-        LogVerifier.verifyLog(getLogDirectory(), snapshot == null ? -1 : snapshot.index()));
+        LogVerifier.verifyLog(
+            getLogDirectory(), snapshot == null ? -1 : snapshot.index(), freeBytes));
   }
 
   /** Removes the snapshot files that a crash left behind. */

@@ -3,6 +3,8 @@ package dev.fencecache.store.disk;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -25,6 +27,9 @@ final class LogVerifier {
 
   private static final Logger LOG = LoggerFactory.getLogger(LogVerifier.class);
 
+  /** Suffices for three members that start on one disk. */
+  private static final long MIN_FREE_BYTES_FOR_COPY = 128L << 20;
+
   /** Ratis writes comments and then the sorted properties, with no checksum. */
   private static final Pattern TERM_FILE =
       Pattern.compile("(?:#[^\\r\\n]*\\r?\\n)*term=\\d{1,18}\\r?\\nvotedFor=[\\w.-]*\\r?\\n");
@@ -44,7 +49,8 @@ final class LogVerifier {
    * Checks that the log continues from {@code snapshotIndex}, and truncates what a crash left.
    * Returns the segments with later entries.
    */
-  static List<VerifiedSegment> verifyLog(Path logDirectory, long snapshotIndex) throws IOException {
+  static List<VerifiedSegment> verifyLog(Path logDirectory, long snapshotIndex, long freeBytes)
+      throws IOException {
     List<LogSegment> segments = DataDirectory.listSegments(logDirectory);
     Path termFile = logDirectory.resolve(TERM_FILE_NAME);
     if (snapshotIndex >= 0 || !segments.isEmpty() || Files.exists(termFile)) {
@@ -61,7 +67,7 @@ final class LogVerifier {
       long endIndex =
           segment.endIndex() < snapshotIndex
               ? segment.endIndex()
-              : segment.startIndex() + verifySegment(segment, reader) - 1;
+              : segment.startIndex() + verifySegment(segment, reader, freeBytes) - 1;
       if (endIndex < snapshotIndex) {
         // A crash interrupted its purge, and a gap may follow it.
         Files.delete(segment.path());
@@ -132,7 +138,8 @@ final class LogVerifier {
   }
 
   /** Returns the number of entries. */
-  private static int verifySegment(LogSegment segment, SegmentReader reader) throws IOException {
+  private static int verifySegment(LogSegment segment, SegmentReader reader, long freeBytes)
+      throws IOException {
     reader.openSegment(segment.path(), Math.toIntExact(Files.size(segment.path())));
     int entryCount = 0;
     while (segment.startIndex() + entryCount <= segment.endIndex() && reader.advanceEntry()) {
@@ -153,7 +160,11 @@ final class LogVerifier {
       }
     }
     if (segment.endIndex() == LogSegment.OPEN) {
-      rewriteSegment(segment.path(), reader);
+      if (freeBytes >= MIN_FREE_BYTES_FOR_COPY) {
+        rewriteSegment(segment.path(), reader);
+      } else {
+        rewriteInPlace(segment.path(), reader);
+      }
     }
     return entryCount;
   }
@@ -166,7 +177,7 @@ final class LogVerifier {
     Path copy = segment.resolveSibling("segment.partial");
     Files.deleteIfExists(copy);
     try (var file = new RandomAccessFile(copy.toFile(), "rw")) {
-      reader.writeReadBytes(file);
+      file.write(reader.copyReadBytes());
       file.setLength(Files.size(segment));
       file.getChannel().force(true);
     } catch (IOException e) {
@@ -174,5 +185,23 @@ final class LogVerifier {
       throw e;
     }
     Files.move(copy, segment, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /**
+   * Like {@link #rewriteSegment}, but needs no free space. The write is direct, because a failed
+   * sync can also leave the page cache with a wrong block mapping. A torn write changes no byte.
+   */
+  private static void rewriteInPlace(Path segment, SegmentReader reader) throws IOException {
+    int alignedBytes =
+        Math.ceilDiv(reader.getOffset(), IoMode.ALIGNMENT_BYTES) * IoMode.ALIGNMENT_BYTES;
+    try (Arena arena = Arena.ofConfined();
+        FileChannel channel = IoMode.DIRECT.openChannel(segment, StandardOpenOption.WRITE)) {
+      long fileBytes = channel.size();
+      ByteBuffer buffer = IoMode.allocateBuffer(arena, alignedBytes).put(0, reader.copyReadBytes());
+      while (buffer.hasRemaining()) {
+        channel.write(buffer);
+      }
+      channel.truncate(fileBytes).force(true);
+    }
   }
 }

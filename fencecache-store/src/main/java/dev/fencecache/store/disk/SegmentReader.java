@@ -1,7 +1,6 @@
 package dev.fencecache.store.disk;
 
 import java.io.DataInputStream;
-import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -91,9 +90,9 @@ final class SegmentReader {
     return offset;
   }
 
-  /** Writes the segment through the end of the current entry to {@code output}. */
-  void writeReadBytes(DataOutput output) throws IOException {
-    output.write(bytes, 0, offset);
+  /** Returns the segment through the end of the current entry. */
+  byte[] copyReadBytes() {
+    return Arrays.copyOf(bytes, offset);
   }
 
   /** Returns whether anything but zeroes follows the current entry. */

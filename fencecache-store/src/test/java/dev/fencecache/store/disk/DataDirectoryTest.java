@@ -9,6 +9,7 @@ import java.nio.channels.ClosedByInterruptException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +53,19 @@ class DataDirectoryTest {
     assertThatThrownBy(this::recoverState).isInstanceOf(DamagedDataException.class);
   }
 
+  /** A directory can be opened like a file, and then fails each read. */
+  @ParameterizedTest
+  @ValueSource(strings = {"raft-meta", "log_5-5", "log_inprogress_"})
+  void classifiesReadErrorAsDamage(String fileName) throws IOException {
+    Path file = TestFiles.findFile(root, fileName);
+    Files.delete(file);
+    Files.createDirectories(file.resolve("child"));
+
+    assertThatThrownBy(this::recoverState)
+        .isInstanceOf(DamagedDataException.class)
+        .hasMessageContaining(fileName);
+  }
+
   @Test
   void closesDirectoryToOtherUsers() throws IOException {
     Files.setPosixFilePermissions(root, PosixFilePermissions.fromString("rwxr-xr-x"));
@@ -78,6 +92,22 @@ class DataDirectoryTest {
     }
 
     assertThat(segment.resolveSibling("segment.partial")).doesNotExist();
+    assertThat(segment).hasBinaryContent(original);
+  }
+
+  @Test
+  void rewritesOpenSegmentInPlaceOnFullDisk() throws IOException {
+    Path segment = TestFiles.findFile(root, "log_inprogress_");
+    byte[] original = Files.readAllBytes(segment);
+    Path previousFile = Files.createLink(root.resolve("previous"), segment);
+    Files.setLastModifiedTime(segment, FileTime.fromMillis(0));
+
+    try (var directory = new DataDirectory(root, IoMode.BUFFERED)) {
+      directory.planRecovery(/* freeBytes= */ 0);
+    }
+
+    assertThat(Files.isSameFile(segment, previousFile)).isTrue();
+    assertThat(Files.getLastModifiedTime(segment).toMillis()).isPositive();
     assertThat(segment).hasBinaryContent(original);
   }
 
