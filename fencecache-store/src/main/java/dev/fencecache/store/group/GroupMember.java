@@ -50,7 +50,7 @@ public final class GroupMember extends StoreInstance {
   private static final int COMPACTION_RETRY_AFTER_MILLIS = 100;
 
   /** The disk space that writes which add data must leave to those which do not. */
-  private static final long OVERWRITE_RESERVE_BYTES = 32 * 1024 * 1024;
+  public static final long OVERWRITE_RESERVE_BYTES = 32 * 1024 * 1024;
 
   /** The spare disk space that the largest transaction needs. */
   public static final long MAX_COMMIT_DISK_BYTES =

@@ -1,5 +1,6 @@
 package dev.fencecache.store.raft;
 
+import dev.fencecache.store.group.GroupMember;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -14,10 +15,13 @@ final class DiskBudget {
   private final LongSupplier freeBytesSupplier;
   private final long logReserveBytes;
   private volatile long dataBytes;
+  private volatile boolean caughtUp;
   private volatile long spareBytes = RaftMessage.UNKNOWN_SPARE_BYTES;
 
   // The running compaction will free at least this much, because its snapshot replaces older files.
   private long reclaimableBytes;
+  private boolean snapshotHasFitted;
+  private long deleteReserveBytes;
 
   /** Creates a budget that calls {@code freeBytesSupplier}, which can block, off the event loop. */
   DiskBudget(LongSupplier freeBytesSupplier, long logReserveBytes) {
@@ -35,6 +39,11 @@ final class DiskBudget {
     dataBytes = byteCount;
   }
 
+  /** Records that {@link #setDataBytes} has received the size of all data, and not of a part. */
+  void markCaughtUp() {
+    caughtUp = true;
+  }
+
   /** Measures the free space until the current thread is interrupted. */
   void pollFreeSpace() throws InterruptedException {
     while (true) {
@@ -48,9 +57,7 @@ final class DiskBudget {
       throws IOException {
     reclaimableBytes = writtenBytes;
     long freeBytes = freeBytesSupplier.getAsLong();
-    // Only a snapshot frees the space of deleted rows, so a small one may use part of the reserve.
-    long requiredBytes =
-        Math.max(0, snapshotBytes - writtenBytes) + Math.min(logReserveBytes, snapshotBytes);
+    long requiredBytes = computeRequiredBytes(writtenBytes, snapshotBytes);
     if (freeBytes < requiredBytes) {
       throw new IOException(
           "free_bytes=" + freeBytes + " is below required_bytes=" + requiredBytes);
@@ -66,14 +73,29 @@ final class DiskBudget {
     reclaimableBytes = 0;
   }
 
-  private synchronized void updateSpareBytes() {
-    long usableBytes = freeBytesSupplier.getAsLong() - HEADROOM_BYTES;
-    // The file adds a header to each record.
-    long fileBytes = dataBytes * 33 / 32;
-    spareBytes =
-        usableBytes < 0
-            ? usableBytes
-            : Math.clamp(
-                usableBytes + reclaimableBytes - fileBytes - logReserveBytes, 0, usableBytes);
+  synchronized void updateSpareBytes() {
+    long freeBytes = freeBytesSupplier.getAsLong();
+    long usableBytes = freeBytes - HEADROOM_BYTES;
+    boolean isSizeComplete = caughtUp;
+    snapshotHasFitted |=
+        isSizeComplete && freeBytes >= computeRequiredBytes(reclaimableBytes, dataBytes);
+    if (usableBytes < 0) {
+      spareBytes = usableBytes;
+    } else if (isSizeComplete && !snapshotHasFitted) {
+      // The member has started without room for a snapshot, so a refusal would preserve none.
+      deleteReserveBytes = Math.max(deleteReserveBytes, usableBytes / 2);
+      spareBytes =
+          Math.clamp(usableBytes - deleteReserveBytes, 0, GroupMember.OVERWRITE_RESERVE_BYTES);
+    } else {
+      // The file adds a header to each record.
+      long fileBytes = dataBytes * 33 / 32;
+      spareBytes =
+          Math.clamp(usableBytes + reclaimableBytes - fileBytes - logReserveBytes, 0, usableBytes);
+    }
+  }
+
+  private long computeRequiredBytes(long writtenBytes, long snapshotBytes) {
+    // Only a snapshot frees the space of deleted rows, so a small one may use part of the reserve.
+    return Math.max(0, snapshotBytes - writtenBytes) + Math.min(logReserveBytes, snapshotBytes);
   }
 }

@@ -114,6 +114,9 @@ final class LogCompactor {
     long snapshotBytes = member.getByteCount();
     long nowNanos = context.getClock().readNanos();
     diskBudget.setDataBytes(snapshotBytes);
+    if (entry.getIndex() >= division.getRaftLog().getLastCommittedIndex()) {
+      diskBudget.markCaughtUp();
+    }
     updateMemoryState(member);
     indexFull =
         (double) (entry.getIndex() - lastSnapshotIndex)

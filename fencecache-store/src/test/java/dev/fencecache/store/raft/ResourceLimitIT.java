@@ -56,6 +56,27 @@ class ResourceLimitIT {
   }
 
   @Test
+  void groupThatStartsWithoutRoomForSnapshotAcceptsOverwrites() {
+    group.startAll();
+    for (int index = 0; index < 40; index++) {
+      group.commitValue("row:" + index, "x".repeat((int) MIB));
+    }
+    group.stopAll();
+    TestGroup.IDS.forEach(id -> group.setDiskBytes(id, 75 * MIB));
+    group.startAll();
+    group.waitForLeader();
+
+    group.waitUntil(
+        () -> {
+          group.commitTransaction(createTransaction(createDelete("key")));
+          return isPutRefused("key");
+        });
+
+    group.waitUntil(() -> !isPutRefused("row:0"));
+    assertThat(isPutRefused("key")).isTrue();
+  }
+
+  @Test
   void oneFullDiskRefusesWritesOnlyWhileMajorityNeedsIt() {
     group.setDiskBytes("primary-1", 20 * MIB);
     group.startAll();
