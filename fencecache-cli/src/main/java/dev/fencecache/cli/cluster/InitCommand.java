@@ -18,7 +18,9 @@ import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -120,7 +122,7 @@ public final class InitCommand implements Runnable {
     config.checkPrimaryGroup();
     checkReachability(members);
     if (config.postgres() == null) {
-      checkDiskSeparation();
+      checkDiskSeparation(config.getMembers(Role.PRIMARY_GROUP));
     }
     ConfigLock.runExclusively(configFile, () -> writeFiles(configFile, config));
   }
@@ -160,12 +162,13 @@ public final class InitCommand implements Runnable {
   }
 
   /** One host is plainly not replicated. Two look replicated, but one of them holds a majority. */
-  private void checkDiskSeparation() {
-    if (!hostsByRole.containsKey(Role.PRIMARY_GROUP)
-        && sharedHosts.stream().limit(Topology.PRIMARY_GROUP_SIZE).distinct().count() == 2) {
+  private static void checkDiskSeparation(List<MemberConfig> members) {
+    List<String> hosts =
+        members.stream().map(member -> member.host().toLowerCase(Locale.ROOT)).toList();
+    if (Set.copyOf(hosts).size() == 2) {
       throw new IllegalArgumentException(
-          "--hosts=%s puts two primary group members on one host, whose loss would lose acknowledged writes; give three hosts, or place the members with --primary-hosts"
-              .formatted(String.join(",", sharedHosts)));
+          "hosts=%s puts two primary group members on one host, whose loss would lose acknowledged writes; give three hosts in --hosts or --primary-hosts"
+              .formatted(String.join(",", hosts)));
     }
   }
 

@@ -187,7 +187,8 @@ public final class MemberCommand {
                   ? member
                   : address.createMember(config, nodeId, member.role()).inheritBindHost(member);
           if (!config.isLoopbackOnly()
-              && countStoreHosts(config.withMember(replacement)) < countStoreHosts(config)) {
+              && !replacement.host().equalsIgnoreCase(member.host())
+              && hasStoreMember(config, replacement.host())) {
             throw new IllegalArgumentException(
                 "--host=%s has another primary group member, so its loss would lose acknowledged writes; choose another host"
                     .formatted(replacement.host()));
@@ -196,10 +197,8 @@ public final class MemberCommand {
         });
   }
 
-  private static long countStoreHosts(ClusterConfig config) {
+  private static boolean hasStoreMember(ClusterConfig config, String host) {
     return config.getMembers(Role.PRIMARY_GROUP).stream()
-        .map(MemberConfig::host)
-        .distinct()
-        .count();
+        .anyMatch(member -> member.host().equalsIgnoreCase(host));
   }
 }

@@ -3,6 +3,7 @@ package dev.fencecache.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.cli.CommandResult;
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class InitCommandTest {
@@ -103,11 +105,35 @@ class InitCommandTest {
         .assertError(2, "the built-in store needs 3");
   }
 
-  @Test
-  void refusesToPutMajorityOnOneOfTwoHosts() {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ' ',
+      value = {
+        "--hosts=a.example,b.example --cache-hosts=c.example",
+        "--hosts=a.example,b.example --primary-hosts=a.example,b.example,a.example",
+        "--hosts=c.example --primary-hosts=a.example,b.example,A.example"
+      })
+  void refusesToPutMajorityOnOneOfTwoHosts(String sharedHostsOption, String roleHostsOption) {
     CommandResult.runCommand(
-            "init", "--output", directory.resolve("other"), "--hosts=a.example,b.example")
+            "init", "--output", directory.resolve("other"), sharedHostsOption, roleHostsOption)
         .assertError(2, "two primary group members on one host");
+  }
+
+  @Test
+  void keepsExistingClusterOnTwoHostsButMovesNoMajority() {
+    Path configFile = directory.resolve("fencecache.json");
+    Deployment deployment = Deployment.load(configFile);
+    deployment.updateConfig(
+        deployment
+            .config()
+            .withMember(
+                MemberConfig.create(
+                    "primary-3", Role.PRIMARY_GROUP, "a.example", List.of(8400, 8401).iterator())));
+
+    CommandResult.runCommand("config", "generate", "--config", configFile).assertSuccess();
+    CommandResult.runCommand(
+            "member", "replace", "primary-3", "--host=b.example", "--config", configFile)
+        .assertError(2, "has another primary group member");
   }
 
   @Test
