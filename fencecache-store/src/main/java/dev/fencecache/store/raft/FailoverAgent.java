@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -84,12 +85,8 @@ final class FailoverAgent {
     int stalledCheckCount = 0;
     while (true) {
       Thread.sleep(failureTimeout);
-      long[] matchIndexes = ratis.getInfo().getFollowerMatchIndices();
       long flushIndex = ratis.getLog().getFlushIndex();
-      boolean stalled =
-          matchIndexes != null
-              && flushIndex == previousFlushIndex
-              && Arrays.stream(matchIndexes).allMatch(index -> index > flushIndex);
+      boolean stalled = flushIndex == previousFlushIndex && areFollowersAhead(ratis, flushIndex);
       previousFlushIndex = flushIndex;
       stalledCheckCount = stalled ? stalledCheckCount + 1 : 0;
       if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT) {
@@ -99,15 +96,57 @@ final class FailoverAgent {
     }
   }
 
+  /**
+   * Gives up leadership whenever this member stays slow while a follower is not, until the current
+   * thread is interrupted.
+   */
+  void resignOnDelays(RatisMember ratis, DelayMonitor monitor) throws InterruptedException {
+    while (true) {
+      long flushIndex = ratis.getLog().getFlushIndex();
+      long startedAtNanos = context.getClock().readNanos();
+      Thread.sleep(DelayMonitor.SAMPLE_INTERVAL);
+      boolean hasWindowEnded =
+          monitor.recordSample(
+              context.getClock().readNanos() - startedAtNanos,
+              flushIndex == ratis.getLog().getFlushIndex() && areFollowersAhead(ratis, flushIndex));
+      long commitIndex = ratis.getLog().getLastCommittedIndex();
+      if (hasWindowEnded
+          && monitor.isSlow()
+          && tryTransferLeadership(
+              ratis,
+              status ->
+                  monitor.isFasterSuccessor(status.delayedPercent())
+                      && status.lastEntry().getIndex() >= commitIndex)) {
+        LOG.warn("Gave up leadership because this member's process or disk stays slow");
+        monitor.recordResignation();
+      }
+    }
+  }
+
   /** If this member leads, hands leadership to the follower with the longest log. Blocks. */
   void transferLeadership(RatisMember ratis) {
+    tryTransferLeadership(ratis, _ -> true);
+  }
+
+  private static boolean areFollowersAhead(RatisMember ratis, long flushIndex) {
+    long[] matchIndexes = ratis.getInfo().getFollowerMatchIndices();
+    return matchIndexes != null
+        && Arrays.stream(matchIndexes).allMatch(index -> index > flushIndex);
+  }
+
+  /** Returns whether this member has found a successor and no longer leads. */
+  private boolean tryTransferLeadership(
+      RatisMember ratis, Predicate<MemberStatus> successorFilter) {
     if (!ratis.getInfo().isLeader()) {
-      return;
+      return false;
     }
     Map<String, TermIndex> lastEntries = new HashMap<>();
     for (PeerChannel channel : peers.channels()) {
       try {
-        lastEntries.put(channel.getPeerId(), channel.fetchStatus(failureTimeout).lastEntry());
+        MemberStatus status = channel.fetchStatus(failureTimeout);
+        if (successorFilter.test(status)) {
+          lastEntries.put(channel.getPeerId(), status.lastEntry());
+        }
       } catch (IOException e) {
         LOG.info("{} cannot take over: {}", channel.getPeerId(), e.toString());
       }
@@ -121,6 +160,7 @@ final class FailoverAgent {
     } catch (IOException e) {
       LOG.warn("Leadership transfer failed; the followers will hold an election", e);
     }
+    return successorId.isPresent() && !ratis.getInfo().isLeader();
   }
 
   /** Returns whether the peer would vote for this member, and would not campaign itself. */

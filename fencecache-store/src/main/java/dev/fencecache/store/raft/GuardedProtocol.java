@@ -42,6 +42,7 @@ final class GuardedProtocol {
 
   private final RatisMember ratis;
   private final StartupGate gate;
+  private final DelayMonitor delayMonitor;
   private final GroupPeers peers;
   private final DataDirectory directory;
   private final Clock clock;
@@ -53,12 +54,14 @@ final class GuardedProtocol {
   GuardedProtocol(
       RatisMember ratis,
       StartupGate gate,
+      DelayMonitor delayMonitor,
       GroupPeers peers,
       DataDirectory directory,
       Clock clock,
       Metrics metrics) {
     this.ratis = ratis;
     this.gate = gate;
+    this.delayMonitor = delayMonitor;
     this.peers = peers;
     this.directory = directory;
     this.clock = clock;
@@ -116,7 +119,8 @@ final class GuardedProtocol {
         lastEntry,
         hasLeader,
         gate.isOpen(),
-        gate.areStartsExchanged());
+        gate.areStartsExchanged(),
+        delayMonitor.computeReportedPercent());
   }
 
   private RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {

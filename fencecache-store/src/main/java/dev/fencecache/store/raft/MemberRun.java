@@ -59,6 +59,7 @@ final class MemberRun implements Closeable {
   private final BackgroundTasks tasks = new BackgroundTasks(failures::add);
   private final StartupGate gate = new StartupGate();
   private final PeerRestartTracker restartTracker = new PeerRestartTracker();
+  private final DelayMonitor delayMonitor = new DelayMonitor();
   private final DirectoryGuard directoryGuard;
   private final StateVerifier verifier;
   private final AppendForwarder forwarder;
@@ -274,7 +275,7 @@ final class MemberRun implements Closeable {
   private void startServing(RatisMember ratis) throws IOException {
     var protocol =
         new GuardedProtocol(
-            ratis, gate, peers, directory, context.getClock(), context.getMetrics());
+            ratis, gate, delayMonitor, peers, directory, context.getClock(), context.getMetrics());
     running = new Running(ratis, protocol);
     directory.deleteTemporaryFiles();
     directory.syncParentDirectories();
@@ -288,6 +289,7 @@ final class MemberRun implements Closeable {
     tasks.startTask(() -> services.commitLog.submitEntries(ratis, rpc::notifyAppenders));
     tasks.startTask(() -> verifier.verifyState(ratis));
     tasks.startTask(() -> failoverAgent.resignOnDiskStalls(ratis));
+    tasks.startTask(() -> failoverAgent.resignOnDelays(ratis, delayMonitor));
     tasks.startTask(
         () -> {
           directoryGuard.exchangeStarts();

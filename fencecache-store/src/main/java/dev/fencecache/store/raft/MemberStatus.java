@@ -9,9 +9,15 @@ import org.apache.ratis.server.protocol.TermIndex;
  * @param lastEntry the last entry of its log or snapshot, or {@link #NO_ENTRY}
  * @param hasLeader whether it is the leader, or follows one that it can reach
  * @param startsExchanged whether both other members have recorded its current start
+ * @param delayedPercent see {@link DelayMonitor#computeReportedPercent}
  */
 record MemberStatus(
-    long term, TermIndex lastEntry, boolean hasLeader, boolean gateOpen, boolean startsExchanged) {
+    long term,
+    TermIndex lastEntry,
+    boolean hasLeader,
+    boolean gateOpen,
+    boolean startsExchanged,
+    int delayedPercent) {
   /** Precedes every entry, and is what Ratis sends for the empty log of a candidate. */
   static final TermIndex NO_ENTRY = TermIndex.valueOf(0, 0);
 
@@ -22,17 +28,19 @@ record MemberStatus(
         TermIndex.valueOf(buffer.getLong(), buffer.getLong()),
         buffer.get() != 0,
         buffer.get() != 0,
-        !buffer.hasRemaining() || buffer.get() != 0);
+        !buffer.hasRemaining() || buffer.get() != 0,
+        buffer.hasRemaining() ? buffer.get() : DelayMonitor.INELIGIBLE_PERCENT);
   }
 
   byte[] encode() {
-    return ByteBuffer.allocate(3 * Long.BYTES + 3)
+    return ByteBuffer.allocate(3 * Long.BYTES + 4)
         .putLong(term)
         .putLong(lastEntry.getTerm())
         .putLong(lastEntry.getIndex())
         .put((byte) (hasLeader ? 1 : 0))
         .put((byte) (gateOpen ? 1 : 0))
         .put((byte) (startsExchanged ? 1 : 0))
+        .put((byte) delayedPercent)
         .array();
   }
 }

@@ -1,0 +1,8 @@
+# A slow store leader was not replaced
+
+- **Found by:** a benchmark in which the leader's machine lost half of its CPU time.
+- **How it showed:** commits took up to 1.4 s and were refused, while both followers were healthy.
+- **Cause:** only silence or a complete disk stall changed the leader.
+- **Fix:** each member measures how late a thread wakes, and how long a sync of over 40 ms lags both followers. A leader that loses 40% of five successive seconds transfers to a follower that loses at most half as much, and replaces no slow leader for five minutes. Commit latency is not the criterion, because overload raises it on every leader. A slow network, or a processor that is slow without pauses, is not detected.
+- **Test:** `SlowLeaderIT`, `DelayMonitorTest`.
+- **Cost:** 200 wake-ups a second in each member, and one byte in a status.
