@@ -6,6 +6,8 @@
  *
  * Member 0 restarts up to RESTART_COUNT times with its current disk, an earlier copy or an empty
  * one. The ordinary restart of another member is a step-down: its gate only removes behaviors.
+ * With STOP_RECORD, it can leave a digest of its disk with another member when it stops. A start on
+ * an equal disk can claim that record once, and then needs no status.
  * With STALLED_APPEND, a follower's term check and its append are separate steps, as in Ratis.
  *
  * A log is a decimal number whose digits are the terms of its entries: 113 is [1, 1, 3].
@@ -40,6 +42,10 @@ short matched_entries[MEMBER_COUNT]; /* A follower's success reply, in flight to
 byte restart_count;
 byte awaited_members; /* Bit m is set until member m has reported its status. */
 byte floor_term, floor_entry;
+
+/* The stop record that another member holds. */
+bool has_stop_record;
+Disk stopped_disk;
 
 /* An append that has passed the follower's term check. */
 byte stalled_follower = NOBODY, stalled_leader, stalled_term;
@@ -81,6 +87,21 @@ short sent_entries;
 #define REACHES_FOLLOWER_TERM true
 #else
 #define REACHES_FOLLOWER_TERM (disks[member].term >= FLOOR_TERM(peer))
+#endif
+
+/* The conditions for leaving a stop record, and for claiming it. */
+#ifdef MUTANT_STOP_BELOW_FLOOR
+#define HAS_REACHED_FLOOR true
+#else
+#define HAS_REACHED_FLOOR \
+  (disks[RESTARTED].term >= floor_term && LAST_ENTRY(disks[RESTARTED].entries) >= floor_entry)
+#endif
+#ifdef MUTANT_RESUME_ON_ANY_DISK
+#define HAS_STOPPED_DISK true
+#else
+#define HAS_STOPPED_DISK \
+  (disks[RESTARTED].term == stopped_disk.term && disks[RESTARTED].entries == stopped_disk.entries && \
+   disks[RESTARTED].voted_for == stopped_disk.voted_for)
 #endif
 
 /* A log takes no entry of a later term while an append of an earlier one can still truncate it. */
@@ -162,9 +183,29 @@ inline send_append() {
   fi
 }
 
+inline drop_stop_record() {
+  has_stop_record = false;
+  stopped_disk.term = 0; stopped_disk.voted_for = NOBODY; stopped_disk.entries = 0
+}
+
+inline claim_stop_record() {
+  awaited_members = 0;
+  floor_term = disks[RESTARTED].term; floor_entry = LAST_ENTRY(disks[RESTARTED].entries);
+#ifndef MUTANT_STOP_RECORD_IS_REUSED
+  drop_stop_record()
+#endif
+}
+
 inline restart_member() {
   restart_count++;
   step_down(RESTARTED);
+#ifdef STOP_RECORD
+  if
+  :: !IS_GATED(RESTARTED) && HAS_REACHED_FLOOR ->
+     has_stop_record = true; copy_disk(disks[RESTARTED], stopped_disk)
+  :: true
+  fi;
+#endif
   if
   :: copy_disk(old_disk, disks[RESTARTED])
   :: true
@@ -187,6 +228,9 @@ inline restart_member() {
 }
 
 inline receive_status() {
+#ifndef MUTANT_START_KEEPS_STOP_RECORD
+  drop_stop_record(); /* Both members have recorded this start before either reports its status. */
+#endif
   floor_term = MAX(floor_term, disks[peer].term);
   sent_entries = disks[peer].entries;
 #ifdef MUTANT_STATUS_OMITS_UNFLUSHED
@@ -234,6 +278,9 @@ inline advance_member() {
   :: step_down(member)
 #if RESTART_COUNT > 0
   :: member == RESTARTED && (awaited_members >> peer) & 1 -> receive_status()
+#endif
+#ifdef STOP_RECORD
+  :: IS_GATED(member) && has_stop_record && HAS_STOPPED_DISK -> claim_stop_record()
 #endif
   fi
 }

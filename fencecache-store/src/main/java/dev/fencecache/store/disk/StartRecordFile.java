@@ -12,6 +12,8 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
 /** Stores a member's {@link StartRecord} beside its log, as one frame of {@link FrameWriter}. */
 public final class StartRecordFile {
+  static final String FILE_NAME = "starts";
+
   private static final int VERSION_1_SNAPSHOT_HISTORY_ID_OFFSET = 1;
   private static final int VERSION_1_ENTRY_HISTORY_ID_OFFSET = 9;
 
@@ -20,7 +22,7 @@ public final class StartRecordFile {
 
   public StartRecordFile(DataDirectory directory) {
     this.directory = directory;
-    this.path = directory.getGroupDirectory().resolve("starts");
+    this.path = directory.getGroupDirectory().resolve(FILE_NAME);
   }
 
   /** A directory of format version 1 has no such file, and its history id is its only start. */

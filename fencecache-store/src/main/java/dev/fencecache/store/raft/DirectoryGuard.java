@@ -85,6 +85,11 @@ final class DirectoryGuard {
     }
   }
 
+  /** Admits the directory without a new start, after the member has claimed its stop record. */
+  synchronized void resumePreviousStart() throws IOException {
+    report = new StartReport(nodeId, getReport().startRecord(), true);
+  }
+
   /** Blocks until this member and each other one have recorded each other's current start. */
   void exchangeStarts() throws IOException, InterruptedException {
     for (PeerChannel channel : peers.channels()) {

@@ -93,7 +93,12 @@ final class GuardedProtocol {
       case APPEND_ENTRIES -> appendEntries(Objects.requireNonNull(append)).toByteArray();
       case INSTALL_SNAPSHOT ->
           installSnapshot(InstallSnapshotRequestProto.parseFrom(payload)).toByteArray();
-      case FORWARD_APPEND, EXCHANGE_STARTS, GET_STATE_REPORT, REPORT_DIVERGENCE ->
+      case FORWARD_APPEND,
+          EXCHANGE_STARTS,
+          GET_STATE_REPORT,
+          REPORT_DIVERGENCE,
+          RECORD_STOP,
+          CLAIM_STOP_RECORD ->
           throw new IllegalArgumentException(
               "Ratis does not serve procedure=" + request.procedure());
       case START_ELECTION ->

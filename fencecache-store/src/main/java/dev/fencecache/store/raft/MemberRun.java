@@ -61,12 +61,14 @@ final class MemberRun implements Closeable {
   private final PeerRestartTracker restartTracker = new PeerRestartTracker();
   private final DelayMonitor delayMonitor = new DelayMonitor();
   private final DirectoryGuard directoryGuard;
+  private final StopRecords stopRecords;
   private final StateVerifier verifier;
   private final AppendForwarder forwarder;
   private final RaftRequestHandler requestHandler;
   private final FailoverAgent failoverAgent;
   private final TransportRpc rpc;
   private volatile @Nullable Running running;
+  private volatile boolean stopRecordClaimed;
 
   // The last term in which this member was published as the leader.
   private long leadingTerm;
@@ -80,11 +82,12 @@ final class MemberRun implements Closeable {
     directoryGuard =
         new DirectoryGuard(
             context.getNodeId(), services.memberIds, peers, directory, this::handlePeerStart);
+    stopRecords = new StopRecords(peers, directory);
     verifier = new StateVerifier(context, peers, member, () -> tasks.startTask(this::rewriteFiles));
     forwarder = new AppendForwarder(context, peers);
     requestHandler =
         new RaftRequestHandler(
-            context, peers, directoryGuard, verifier, forwarder, services.stallLog);
+            context, peers, directoryGuard, stopRecords, verifier, forwarder, services.stallLog);
     failoverAgent = new FailoverAgent(context, peers, services.settings);
     rpc =
         new TransportRpc(
@@ -170,6 +173,30 @@ final class MemberRun implements Closeable {
     }
   }
 
+  /**
+   * If only one peer is reachable, closes the run and leaves a stop record with it. A record would
+   * lose what only memory holds, so the gate and the peers' restarts must no longer matter. Blocks.
+   */
+  void recordStop() {
+    RatisMember ratis = getRatis();
+    PeerChannel holder = stopRecords.findHolder().orElse(null);
+    if (ratis == null || holder == null || tasks.isStopping()) {
+      return;
+    }
+    tasks.close();
+    DivisionInfo info = ratis.getInfo();
+    if (info.isAlive()
+        && gate.isFloorReached(info.getCurrentTerm(), ratis.getLastEntry())
+        && restartTracker.countRestartedPeers(info.getLastAppliedIndex()) == 0) {
+      try {
+        close();
+        stopRecords.sendRecord(holder);
+      } catch (IOException e) {
+        LOG.warn("The next start may have to wait for both other members: {}", e.toString());
+      }
+    }
+  }
+
   @Override
   public void close() throws IOException {
     tasks.close();
@@ -189,6 +216,7 @@ final class MemberRun implements Closeable {
   }
 
   private void handlePeerStart(String peerId) {
+    stopRecords.dropRecord(peerId);
     RatisMember ratis = getRatis();
     if (ratis != null && gate.isOpen()) {
       LongConsumer boundSetter = restartTracker.recordRestart(peerId);
@@ -228,7 +256,8 @@ final class MemberRun implements Closeable {
     RecoveryPlan plan = directory.planRecovery();
     var state = new FutureTask<>(() -> plan.loadState(member::setLoadingBytes));
     tasks.startTask(state::run);
-    if (!directoryGuard.tryAdmitDirectory()) {
+    stopRecordClaimed = stopRecords.tryClaimRecord();
+    if (!stopRecordClaimed && !directoryGuard.tryAdmitDirectory()) {
       state.cancel(true);
       discardData();
       return startRatis();
@@ -292,13 +321,24 @@ final class MemberRun implements Closeable {
     tasks.startTask(() -> failoverAgent.resignOnDelays(ratis, delayMonitor));
     tasks.startTask(
         () -> {
-          directoryGuard.exchangeStarts();
-          gate.markStartsExchanged();
-          // This member must not elect one that has yet to record the third member's restart.
-          gate.open(peers.waitForStatuses(MemberStatus::startsExchanged));
+          openGate(ratis);
           failoverAgent.electFirstLeader(ratis, protocol);
           failoverAgent.replaceLostLeaders(ratis, protocol);
         });
+  }
+
+  private void openGate(RatisMember ratis) throws IOException, InterruptedException {
+    if (stopRecordClaimed) {
+      LOG.info("Joining without the third member, because the files are those of the last stop");
+      // The gate opens first, so that restartTracker sees each start that is recorded.
+      gate.resume(ratis.getInfo().getCurrentTerm(), ratis.getLastEntry());
+      directoryGuard.resumePreviousStart();
+    } else {
+      directoryGuard.exchangeStarts();
+      gate.markStartsExchanged();
+      // This member must not elect one that has yet to record the third member's restart.
+      gate.open(peers.waitForStatuses(MemberStatus::startsExchanged));
+    }
   }
 
   private void handleDamagedFile(IOException damage) {

@@ -54,7 +54,7 @@ final class PeerChannel {
   private volatile PeerLink link;
   private long silentHeartbeatCount;
   private volatile boolean reachable;
-  private boolean format3Supported;
+  private volatile boolean format3Supported;
   private @Nullable String lastRejectedId;
   private long spareDiskBytes = RaftMessage.UNKNOWN_SPARE_BYTES;
   private final AtomicLong unansweredHeartbeatCount = new AtomicLong();
@@ -111,7 +111,7 @@ final class PeerChannel {
     link.shortenBackoff(RECONNECT_DELAY.toNanos());
   }
 
-  /** Returns whether the peer could read file format 3 when it was last connected. */
+  /** Returns whether the peer could read file format 3 when it was last connected. Thread-safe. */
   boolean supportsFormat3() {
     return format3Supported;
   }

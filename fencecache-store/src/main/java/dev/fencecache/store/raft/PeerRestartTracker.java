@@ -27,7 +27,11 @@ final class PeerRestartTracker {
 
   /** Returns whether a member that has applied {@code appliedIndex} must start a new history. */
   boolean mayHaveLostWrites(long appliedIndex) {
-    return boundsByPeer.values().stream().filter(bound -> appliedIndex <= bound.get()).count()
-        == PEER_COUNT;
+    return countRestartedPeers(appliedIndex) == PEER_COUNT;
+  }
+
+  /** Returns the number of peers whose restart still counts at {@code appliedIndex}. */
+  long countRestartedPeers(long appliedIndex) {
+    return boundsByPeer.values().stream().filter(bound -> appliedIndex <= bound.get()).count();
   }
 }

@@ -15,7 +15,9 @@ public sealed interface RaftMessage extends Message {
     FORWARD_APPEND,
     EXCHANGE_STARTS,
     GET_STATE_REPORT,
-    REPORT_DIVERGENCE
+    REPORT_DIVERGENCE,
+    RECORD_STOP,
+    CLAIM_STOP_RECORD
   }
 
   /** The {@code processId} of a sender whose release has no such field. */
@@ -38,7 +40,7 @@ public sealed interface RaftMessage extends Message {
 
   /**
    * A call whose payload is a Ratis protobuf message, a {@link StartReport}, the position of a
-   * diverged member, or empty.
+   * diverged member, the digest of a directory, or empty.
    *
    * @param entries the log entries of an append, which travel apart so that no array is large
    * @param processId the random id of the sender's process

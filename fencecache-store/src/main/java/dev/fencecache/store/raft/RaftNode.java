@@ -118,8 +118,8 @@ public final class RaftNode implements AutoCloseable {
     return run.getRatis();
   }
 
-  long getProcessId() {
-    return services.peers().processId();
+  GroupPeers getPeers() {
+    return services.peers();
   }
 
   /** Returns a handler that serves members and replicas, and passes the rest to {@code next}. */
@@ -142,6 +142,7 @@ public final class RaftNode implements AutoCloseable {
   public void close() {
     supervisor.close();
     run.transferLeadership();
+    run.recordStop();
     context.execute(
         () -> {
           heartbeatTimer.cancel();

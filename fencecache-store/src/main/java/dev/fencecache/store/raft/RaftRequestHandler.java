@@ -32,6 +32,7 @@ final class RaftRequestHandler implements ConnectionHandler {
   private final NodeContext context;
   private final GroupPeers peers;
   private final DirectoryGuard directoryGuard;
+  private final StopRecords stopRecords;
   private final StateVerifier verifier;
   private final AppendForwarder forwarder;
   private final StallLog stallLog;
@@ -44,12 +45,14 @@ final class RaftRequestHandler implements ConnectionHandler {
       NodeContext context,
       GroupPeers peers,
       DirectoryGuard directoryGuard,
+      StopRecords stopRecords,
       StateVerifier verifier,
       AppendForwarder forwarder,
       StallLog stallLog) {
     this.context = context;
     this.peers = peers;
     this.directoryGuard = directoryGuard;
+    this.stopRecords = stopRecords;
     this.verifier = verifier;
     this.forwarder = forwarder;
     this.stallLog = stallLog;
@@ -132,6 +135,16 @@ final class RaftRequestHandler implements ConnectionHandler {
     } else if (request.procedure() == Procedure.REPORT_DIVERGENCE) {
       connection.send(
           new Reply(request.callId(), verifier.handleDivergenceReport(request.payload())));
+    } else if (request.procedure() == Procedure.RECORD_STOP) {
+      connection.send(
+          new Reply(
+              request.callId(),
+              stopRecords.handleRecord(connection.getPeerId(), request.payload())));
+    } else if (request.procedure() == Procedure.CLAIM_STOP_RECORD) {
+      connection.send(
+          new Reply(
+              request.callId(),
+              stopRecords.handleClaim(connection.getPeerId(), request.payload())));
     } else if (request.procedure() == Procedure.FORWARD_APPEND) {
       var _ =
           forwarder

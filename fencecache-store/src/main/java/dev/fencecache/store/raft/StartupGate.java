@@ -39,6 +39,18 @@ final class StartupGate {
                 .orElseThrow());
   }
 
+  /** Opens the gate with the member's own state, after it has claimed its stop record. */
+  void resume(long term, TermIndex lastEntry) {
+    markStartsExchanged();
+    floor = new Floor(term, lastEntry);
+  }
+
+  /** Returns whether the gate is open, and a member with this state no longer depends on it. */
+  boolean isFloorReached(long term, TermIndex lastEntry) {
+    Floor current = floor;
+    return current != null && term >= current.term && lastEntry.compareTo(current.lastEntry) >= 0;
+  }
+
   boolean isOpen() {
     return floor != null;
   }

@@ -61,6 +61,7 @@ class ResourceLimitIT {
     for (int index = 0; index < 40; index++) {
       group.commitValue("row:" + index, "x".repeat((int) MIB));
     }
+    group.assertEveryMemberHas(group.commitValue("key", "value"), "value");
     group.stopAll();
     TestGroup.IDS.forEach(id -> group.setDiskBytes(id, 75 * MIB));
     group.startAll();

@@ -189,11 +189,15 @@ final class TestGroup implements AutoCloseable {
             () ->
                 new PeerChannel(
                     runtime,
-                    nodes.get(senderId).getProcessId(),
+                    nodes.get(senderId).getPeers().processId(),
                     members.get(receiverId),
                     () -> {}));
     waitUntil(channel::isReachable);
     return channel;
+  }
+
+  boolean isReachable(String senderId, String receiverId) {
+    return nodes.get(senderId).getPeers().isReachable(receiverId);
   }
 
   void healNetwork() {

@@ -1,0 +1,106 @@
+package dev.fencecache.store.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.store.disk.TestFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Restarts of members while primary-3 is down. */
+class StopRecordIT {
+  private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(2);
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
+  private static final int MAX_ATTEMPT_COUNT = 4;
+
+  @TempDir Path directory;
+  private TestGroup group;
+
+  @BeforeEach
+  void startGroup() {
+    group = new TestGroup(directory);
+    group.startAll();
+    stopThirdMember();
+  }
+
+  @AfterEach
+  void stopGroup() {
+    group.close();
+  }
+
+  @Test
+  void remainingMembersCommitAfterEachRestart() throws IOException {
+    for (String id : List.of("primary-1", "primary-2", "primary-2")) {
+      group.commitAndCompact(id);
+      restartAndBackUpMember(id);
+    }
+    Receipt receipt = group.commitValue("key", "acknowledged");
+
+    group.startMember("primary-3");
+    group.assertEveryMemberHas(receipt, "acknowledged");
+    group.stopAll();
+    group.startAll();
+    group.assertEveryMemberHas(receipt, "acknowledged");
+    for (String id : TestGroup.IDS) {
+      assertThat(group.getDirectory(id).resolve("damaged")).doesNotExist();
+    }
+  }
+
+  @ParameterizedTest(name = "leavesSecondRecord={0}")
+  @ValueSource(booleans = {false, true})
+  void directoryOfEarlierStopWaitsForBothMembers(boolean leavesSecondRecord) throws IOException {
+    Path backup = restartAndBackUpMember("primary-2");
+    Receipt receipt = group.commitValue("key", "acknowledged");
+    if (!leavesSecondRecord) {
+      group.isolateMember("primary-2");
+    }
+    group.stopMember("primary-2");
+    group.healNetwork();
+    FileUtils.deleteFully(group.getDirectory("primary-2"));
+    Files.move(backup, group.getDirectory("primary-2"));
+
+    group.startMember("primary-2");
+
+    assertThat(
+            TestGroup.pollCondition(() -> group.getRatis("primary-2") != null, OBSERVATION_PERIOD))
+        .isFalse();
+    group.startMember("primary-3");
+    group.assertEveryMemberHas(receipt, "acknowledged");
+  }
+
+  /** Returns a copy of the stopped member's files, once it has started without primary-3. */
+  private Path restartAndBackUpMember(String id) throws IOException {
+    Path backup = directory.resolve("backup");
+    for (int attempt = 1; ; attempt++) {
+      group.commitValue("other", "value");
+      group.waitUntil(() -> !group.isReachable(id, "primary-3"));
+      group.stopMember(id);
+      FileUtils.deleteFully(backup);
+      TestFiles.copyDirectory(group.getDirectory(id), backup);
+      group.startMember(id);
+      if (TestGroup.pollCondition(() -> group.getRatis(id) != null, START_TIMEOUT)) {
+        return backup;
+      }
+      // On a loaded machine, the call with the record or the claim can time out.
+      assertThat(attempt).as("failed starts of %s", id).isLessThan(MAX_ATTEMPT_COUNT);
+      group.startMember("primary-3");
+      stopThirdMember();
+    }
+  }
+
+  private void stopThirdMember() {
+    group.waitForLeader();
+    group.assertEveryMemberHas(group.commitValue("key", "old"), "old");
+    group.stopMember("primary-3");
+  }
+}
