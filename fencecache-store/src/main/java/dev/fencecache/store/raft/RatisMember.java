@@ -4,6 +4,7 @@ import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.state.LogEntry;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,7 @@ import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.AwaitToRun;
 import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -156,6 +158,22 @@ final class RatisMember implements Closeable {
 
   @Override
   public void close() throws IOException {
-    server.close();
+    try (server) {
+      stopCacheEviction();
+    }
+  }
+
+  /**
+   * Ratis joins its eviction thread while it holds the log's write lock. That deadlocks if a new
+   * segment has just woken the thread, which needs the same lock.
+   */
+  private void stopCacheEviction() {
+    try {
+      Field field = getLog().getClass().getDeclaredField("cacheEviction");
+      field.setAccessible(true);
+      ((AwaitToRun) field.get(getLog())).close();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("the Ratis log has no field=cacheEviction", e);
+    }
   }
 }

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -24,7 +25,9 @@ import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChu
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.raftlog.RaftLogBase;
 import org.apache.ratis.util.FileUtils;
+import org.apache.ratis.util.IOUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -264,6 +267,29 @@ class RecoveryIT {
     group.stopAll();
     group.startAll();
     group.assertEveryMemberHas(group.commitValue("other", "value"), "acknowledged");
+  }
+
+  @Test
+  void stopsCacheEvictionWithoutLogLock() throws InterruptedException {
+    group.waitForLeader();
+    group.stopMember("primary-1");
+    group.stopMember("primary-2");
+    List<Thread> threads =
+        Thread.getAllStackTraces().keySet().stream()
+            .filter(thread -> thread.getName().matches("primary-3@.*cacheEviction.*"))
+            .toList();
+    // A thread that has been woken would wait for the lock.
+    group.waitUntil(() -> group.findPrimaries().isEmpty());
+    Thread.sleep(OBSERVATION_PERIOD);
+    CompletableFuture<Void> stop;
+
+    try (var _ = ((RaftLogBase) group.getRatis("primary-3").getLog()).readLock()) {
+      RatisMember ratis = group.getRatis("primary-3");
+      stop = CompletableFuture.runAsync(() -> IOUtils.cleanup(null, ratis));
+      group.waitUntil(() -> threads.stream().anyMatch(thread -> !thread.isAlive()));
+    }
+
+    stop.join();
   }
 
   @Test
