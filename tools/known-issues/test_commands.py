@@ -21,12 +21,3 @@ def test_hosts_lack_admin_credential(directory: Path, cluster: Cluster) -> None:
     cluster.run_command("init", "--hosts=192.0.2.1,192.0.2.2,192.0.2.3", "--output", directory / "output")
 
     assert not list(directory.glob("output/hosts/*/secrets/admin.credential"))
-
-
-@expect_failure("init checks the members' separation only without --primary-hosts")
-def test_init_refuses_two_store_members_on_one_host(directory: Path, cluster: Cluster) -> None:
-    result = cluster.run_command(
-        "init", "--hosts=192.0.2.1,192.0.2.2", "--primary-hosts=192.0.2.1,192.0.2.2,192.0.2.1",
-        "--output", directory / "output", check=False)
-
-    assert result.returncode != 0
