@@ -35,3 +35,4 @@ SELECT coalesce(max(position), 0),
 
 -- Always empty. An insert queues a deferred trigger; see commit.sql.
 CREATE UNLOGGED TABLE fencecache.deferral_marker (has_event boolean NOT NULL);
+ALTER TABLE fencecache.deferral_marker REPLICA IDENTITY FULL;
