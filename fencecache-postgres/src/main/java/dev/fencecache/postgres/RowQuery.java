@@ -14,12 +14,14 @@ import dev.fencecache.postgres.schema.TableCatalog;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -154,8 +156,9 @@ final class RowQuery {
           return results;
         }
       } catch (SQLException e) {
-        // Data exceptions, undefined objects, missing privileges, size limits and the two timeouts.
-        if (!Sql.hasState(e, "22", "3F", "42", "54", "55P03", "57014")) {
+        // Data exceptions, undefined objects, missing privileges, size limits, the two timeouts,
+        // and the errors of extensions.
+        if (!Sql.hasState(e, "22", "3F", "42", "54", "55P03", "57014", "XX000")) {
           throw e;
         }
         Sql.runStatements(connection, "ROLLBACK");
@@ -175,12 +178,45 @@ final class RowQuery {
       if (retryCount == MAX_RETRY_COUNT
           || (statement != null
               && statement.fingerprintId.equals(fingerprint.getString("fingerprint_id")))) {
+        if (failure != null
+            && Sql.hasState(failure, "22", "54", "XX000")
+            && primaryKeys.stream().anyMatch(Objects::nonNull)
+            && queryKeys(connection, catalog, definition, Collections.singleton(null)).getFirst()
+                instanceof Sequenced) {
+          return bisectKeys(connection, catalog, definition, new ArrayList<>(primaryKeys), failure);
+        }
         return Collections.nCopies(
             primaryKeys.size(), explainFailure(definition, fingerprint, failure));
       }
       statement = createStatement(definition, fingerprint);
       statements.put(definition, statement);
     }
+  }
+
+  /** Refuses only the keys whose rows make an otherwise valid statement fail. */
+  private List<Result> bisectKeys(
+      Connection connection,
+      TableCatalog catalog,
+      Definition definition,
+      List<@Nullable String> primaryKeys,
+      SQLException failure)
+      throws SQLException {
+    if (primaryKeys.size() == 1) {
+      return List.of(
+          new Refused(
+              definition,
+              ErrorCode.INVALID_REQUEST,
+              "a value of %s cannot be read: %s"
+                  .formatted(definition.describeName(), Sql.describeFailure(failure))));
+    }
+    int middleIndex = primaryKeys.size() / 2;
+    var results =
+        new ArrayList<>(
+            queryKeys(connection, catalog, definition, primaryKeys.subList(0, middleIndex)));
+    results.addAll(
+        queryKeys(
+            connection, catalog, definition, primaryKeys.subList(middleIndex, primaryKeys.size())));
+    return results;
   }
 
   /** Returns no result unless the statement's fingerprint describes the catalog. */

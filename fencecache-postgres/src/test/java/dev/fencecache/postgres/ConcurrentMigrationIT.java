@@ -250,6 +250,18 @@ class ConcurrentMigrationIT extends ViewFixture {
     assertThat(getAnswer(readKey("offer:11")).version()).isEqualTo(version);
   }
 
+  @Test
+  void refusesOnlyRowThatCannotBePrinted() throws SQLException {
+    runSql("DELETE FROM pg_enum WHERE enumlabel = 'staged'");
+    runRound();
+    List<Key> keys = List.of(Key.of("offer:1"), Key.of("offer:11"), Key.of("offer:12"));
+
+    var results = query.readRows(readConnection, keys);
+
+    assertThat(results.remove(Key.of("offer:11")).toString()).contains("INVALID_REQUEST", "enum");
+    assertThat(results.values()).hasSize(2).hasOnlyElementsOfType(RowQuery.Sequenced.class);
+  }
+
   private void runRound() throws SQLException {
     runSql(ROUND);
   }
