@@ -14,10 +14,18 @@ import dev.fencecache.launcher.config.GatewayConfig;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.transport.TransportSettings;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a gateway and its client on the node's event loop. */
 final class GatewayServer implements RoleServer {
+  /**
+   * Covers the wait of 5 s for an unreachable gateway. During a longer outage, callers get errors.
+   */
+  private static final Duration MAX_LISTEN_DELAY = Duration.ofSeconds(10);
+
+  private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(10);
+
   private final NodeEnvironment environment;
   private final FenceCacheClient client;
   private final @Nullable SharedSession sharedSession;
@@ -49,6 +57,7 @@ final class GatewayServer implements RoleServer {
     } else {
       sharedSession = null;
     }
+    waitUntilReady();
     gateway =
         new Gateway(
             environment.runtime(),
@@ -76,5 +85,14 @@ final class GatewayServer implements RoleServer {
       environment.waitUntilDrained(sharedSession::leaveRoster);
     }
     client.close();
+  }
+
+  /** Until the gateway listens, its callers are refused at once and can use another gateway. */
+  private void waitUntilReady() {
+    long deadlineNanos = environment.runtime().readNanos() + MAX_LISTEN_DELAY.toNanos();
+    while (!environment.runtime().call(this::isReady)
+        && environment.runtime().readNanos() - deadlineNanos < 0) {
+      LockSupport.parkNanos(READINESS_POLL_INTERVAL.toNanos());
+    }
   }
 }
