@@ -2,14 +2,19 @@ package dev.fencecache.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.client.engine.commit.CommitOptions;
+import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
+import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.client.exception.VersionConflictException;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
@@ -17,6 +22,7 @@ import dev.fencecache.simulatedruntime.LinkBehavior;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -83,7 +89,7 @@ class CommitTest {
         .map(call -> transaction.registerCall(call).callerChosenId())
         .containsExactly(false, false, true, true);
     assertThat(transaction.request.requestId().getGeneratedSecond())
-        .isBetween(1L, System.currentTimeMillis() / 1000);
+        .isBetween(System.currentTimeMillis() / 1000 - 3600, System.currentTimeMillis() / 1000);
   }
 
   @Test
@@ -291,12 +297,15 @@ class CommitTest {
     assertThat(cluster.listReceived(OriginMessage.CommitRequest.class)).hasSize(1);
   }
 
-  @Test
-  void spreadsResendsOfManyCommitsAfterFailover() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void spreadsResendsOfManyCommitsAfterFailover(boolean sharesSession) {
+    enableCommitPipelining();
     cluster.getPrimary().process.kill();
     cluster.advanceMillis(10);
     var futures =
-        Stream.generate(() -> client.openSession().commitValueAsync("a", VALUE))
+        Stream.generate(
+                () -> (sharesSession ? client : client.openSession()).commitValueAsync("a", VALUE))
             .limit(2000)
             .toList();
     cluster.advanceMillis(1000);
@@ -304,17 +313,23 @@ class CommitTest {
     cluster.network.runUntil(() -> !cluster.database.outbox.isEmpty(), Duration.ofSeconds(1));
 
     cluster.advanceMillis(20);
-    assertThat(cluster.database.outbox).hasSizeBetween(30, 200);
+    // A session's commits of one key also wait for the retry delays of their predecessors.
+    assertThat(cluster.database.outbox).hasSizeBetween(sharesSession ? 1 : 30, 200);
     cluster.advanceMillis(1000);
     assertThat(futures).allSatisfy(future -> assertThat(future).isCompleted());
   }
 
-  @Test
-  void resendsSmallBacklogAtOnceAfterFailover() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void resendsSmallBacklogAtOnceAfterFailover(boolean sharesSession) {
+    enableCommitPipelining();
     cluster.getPrimary().process.kill();
     cluster.advanceMillis(10);
     var futures =
-        Stream.generate(() -> client.openSession().commitValueAsync("a", VALUE)).limit(64).toList();
+        Stream.generate(
+                () -> (sharesSession ? client : client.openSession()).commitValueAsync("a", VALUE))
+            .limit(64)
+            .toList();
     cluster.advanceMillis(1000);
 
     cluster.primaryId = "primary-2";
@@ -334,5 +349,58 @@ class CommitTest {
     cluster.awaitResult(futures.get(62));
     assertThat(cluster.awaitResult(client.commitValueAsync("a", largeValue)).getVersion())
         .isEqualTo(65);
+  }
+
+  @Test
+  void reportsUnknownOutcomeOfRepeatWhilePrimaryIsUnreachable() {
+    Transaction transaction = Transaction.builder().delete("a").build();
+    cluster.awaitResult(client.commitAsync(transaction));
+    cluster.getPrimary().process.kill();
+    cluster.advanceMillis(10);
+
+    assertThat(cluster.awaitFailure(client.commitAsync(transaction)))
+        .isInstanceOf(CommitOutcomeUnknownException.class);
+  }
+
+  @Test
+  void commitsSuccessorOfRefusedCommitAfterCallerHasHalfClosed() {
+    enableCommitPipelining();
+    Transaction refused = Transaction.builder().deleteIfVersion("a", 99).build();
+    var refusal = commitAfterInputEnd(refused, null);
+    var successor =
+        commitAfterInputEnd(Transaction.builder().delete("b").build(), refused.request.requestId());
+
+    assertThat(cluster.awaitFailure(refusal)).isInstanceOf(VersionConflictException.class);
+    assertThat(cluster.awaitResult(successor).position()).isEqualTo(cluster.database.position);
+  }
+
+  private CompletableFuture<Receipt> commitAfterInputEnd(
+      Transaction transaction, RequestId predecessorId) {
+    var future = new CompletableFuture<Receipt>();
+    client
+        .getEngine()
+        .commit(
+            client.getEngine().openSession(),
+            transaction.request,
+            new CommitOptions(/* ordersKeys= */ false, predecessorId, () -> true),
+            new ResultCallback<>() {
+              @Override
+              public void onResult(Receipt receipt) {
+                future.complete(receipt);
+              }
+
+              @Override
+              public void onFailure(FenceCacheException error) {
+                future.completeExceptionally(error);
+              }
+            });
+    return future;
+  }
+
+  /** A client learns from its first receipt that the database orders commits. */
+  private void enableCommitPipelining() {
+    cluster.database.ordersCommits = true;
+    cluster.commitText(client, "first", "value");
+    cluster.database.outbox.clear();
   }
 }

@@ -21,6 +21,9 @@ final class FakeDatabase {
   /** How far receipts exceed the position that the database has reached. */
   long receiptOffset;
 
+  /** Whether a commit can name a predecessor, as on the built-in store. */
+  boolean ordersCommits;
+
   final List<OutboxRecord> outbox = new ArrayList<>();
   private final Map<Key, TreeMap<Long, Write>> versions = new HashMap<>();
   private final Map<RequestId, Receipt> receipts = new HashMap<>();
@@ -56,6 +59,11 @@ final class FakeDatabase {
             new long[newVersions.length]);
     receipts.put(transaction.requestId(), receipt);
     return receipt;
+  }
+
+  boolean lacksPredecessor(dev.fencecache.core.data.Transaction transaction) {
+    RequestId predecessorId = transaction.attempt().predecessorId();
+    return predecessorId != null && !receipts.containsKey(predecessorId);
   }
 
   Answer readRow(Key key, long atPosition) {

@@ -2,6 +2,7 @@ package dev.fencecache.client;
 
 import dev.fencecache.core.cluster.HashedView;
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
@@ -132,13 +133,20 @@ final class FakeNode implements ConnectionHandler {
     } else if (message instanceof OriginMessage.ReadRequest read) {
       return serveRead(read);
     } else if (message instanceof OriginMessage.CommitRequest commit) {
+      if (database.lacksPredecessor(commit.transaction())) {
+        return new ControlMessage.Failure(callId, CommitRefusals.MISSING_PREDECESSOR);
+      }
       Receipt receipt = database.commit(commit.transaction());
       List<Signature> signatures =
           Collections.nCopies(commit.transaction().writes().size(), SIGNATURE);
       return receipt == null
           ? createFailure(callId, ErrorCode.CONFLICT)
           : new OriginMessage.CommitReply(
-              callId, receipt, signatures, receipt.exact() ? signatures : List.of());
+              callId,
+              receipt,
+              signatures,
+              receipt.exact() ? signatures : List.of(),
+              database.ordersCommits);
     }
     database.position += Long.signum(database.receiptOffset);
     long viewHash = HashedView.of(cluster.view).hash();

@@ -15,6 +15,7 @@ import dev.fencecache.client.engine.routing.Peer;
 import dev.fencecache.client.engine.routing.Router;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.CommitAttempt;
@@ -47,6 +48,8 @@ public final class CommitOperation extends Operation {
   private static final long MAX_FAILOVER_SPREAD_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long FAILOVER_SPREAD_PER_COMMIT_NANOS = Duration.ofMillis(1).toNanos();
 
+  private static final Duration MAX_PIPELINE_STALL = Duration.ofSeconds(1);
+
   /** This many waiting commits are resent without being spread. */
   private static final int MAX_UNSPREAD_COMMIT_COUNT = 64;
 
@@ -78,6 +81,10 @@ public final class CommitOperation extends Operation {
   private String lossSuffix = "";
   private @Nullable LogPosition startPosition;
   private CommitOrder.@Nullable Entry orderEntry;
+
+  // Set until the next retry if an attempt was refused only because its predecessor had not
+  // committed. That shows no outage, so a caller that has half-closed is still waiting.
+  private @Nullable ClockReading chainedAttemptSentAt;
 
   // A reply from another history, held until a probe has shown which history is current.
   private OriginMessage.@Nullable CommitReply unconfirmedReply;
@@ -140,7 +147,11 @@ public final class CommitOperation extends Operation {
 
   @Override
   protected void retry() {
-    if (options.abandonmentCheck().getAsBoolean()) {
+    boolean continuesPipeline =
+        chainedAttemptSentAt != null
+            && !chainedAttemptSentAt.isOlderThan(MAX_PIPELINE_STALL, clock);
+    chainedAttemptSentAt = null;
+    if (!continuesPipeline && options.abandonmentCheck().getAsBoolean()) {
       fail(createAbortError("the caller has disconnected, so the commit is not resent"));
     } else {
       runInBackground(this::resume);
@@ -190,11 +201,15 @@ public final class CommitOperation extends Operation {
   @Override
   protected void deliverFailure(FenceCacheException error) {
     counters.failedCommits.increment();
-    if (unresolvedAttemptCount == 0) {
+    // An earlier call can have committed a chosen id, which only the database can rule out.
+    boolean unavailable =
+        error instanceof UnavailableException || error instanceof FreshnessUnprovenException;
+    if (unresolvedAttemptCount > 0) {
+      order.raiseEpoch();
+    } else if (!unavailable || !transaction.callerChosenId()) {
       callback.onFailure(error);
       return;
     }
-    order.raiseEpoch();
     var unknown =
         new CommitOutcomeUnknownException(
             String.valueOf(error.getMessage()), transaction.requestId().toUuid());
@@ -317,6 +332,7 @@ public final class CommitOperation extends Operation {
 
   private final class CommitCall extends Call {
     private final CommitAttempt attempt;
+    private final ClockReading createdAt = ClockReading.of(clock);
 
     CommitCall(Peer primary, CommitAttempt attempt) {
       super(primary);
@@ -342,6 +358,8 @@ public final class CommitOperation extends Operation {
     protected void onError(RequestError error) {
       if (error.equals(CommitRefusals.SUPERSEDED_ATTEMPT)) {
         order.recordSupersededAttempt(attempt);
+      } else if (error.equals(CommitRefusals.MISSING_PREDECESSOR)) {
+        chainedAttemptSentAt = createdAt;
       }
       handleError(error, computeRetryDelayNanos());
     }
