@@ -20,8 +20,8 @@ def test_slow_remainder_of_interrupted_block_commits_nothing(cluster: Cluster) -
     assert connection.execute_command("DB.GET", "account:b", "PRIMARY")[0] is None
 
 
-@expect_failure("a resent write without ID is taken for a new one")
-def test_resent_write_without_id_keeps_later_edit(cluster: Cluster) -> None:
+@expect_failure("a gateway keeps the writes whose replies may be lost only in memory")
+def test_write_without_id_resent_to_restarted_gateway_keeps_later_edit(cluster: Cluster) -> None:
     cluster.start_nodes("--replicas=0")
     editor = cluster.connect_gateway()
     with socket.create_connection(("127.0.0.1", cluster.list_nodes("gateway")[0]["resp_port"]), timeout=60) as caller:
@@ -29,21 +29,9 @@ def test_resent_write_without_id_keeps_later_edit(cluster: Cluster) -> None:
         # Closing with an unread reply resets the connection.
         caller.recv(1, socket.MSG_PEEK)
     editor.execute_command("DB.PUT", "title:1", "final")
+    cluster.run_command("restart", "gateway-1")
 
     with contextlib.suppress(redis.ResponseError):
         cluster.connect_gateway().execute_command("DB.PUT", "title:1", "draft")
 
-    assert editor.execute_command("DB.GET", "title:1", "PRIMARY")[0] == b"final"
-
-
-@expect_failure("the gateway reports the outcome of its own attempt, not that of the ID")
-def test_resent_committed_write_is_not_reported_as_unchanged(cluster: Cluster) -> None:
-    cluster.start_nodes("--replicas=0")
-    command = ("DB.PUT", "title:1", "draft", "ID", "edit-1")
-    cluster.connect_gateway().execute_command(*command)
-    cluster.run_command("stop", "primary-1", "primary-2", "primary-3")
-
-    with pytest.raises(redis.ResponseError) as error:
-        cluster.connect_gateway().execute_command(*command)
-
-    assert str(error.value).startswith("INDETERMINATE")
+    assert cluster.connect_gateway().execute_command("DB.GET", "title:1", "PRIMARY")[0] == b"final"

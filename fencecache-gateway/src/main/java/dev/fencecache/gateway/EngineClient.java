@@ -17,6 +17,7 @@ import dev.fencecache.gateway.command.ClusterClient;
 import dev.fencecache.gateway.command.SessionPosition;
 import dev.fencecache.gateway.shared.SessionFloors;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /** One session of the Java client's engine, which all connections of a gateway share. */
@@ -24,6 +25,7 @@ public final class EngineClient implements ClusterClient, SessionFloors {
   private final ClientEngine engine;
   private final SessionState session;
   private final SessionPosition sessionPosition = new SessionPosition(this::getLineage);
+  private LongConsumer peerWriteListener = keyHash -> {};
 
   /** Opens a session of {@code engine}, which must run on the gateway's event loop. */
   public EngineClient(ClientEngine engine) {
@@ -66,6 +68,11 @@ public final class EngineClient implements ClusterClient, SessionFloors {
   }
 
   @Override
+  public void setPeerWriteListener(LongConsumer listener) {
+    peerWriteListener = listener;
+  }
+
+  @Override
   public void probe(ResultCallback<LogPosition> callback) {
     engine.probe(callback);
   }
@@ -84,6 +91,7 @@ public final class EngineClient implements ClusterClient, SessionFloors {
   @Override
   public void raiseKeyFloor(long keyHash, LogPosition floor) {
     sessionPosition.observePosition(floor);
+    peerWriteListener.accept(keyHash);
     engine.raiseKeyFloor(session, keyHash, floor);
   }
 

@@ -34,6 +34,7 @@ public final class Gateway {
         new ConnectionRegistry(
             client, settings.accessPolicy(), settings.limits(), runtime.getMetrics());
     runtime.execute(() -> registry.setPauseMonitor(new PauseMonitor(runtime)));
+    runtime.execute(() -> client.shareResendIndex(registry.getResendIndex()));
     respListener =
         runtime.bindServer(settings.respAddress(), settings.tls(), this::acceptRespChannel);
     httpListener =
@@ -42,7 +43,10 @@ public final class Gateway {
         () ->
             runtime.scheduleRepeating(
                 settings.limits().stallTimeout().toNanos() / STALL_CHECKS_PER_TIMEOUT,
-                () -> registry.closeStalledConnections(runtime.readNanos())));
+                () -> {
+                  registry.closeStalledConnections(runtime.readNanos());
+                  registry.getResendIndex().expireEntries(runtime.readNanos());
+                }));
   }
 
   public InetSocketAddress getRespAddress() {

@@ -45,6 +45,18 @@ class GatewaySocketTest {
   }
 
   @Test
+  void answersLongPipelineOfCallerThatHasEndedItsOutput() throws IOException {
+    String value = "x".repeat(4096);
+    try (Socket caller =
+        sendText(gateway.getRespAddress(), "DB.PUT a " + value + "\n" + "GET a\n".repeat(5000))) {
+      caller.shutdownOutput();
+
+      assertThat(caller.getInputStream().readAllBytes().length)
+          .isEqualTo(":1\r\n".length() + 5000 * ("$4096\r\n" + value + "\r\n").length());
+    }
+  }
+
+  @Test
   void answersCallerThatHasEndedItsOutput() throws IOException {
     try (Socket caller = sendText(gateway.getRespAddress(), "DB.PUT a 1\nGET a\n")) {
       caller.shutdownOutput();

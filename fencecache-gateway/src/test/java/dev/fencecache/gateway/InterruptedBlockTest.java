@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.gateway.EmbeddedGateway.Caller;
 import dev.fencecache.gateway.resp.RedisWriteMode;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +67,28 @@ class InterruptedBlockTest {
   @Test
   void releasesFirstCommitWhenReadFollows() {
     assertThat(caller.sendCommands("DB.PUT a 1", "GET a")).isEqualTo(joinLines(":1", "$1", "1"));
+  }
+
+  @Test
+  void answersFirstCommitWhenInputEnds() {
+    caller.sendCommands("DB.PUT a 1");
+    caller.channel().pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+
+    assertThat(caller.receiveText()).isEqualTo(joinLines(":1"));
+  }
+
+  @Test
+  void commitsNoSlowRemainderOfBlockThatThisGatewaySawInterrupted() {
+    caller.sendCommands("MULTI", "DB.PUT a 1");
+    caller.channel().pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    Caller reconnected = gateway.openResp(RedisWriteMode.REJECT);
+    reconnected.channel().freezeTime();
+    reconnected.sendCommands("CLIENT SETINFO lib-name Lettuce", "DB.PUT b 1");
+    reconnected.channel().advanceTimeBy(20, TimeUnit.SECONDS);
+
+    assertThat(reconnected.receiveText()).isEmpty();
+    assertThat(reconnected.sendCommands("EXEC")).startsWith("-INDETERMINATE");
+    assertThat(gateway.client.transactions).isEmpty();
   }
 
   private void advanceTime(long durationMillis) {

@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PipelineTest {
@@ -30,6 +31,21 @@ class PipelineTest {
   @BeforeEach
   void putFirstVersion() {
     client.putRow("a", "1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"GET a;DB.PUT b first, -UNAVAILABLE", "DEL b, -UNAVAILABLE", "GET a;DB.PUT c 1, :3"})
+  void refusesCommitOfEndedConnectionOnlyAfterLaterWriteOfItsKey(String commands, String expected) {
+    Caller ended = gateway.openResp(RedisWriteMode.COMMIT);
+    gateway.client.paused = true;
+    ended.sendCommands(commands.split(";"));
+    ended.channel().pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    gateway.client.paused = false;
+    gateway.openResp(RedisWriteMode.COMMIT).sendCommands("DB.PUT b second");
+
+    gateway.client.resume();
+
+    assertThat(ended.receiveText()).contains(expected);
   }
 
   @Test

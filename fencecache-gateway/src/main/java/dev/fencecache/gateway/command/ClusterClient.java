@@ -12,6 +12,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 
 /**
@@ -37,6 +38,12 @@ public interface ClusterClient {
   default boolean canPipelineCommits() {
     return false;
   }
+
+  /** Exchanges the lost replies of {@code index} with the gateways that share the session. */
+  default void shareResendIndex(ResendDetector.Index index) {}
+
+  /** {@code listener} receives the hash of each key whose floor another gateway raises. */
+  default void setPeerWriteListener(LongConsumer listener) {}
 
   /** Yields the result of a probe that is sent after this call. */
   void probe(ResultCallback<LogPosition> callback);

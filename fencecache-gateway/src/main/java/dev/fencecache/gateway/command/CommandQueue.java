@@ -30,6 +30,7 @@ public final class CommandQueue {
   private final ConnectionFloor floor;
   private final ReadWindow readWindow;
   private final CommitGate commitGate;
+  private final ResendDetector resendDetector;
   private final Output output;
   private final ArrayDeque<Command> started = new ArrayDeque<>();
   private final ArrayDeque<Command> waiting = new ArrayDeque<>();
@@ -39,7 +40,12 @@ public final class CommandQueue {
   private boolean advanceRequested;
 
   public CommandQueue(
-      ClusterClient client, ReadWindow.Total readTotal, CommitGate commitGate, Output output) {
+      ClusterClient client,
+      ReadWindow.Total readTotal,
+      CommitGate commitGate,
+      ResendDetector resendDetector,
+      Output output) {
+    this.resendDetector = resendDetector;
     this.commitGate = commitGate;
     this.readWindow = new ReadWindow(readTotal, this);
     this.client = client;
@@ -101,7 +107,11 @@ public final class CommandQueue {
 
   /** Returns whether the connection may parse another command. */
   public boolean hasCapacity() {
-    return started.size() + waiting.size() < MAX_COMMAND_COUNT && !exceedsByteLimit();
+    return getCommandCount() < MAX_COMMAND_COUNT && !exceedsByteLimit();
+  }
+
+  public int getCommandCount() {
+    return started.size() + waiting.size();
   }
 
   public boolean isEmpty() {
@@ -137,6 +147,10 @@ public final class CommandQueue {
 
   CommitGate getCommitGate() {
     return commitGate;
+  }
+
+  ResendDetector getResendDetector() {
+    return resendDetector;
   }
 
   ConnectionFloor getFloor() {

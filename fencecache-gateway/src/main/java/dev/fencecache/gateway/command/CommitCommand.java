@@ -23,6 +23,7 @@ public final class CommitCommand extends Command {
   private final @Nullable String token;
   private final boolean groupable;
   private final long byteCount;
+  private final long fingerprint;
   private final Consumer<CommitCommand> replyWriter;
   private @Nullable List<WriteResult> results;
   private @Nullable FenceCacheException error;
@@ -53,6 +54,7 @@ public final class CommitCommand extends Command {
             writes,
             /* callerChosenId= */ requestId != null);
     this.token = token;
+    this.fingerprint = ResendDetector.computeFingerprint(transaction);
     this.groupable =
         requestId == null
             && token == null
@@ -79,6 +81,10 @@ public final class CommitCommand extends Command {
 
   Set<Key> getCountedKeys() {
     return countedKeys;
+  }
+
+  long getFingerprint() {
+    return fingerprint;
   }
 
   Transaction getTransaction() {

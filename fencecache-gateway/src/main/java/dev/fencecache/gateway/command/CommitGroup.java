@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Consecutive commits of one connection that are in flight together. Each is a transaction of its
  * own, and the database enforces their order. If it cannot, or if a commit has a condition, count,
- * request id or token, that commit is a group by itself.
+ * request id or token or may be a resend, that commit is a group by itself.
  */
 final class CommitGroup {
   private final CommandQueue queue;
@@ -32,20 +32,28 @@ final class CommitGroup {
   private final Set<Key> keys = new HashSet<>();
   private @Nullable LogPosition tokenFloor;
 
+  // The commit of which the group's only command may be a resend.
+  private ResendDetector.@Nullable Entry original;
+
   CommitGroup(CommandQueue queue) {
     this.queue = queue;
   }
 
   boolean tryAdd(CommitCommand command) {
     List<Write> newWrites = command.getTransaction().writes();
+    ResendDetector.Entry newOriginal =
+        queue.getResendDetector().findOriginal(command.getFingerprint());
     if (!commands.isEmpty()
-        && (!commands.getFirst().isGroupable()
+        && (original != null
+            || newOriginal != null
+            || !commands.getFirst().isGroupable()
             || !command.isGroupable()
             || !queue.getClient().canPipelineCommits()
             || newWrites.stream().anyMatch(write -> keys.contains(write.key())))) {
       return false;
     }
     commands.add(command);
+    original = newOriginal;
 
     newWrites.forEach(write -> keys.add(write.key()));
 
@@ -82,8 +90,39 @@ final class CommitGroup {
   }
 
   private void sendCommand(CommitCommand command, CommitOptions options) {
+    if (original == null) {
+      sendNewCommand(command, options);
+      return;
+    }
+    queue.getResendDetector().recordResend(original);
+    new ResentCommit(
+            queue.getClient(),
+            command.getTransaction(),
+            original,
+            (transaction, callback) -> commitTransaction(transaction, options, callback),
+            Callbacks.of(
+                receipt -> recordResult(command, new CountingCommit.Result(receipt, Set.of())),
+                error -> recordError(command, error)))
+        .startCommit(/* countsRows= */ !command.getCountedKeys().isEmpty());
+  }
+
+  private void sendNewCommand(CommitCommand command, CommitOptions options) {
+    ResendDetector.Entry entry =
+        queue.getResendDetector().recordCommit(command.getFingerprint(), command.getTransaction());
     ResultCallback<CountingCommit.Result> callback =
-        Callbacks.of(result -> recordResult(command, result), error -> recordError(command, error));
+        Callbacks.of(
+            result -> {
+              if (entry != null) {
+                entry.versions = result.receipt().versions();
+              }
+              recordResult(command, result);
+            },
+            error -> {
+              if (entry != null && !(error instanceof CommitOutcomeUnknownException)) {
+                queue.getResendDetector().recordRefusal(entry);
+              }
+              recordError(command, error);
+            });
     if (command.getCountedKeys().isEmpty()) {
       commitTransaction(
           command.getTransaction(),
@@ -96,8 +135,12 @@ final class CommitGroup {
               queue,
               command.getTransaction().writes(),
               command.getCountedKeys(),
-              (transaction, receiptCallback) ->
-                  commitTransaction(transaction, options, receiptCallback),
+              (transaction, receiptCallback) -> {
+                if (entry != null) {
+                  entry.requestId = transaction.requestId();
+                }
+                commitTransaction(transaction, options, receiptCallback);
+              },
               callback)
           .startAttempt();
     }
@@ -116,10 +159,20 @@ final class CommitGroup {
           .getFloor()
           .sendOpeningProbe(
               Callbacks.of(
-                  opened -> sendCommit(transaction, options, callback), callback::onFailure));
+                  opened -> admitCommit(transaction, options, callback), callback::onFailure));
     } else {
-      sendCommit(transaction, options, callback);
+      admitCommit(transaction, options, callback);
     }
+  }
+
+  private void admitCommit(
+      Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback) {
+    queue
+        .getCommitGate()
+        .admitWrites(
+            transaction.writes(),
+            () -> sendCommit(transaction, options, callback),
+            callback::onFailure);
   }
 
   private void sendCommit(
@@ -159,7 +212,17 @@ final class CommitGroup {
 
   private void recordError(CommitCommand command, FenceCacheException error) {
     queue.getCommitGate().recordFailure(error);
-    command.setError(error);
+    Transaction transaction = command.getTransaction();
+    // UNAVAILABLE would deny the effect of an earlier copy of the request.
+    boolean mayHaveCommitted =
+        ErrorKind.of(error) == ErrorKind.UNAVAILABLE
+            && (transaction.callerChosenId() || original != null);
+    RequestId requestId = original == null ? transaction.requestId() : original.requestId;
+    command.setError(
+        mayHaveCommitted
+            ? new CommitOutcomeUnknownException(
+                String.valueOf(error.getMessage()), requestId.toUuid())
+            : error);
     queue.advance();
   }
 

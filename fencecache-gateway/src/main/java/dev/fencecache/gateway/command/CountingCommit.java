@@ -7,6 +7,7 @@ import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.engine.read.ReadCallback;
+import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.OverloadedException;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class CountingCommit {
   private static final int MAX_ATTEMPT_COUNT = 32;
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-  private static final ReadRequirement PRIMARY_READ =
+  static final ReadRequirement PRIMARY_READ =
       new ReadRequirement(ReadRequirement.MAX_STALENESS_NANOS, /* primaryOnly= */ true, 0, null);
 
   record Result(Receipt receipt, Set<Key> existingKeys) {}
@@ -103,6 +104,12 @@ final class CountingCommit {
     } else if (readError instanceof HistoryChangedException) {
       // This is the shared session's report. The connection gets its own from the commit.
       retryCommit();
+    } else if (error instanceof CommitOutcomeUnknownException unknown) {
+      // The id belongs to writes with conditions that the caller does not know.
+      callback.onFailure(
+          new CommitOutcomeUnknownException(
+              "a DEL or UNLINK cannot be repeated under this id; read the rows with DB.GET PRIMARY",
+              unknown.getRequestId()));
     } else {
       callback.onFailure(error);
     }

@@ -6,6 +6,8 @@ import dev.fencecache.gateway.command.ClusterClient;
 import dev.fencecache.gateway.command.CommitGate;
 import dev.fencecache.gateway.command.PauseMonitor;
 import dev.fencecache.gateway.command.ReadWindow;
+import dev.fencecache.gateway.command.ResendDetector;
+import dev.fencecache.gateway.command.WriteLog;
 import dev.fencecache.transport.AccessPolicy;
 import java.util.Collections;
 import java.util.Comparator;
@@ -13,10 +15,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's open connections, and the limits that they share. Confined to the event loop. */
 public final class ConnectionRegistry {
+  private static final long RECONNECT_WINDOW_SECONDS = 5;
+
   private final ClusterClient client;
   private final AccessPolicy accessPolicy;
   private final ConnectionLimits limits;
@@ -25,9 +31,12 @@ public final class ConnectionRegistry {
   // Oldest first. A connection that has authenticated is removed when tryAccept reaches it.
   private final SequencedSet<GatewayConnection> evictionCandidates = new LinkedHashSet<>();
   private final ReadWindow.Total readTotal = new ReadWindow.Total();
+  private final ResendDetector.Index resendIndex = new ResendDetector.Index();
+  private final WriteLog writeLog = new WriteLog();
   private final YieldQueue yieldQueue = new YieldQueue();
   private final Counter requestCounter;
   private final Counter acceptedCounter;
+  private int interruptedBlockCount;
   private long bufferedBytes;
   private @Nullable PauseMonitor pauseMonitor;
   private @Nullable Runnable drainListener;
@@ -38,6 +47,7 @@ public final class ConnectionRegistry {
     this.accessPolicy = accessPolicy;
     this.limits = limits;
     this.metrics = metrics;
+    client.setPeerWriteListener(writeLog::recordPeerWrite);
     requestCounter = metrics.getCounter("gateway_requests_total");
     acceptedCounter = metrics.getCounter("gateway_accepted_connections_total");
     metrics.registerGauge("gateway_connections", connections::size);
@@ -59,6 +69,10 @@ public final class ConnectionRegistry {
 
   public Metrics getMetrics() {
     return metrics;
+  }
+
+  public ResendDetector.Index getResendIndex() {
+    return resendIndex;
   }
 
   public int getConnectionCount() {
@@ -91,6 +105,18 @@ public final class ConnectionRegistry {
     return true;
   }
 
+  /** Records that a library which resends partial blocks has lost a connection within a block. */
+  public void recordInterruptedBlock(ScheduledExecutorService eventLoop) {
+    interruptedBlockCount++;
+    var _ =
+        eventLoop.schedule(
+            () -> interruptedBlockCount--, RECONNECT_WINDOW_SECONDS, TimeUnit.SECONDS);
+  }
+
+  public boolean hasRecentInterruptedBlock() {
+    return interruptedBlockCount > 0;
+  }
+
   public boolean isDraining() {
     return drainListener != null;
   }
@@ -112,7 +138,7 @@ public final class ConnectionRegistry {
   }
 
   CommitGate createCommitGate() {
-    return new CommitGate(pauseMonitor);
+    return new CommitGate(pauseMonitor, writeLog);
   }
 
   ClusterClient getClient() {

@@ -2,12 +2,14 @@ package dev.fencecache.gateway.connection;
 
 import dev.fencecache.gateway.command.CommandQueue;
 import dev.fencecache.gateway.command.CommitGate;
+import dev.fencecache.gateway.command.ResendDetector;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.channel.RecvByteBufAllocator;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
@@ -47,6 +49,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   protected final ConnectionRegistry registry;
   protected final Channel channel;
   protected final CommandQueue queue;
+  protected final ResendDetector resendDetector;
   private final CommitGate commitGate;
   private State state = State.OPEN;
   private boolean inputEnded;
@@ -65,7 +68,10 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
     this.registry = registry;
     this.channel = channel;
     this.commitGate = registry.createCommitGate();
-    this.queue = new CommandQueue(registry.getClient(), registry.getReadTotal(), commitGate, this);
+    this.resendDetector = new ResendDetector(registry.getResendIndex());
+    this.queue =
+        new CommandQueue(
+            registry.getClient(), registry.getReadTotal(), commitGate, resendDetector, this);
   }
 
   /** Takes ownership of an inbound message. */
@@ -93,9 +99,17 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
     return false;
   }
 
+  /** Returns the number of parsed requests that wait for later input. */
+  protected int getDelayedRequestCount() {
+    return 0;
+  }
+
+  /** Queues the parsed requests that wait for later input, because none will follow. */
+  protected void queueDelayedRequests() {}
+
   @Override
   public final void handlerAdded(ChannelHandlerContext context) {
-    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    HalfClosure.configureChannel(channel);
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     // One read per turn, so that flow control applies before a decoder expands much input.
     channel
@@ -108,6 +122,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   @Override
   public final void channelRead(ChannelHandlerContext context, Object message) {
     if (state == State.OPEN) {
+      resendDetector.recordInput();
       bufferInput(message);
     } else {
       ReferenceCountUtil.release(message);
@@ -116,6 +131,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public final void channelReadComplete(ChannelHandlerContext context) {
+    recordSocketRead();
     if (!channel.isWritable()) {
       yieldEventLoop();
     }
@@ -133,6 +149,7 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   public final void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
       inputEnded = true;
+      resendDetector.recordInputEnd(/* orderly= */ true);
       commitGate.recordInputEnd();
       serveRequests();
     }
@@ -228,19 +245,27 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
     try {
       queue.advance();
       boolean needsInput = consumeInput();
-      if (needsInput && queue.isEmpty()) {
-        commitGate.recordIdle();
+      if (needsInput) {
+        commitGate.recordInputParsed(
+            queue.getReplyCount(), queue.getCommandCount() + getDelayedRequestCount());
+        if (inputEnded) {
+          queueDelayedRequests();
+        }
       }
       writeBufferedOutput();
       channel.flush();
       if (state == State.OPEN && needsInput && inputEnded) {
         state = State.FINISHING;
       }
-      channel
-          .config()
-          .setAutoRead(state != State.OPEN || needsInput || (!yielded && shouldReadAhead()));
+      if (!inputEnded) {
+        // Afterwards Netty has read all input, and its epoll channel would throw.
+        channel
+            .config()
+            .setAutoRead(state != State.OPEN || needsInput || (!yielded && shouldReadAhead()));
+      }
       // A channel whose output has ended reports Long.MAX_VALUE pending bytes, so this comes first.
       reportActivity();
+      resendDetector.setIdle(queue.isEmpty() && reportedBytes == 0);
       if (state == State.FINISHING && queue.isEmpty()) {
         endOutput();
       }
@@ -250,6 +275,13 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
       runPending = false;
       serving = false;
     }
+  }
+
+  @SuppressWarnings("deprecation") // Only the handle shows whether a read has filled its buffer.
+  private void recordSocketRead() {
+    RecvByteBufAllocator.Handle handle = channel.unsafe().recvBufAllocHandle();
+    commitGate.recordRead(
+        handle.lastBytesRead(), handle.lastBytesRead() < handle.attemptedBytesRead());
   }
 
   /** Returns whether parsing stopped for lack of input. */
@@ -323,6 +355,8 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
 
   private void endOutput() {
     state = State.LINGERING;
+    commitGate.recordClose();
+    resendDetector.recordInputEnd(/* orderly= */ true);
     releaseInput();
     channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(written -> shutDownOutput());
   }
@@ -352,7 +386,8 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
 
   private void releaseResources() {
     state = State.CLOSED;
-    commitGate.recordInputEnd();
+    resendDetector.recordInputEnd(/* orderly= */ false);
+    commitGate.recordClose();
     queue.clear();
     releaseInput();
     writeBufferedOutput();

@@ -3,6 +3,7 @@ package dev.fencecache.gateway.resp;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.gateway.command.Arguments;
+import dev.fencecache.gateway.command.ResendPolicy;
 import dev.fencecache.transport.AccessPolicy;
 import java.util.List;
 import java.util.Objects;
@@ -32,6 +33,10 @@ final class ConnectionCommands {
 
   boolean hasPermission(Permission permission) {
     return permissions.contains(permission);
+  }
+
+  ResendPolicy getResendPolicy() {
+    return ResendPolicy.ofLibrary(libraryName);
   }
 
   boolean isLettuce() {

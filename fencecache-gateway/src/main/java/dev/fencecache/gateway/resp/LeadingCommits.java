@@ -15,13 +15,20 @@ import java.util.concurrent.TimeUnit;
 final class LeadingCommits {
   private static final long DELAY_MILLIS = 200;
 
+  /** Half of Lettuce's default command timeout. */
+  private static final long DELAY_AFTER_INTERRUPTION_MILLIS = 30_000;
+
   private final CommandQueue queue;
   private final ScheduledExecutorService eventLoop;
   private final ArrayDeque<Command> commits = new ArrayDeque<>(0);
+  private final boolean followsInterruption;
   private long byteCount;
   private boolean resolved;
 
-  LeadingCommits(CommandQueue queue, ScheduledExecutorService eventLoop) {
+  /** {@code followsInterruption} says whether another connection has just ended within a block. */
+  LeadingCommits(
+      CommandQueue queue, ScheduledExecutorService eventLoop, boolean followsInterruption) {
+    this.followsInterruption = followsInterruption;
     this.queue = queue;
     this.eventLoop = eventLoop;
   }
@@ -35,17 +42,29 @@ final class LeadingCommits {
     return commits.isEmpty();
   }
 
+  int getCommitCount() {
+    return commits.size();
+  }
+
   long getByteCount() {
     return byteCount;
   }
 
   void addCommit(Command commit, long commitBytes) {
     if (commits.isEmpty()) {
-      var _ = eventLoop.schedule(this::releaseCommits, DELAY_MILLIS, TimeUnit.MILLISECONDS);
+      long delayMillis = followsInterruption ? DELAY_AFTER_INTERRUPTION_MILLIS : DELAY_MILLIS;
+      var _ = eventLoop.schedule(this::releaseCommits, delayMillis, TimeUnit.MILLISECONDS);
     }
     commits.add(commit);
     byteCount += commitBytes;
     if (byteCount > MultiBlock.MAX_BYTES) {
+      releaseCommits();
+    }
+  }
+
+  /** Queues the commits, unless they are likely to be the remainder of a block. */
+  void handleInputEnd() {
+    if (!followsInterruption) {
       releaseCommits();
     }
   }

@@ -30,9 +30,11 @@ public final class RespConnection extends GatewayConnection {
   private RespConnection(ConnectionRegistry registry, Channel channel, RedisWriteMode mode) {
     super(registry, channel);
     writer = new RespWriter(channel.alloc(), this::writeMessage);
-    leadingCommits = new LeadingCommits(queue, channel.eventLoop());
+    leadingCommits =
+        new LeadingCommits(queue, channel.eventLoop(), registry.hasRecentInterruptedBlock());
     dispatcher =
-        new RespDispatcher(registry, mode, queue, leadingCommits, writer, this::closeAfterReplies);
+        new RespDispatcher(
+            registry, mode, queue, leadingCommits, resendDetector, writer, this::closeAfterReplies);
   }
 
   public static void initializeChannel(
@@ -109,7 +111,20 @@ public final class RespConnection extends GatewayConnection {
   protected void releaseInput() {
     releaseBuffer();
     parser = new RespParser();
+    if (dispatcher.hasOpenLettuceBlock() && !channel.eventLoop().isShuttingDown()) {
+      registry.recordInterruptedBlock(channel.eventLoop());
+    }
     leadingCommits.discardCommits();
+  }
+
+  @Override
+  protected void queueDelayedRequests() {
+    leadingCommits.handleInputEnd();
+  }
+
+  @Override
+  protected int getDelayedRequestCount() {
+    return leadingCommits.getCommitCount();
   }
 
   @Override

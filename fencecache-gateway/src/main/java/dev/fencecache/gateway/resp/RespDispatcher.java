@@ -8,6 +8,7 @@ import dev.fencecache.gateway.command.CommandQueue;
 import dev.fencecache.gateway.command.CommitCommand;
 import dev.fencecache.gateway.command.CompositeCommand;
 import dev.fencecache.gateway.command.ReadCommand;
+import dev.fencecache.gateway.command.ResendDetector;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class RespDispatcher {
 
   private final ConnectionRegistry registry;
   private final LeadingCommits leadingCommits;
+  private final ResendDetector resendDetector;
   private final CommandQueue queue;
   private final RespWriter writer;
   private final Runnable quitHandler;
@@ -31,11 +33,13 @@ final class RespDispatcher {
       RedisWriteMode mode,
       CommandQueue queue,
       LeadingCommits leadingCommits,
+      ResendDetector resendDetector,
       RespWriter writer,
       Runnable quitHandler) {
     this.registry = registry;
     this.queue = queue;
     this.leadingCommits = leadingCommits;
+    this.resendDetector = resendDetector;
     this.writer = writer;
     this.quitHandler = quitHandler;
     connection =
@@ -50,6 +54,10 @@ final class RespDispatcher {
   /** Returns the size of the commands that wait for {@code EXEC}. */
   long getByteCount() {
     return multiBlock == null ? leadingCommits.getByteCount() : multiBlock.getByteCount();
+  }
+
+  boolean hasOpenLettuceBlock() {
+    return multiBlock != null && connection.isLettuce();
   }
 
   boolean hasOpenBlock() {
@@ -140,7 +148,11 @@ final class RespDispatcher {
       return operation;
     }
     return switch (request.getName()) {
-      case "CLIENT" -> connection.handleClient(request);
+      case "CLIENT" -> {
+        Operation reply = connection.handleClient(request);
+        resendDetector.setPolicy(connection.getResendPolicy());
+        yield reply;
+      }
       case "MULTI" -> {
         leadingCommits.releaseCommits();
         multiBlock = new MultiBlock();

@@ -91,6 +91,12 @@ final class FloorSubscription implements ConnectionHandler {
     }
   }
 
+  void sendReport(GatewayMessage.LostReplyReport report) {
+    if (connection != null) {
+      connection.send(report);
+    }
+  }
+
   void close() {
     if (connection != null) {
       connection.close();

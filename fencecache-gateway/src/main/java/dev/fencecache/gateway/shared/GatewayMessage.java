@@ -2,6 +2,7 @@ package dev.fencecache.gateway.shared;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.message.Message;
+import dev.fencecache.gateway.command.LostReply;
 import java.util.List;
 
 /** The messages between a {@link FloorSubscription} and a {@link FloorPublisher}. */
@@ -27,6 +28,9 @@ sealed interface GatewayMessage extends Message {
   /** Raises the holder's floors. A connection's updates are numbered from 1. */
   record FloorUpdate(long sequence, long baseFloor, List<KeyFloor> keyFloors)
       implements GatewayMessage {}
+
+  /** Lets the publisher recognize the resend of a commit that the holder has received. */
+  record LostReplyReport(LostReply reply) implements GatewayMessage {}
 
   /** Says that the holder has applied the connection's updates through {@code sequence}. */
   record FloorAcknowledgement(long sequence) implements GatewayMessage {}

@@ -5,13 +5,18 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.codec.MessageCodec;
 import dev.fencecache.core.codec.WireReader;
 import dev.fencecache.core.codec.WireWriter;
+import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.RequestId;
+import dev.fencecache.gateway.command.LostReply;
+import dev.fencecache.gateway.command.ResendPolicy;
 import dev.fencecache.gateway.shared.GatewayMessage.FloorAcknowledgement;
 import dev.fencecache.gateway.shared.GatewayMessage.FloorUpdate;
 import dev.fencecache.gateway.shared.GatewayMessage.KeyFloor;
 import dev.fencecache.gateway.shared.GatewayMessage.LeaseGrant;
 import dev.fencecache.gateway.shared.GatewayMessage.LeaseRequest;
+import dev.fencecache.gateway.shared.GatewayMessage.LostReplyReport;
 
-/** The encodings of {@link GatewayMessage}, with type ids 112 to 115. */
+/** The encodings of {@link GatewayMessage}, with type ids 112 to 115 and 150. */
 public final class GatewayMessageCodec {
   private GatewayMessageCodec() {}
 
@@ -59,6 +64,22 @@ public final class GatewayMessageCodec {
         FloorAcknowledgement.class,
         (out, acknowledgement) -> out.writeVarLong(acknowledgement.sequence()),
         in -> new FloorAcknowledgement(in.readVarLong()));
+    codec.registerType(
+        150,
+        LostReplyReport.class,
+        (out, report) ->
+            out.writeLong(report.reply().fingerprint())
+                .writeEnum(report.reply().policy())
+                .writeLong(report.reply().requestId().high())
+                .writeLong(report.reply().requestId().low())
+                .writeList(report.reply().versions(), WireWriter::writeLong),
+        in ->
+            new LostReplyReport(
+                new LostReply(
+                    in.readLong(),
+                    in.readEnum(ResendPolicy.values()),
+                    new RequestId(in.readLong(), in.readLong()),
+                    in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, WireReader::readLong))));
   }
 
   static void writeGateway(WireWriter out, Member gateway) {

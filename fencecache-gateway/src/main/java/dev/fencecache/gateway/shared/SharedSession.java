@@ -11,7 +11,9 @@ import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.gateway.command.ClusterClient;
+import dev.fencecache.gateway.command.ResendDetector;
 import dev.fencecache.gateway.shared.GatewayMessage.KeyFloor;
+import dev.fencecache.gateway.shared.GatewayMessage.LostReplyReport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -44,6 +46,7 @@ public final class SharedSession implements ConnectionHandler {
   private final RosterMembership membership;
   private List<PendingReply> pendingReplies = new ArrayList<>();
   private @Nullable Term term;
+  private ResendDetector.@Nullable Index resendIndex;
   private boolean releaseScheduled;
 
   // For gauges, which other threads read.
@@ -98,6 +101,10 @@ public final class SharedSession implements ConnectionHandler {
   public void onMessage(Connection connection, Message message) {
     if (term == null) {
       connection.close();
+    } else if (message instanceof LostReplyReport report) {
+      if (resendIndex != null) {
+        resendIndex.addLostReply(report.reply());
+      }
     } else {
       term.publisher.onMessage(connection, message);
     }
@@ -108,6 +115,16 @@ public final class SharedSession implements ConnectionHandler {
     if (term != null) {
       term.publisher.onClose(connection);
     }
+  }
+
+  void shareResendIndex(ResendDetector.Index index) {
+    resendIndex = index;
+    index.setLostReplyListener(
+        reply -> {
+          if (term != null) {
+            term.broadcastReport(new LostReplyReport(reply));
+          }
+        });
   }
 
   /** Returns the term if the session's floors cover every reply of every gateway, else null. */

@@ -15,10 +15,12 @@ import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.Callbacks;
 import dev.fencecache.gateway.command.ClusterClient;
+import dev.fencecache.gateway.command.ResendDetector;
 import dev.fencecache.gateway.command.SessionPosition;
 import java.util.Iterator;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -74,6 +76,16 @@ public final class SharedSessionClient implements ClusterClient {
   @Override
   public boolean canPipelineCommits() {
     return local.canPipelineCommits();
+  }
+
+  @Override
+  public void shareResendIndex(ResendDetector.Index index) {
+    session.shareResendIndex(index);
+  }
+
+  @Override
+  public void setPeerWriteListener(LongConsumer listener) {
+    local.setPeerWriteListener(listener);
   }
 
   @Override

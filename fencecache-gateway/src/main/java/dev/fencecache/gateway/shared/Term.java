@@ -71,6 +71,10 @@ final class Term {
     }
   }
 
+  void broadcastReport(GatewayMessage.LostReplyReport report) {
+    subscriptions.values().forEach(subscription -> subscription.sendReport(report));
+  }
+
   void maintainLeases(Deadline now) {
     subscriptions.values().forEach(subscription -> subscription.renewLease(now));
     publisher.expireLeases(roster);

@@ -1,0 +1,175 @@
+package dev.fencecache.gateway;
+
+import static dev.fencecache.gateway.EmbeddedGateway.joinLines;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.client.exception.UnavailableException;
+import dev.fencecache.gateway.EmbeddedGateway.Caller;
+import dev.fencecache.gateway.resp.RedisWriteMode;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A write that a library sends again because its reply was lost. */
+class ResentWriteTest {
+  private final EmbeddedGateway gateway = new EmbeddedGateway(EmbeddedGateway.ANONYMOUS);
+  private final Caller editor = openConnection("other");
+
+  @ParameterizedTest
+  @CsvSource({
+    "Lettuce(spring), close, true",
+    "ioredis, none, true",
+    "redis-py, close, true",
+    "other, reset, true",
+    "other, close, false",
+    "other, none, false",
+    "jedis, reset, false"
+  })
+  void refusesRepeatOnChangedRowOnlyIfItMayBeResend(
+      String library, String ending, boolean expectedRefusal) {
+    Caller caller = openConnection(library);
+    caller.sendCommands("DB.PUT a draft");
+    if (ending.equals("reset")) {
+      resetConnection(caller);
+    } else if (ending.equals("close")) {
+      caller.channel().pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    }
+    caller.channel().advanceTimeBy(1, TimeUnit.SECONDS);
+    caller.receiveText();
+    editor.sendCommands("DB.PUT a final");
+
+    assertThat(openConnection(library).sendCommands("DB.PUT a draft", "GET a"))
+        .startsWith(expectedRefusal ? "-INDETERMINATE" : ":3")
+        .endsWith(joinLines(expectedRefusal ? "final" : "draft"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DEL a", "DB.DELETE a", "MSET b 1 a 1", "MULTI;SET b 1;SET a 1;EXEC"})
+  void keepsLaterEditAndAcceptsRepeatAfterRefusal(String commands) {
+    sendAndReset(commands.split(";"));
+    editor.sendCommands("DB.PUT a final");
+    Caller caller = openConnection("other");
+
+    assertThat(caller.sendCommands(commands.split(";"))).contains("-INDETERMINATE", "new ID");
+    assertThat(editor.sendCommands("GET a")).endsWith(joinLines("final"));
+    assertThat(caller.sendCommands(commands.split(";"))).doesNotContain("-");
+  }
+
+  @Test
+  void refusesResendOfWriteThatAnotherGatewayReported() {
+    var other = new EmbeddedGateway(EmbeddedGateway.ANONYMOUS);
+    other
+        .registry
+        .getResendIndex()
+        .setLostReplyListener(gateway.registry.getResendIndex()::addLostReply);
+    Caller caller = other.openResp(RedisWriteMode.COMMIT);
+    caller.sendCommands("CLIENT SETINFO LIB-NAME ioredis", "DB.PUT a draft");
+    gateway.client.putRow("a", "draft");
+    gateway.client.putRow("a", "final");
+    resetConnection(caller);
+
+    assertThat(openConnection("ioredis").sendCommands("DB.PUT a draft"))
+        .startsWith("-INDETERMINATE");
+  }
+
+  @Test
+  void commitsResendOnUnchangedRow() {
+    sendAndReset("DB.PUT a 1");
+
+    assertThat(sendAndReset("DB.PUT a 1")).isEqualTo(joinLines(":2"));
+    assertThat(sendAndReset("DB.PUT a 1")).isEqualTo(joinLines(":3"));
+  }
+
+  @Test
+  void doesNotRecreateDeletedRow() {
+    sendAndReset("DB.PUT a 1 IFVERSION 0");
+    assertThat(sendAndReset("DB.PUT a 1 IFVERSION 0")).startsWith("-CONFLICT");
+    editor.sendCommands("DB.DELETE a");
+
+    assertThat(sendAndReset("DB.PUT a 1 IFVERSION 0")).startsWith("-INDETERMINATE");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"redis-py, :3", "other, :3", "ioredis, -INDETERMINATE"})
+  void takesLaterRequestAsConfirmationUnlessLibraryMultiplexes(String library, String expected) {
+    Caller caller = openConnection(library);
+    caller.sendCommands("DB.PUT a 1");
+    caller.sendCommands("PING");
+    resetConnection(caller);
+    editor.sendCommands("DB.PUT a 2");
+
+    assertThat(openConnection(library).sendCommands("DB.PUT a 1")).startsWith(expected);
+  }
+
+  @Test
+  void acceptsRepeatOnOtherPooledConnection() {
+    Caller pooled = openConnection("redis-py");
+    openConnection("redis-py").sendCommands("DB.PUT a 1");
+    editor.sendCommands("DB.PUT a 2");
+
+    assertThat(pooled.sendCommands("DB.PUT a 1")).isEqualTo(joinLines(":3"));
+  }
+
+  @Test
+  void resolvesOriginalInProgressUnderItsRequestId() {
+    gateway.client.paused = true;
+    sendAndReset("DB.PUT a 1");
+    editor.sendCommands("DB.PUT a 1");
+    gateway.client.resume();
+
+    assertThat(editor.receiveText()).startsWith(":");
+    assertThat(gateway.client.transactions.get(1).requestId())
+        .isEqualTo(gateway.client.transactions.getFirst().requestId());
+  }
+
+  @Test
+  void acceptsRepeatAfterRetention() {
+    sendAndReset("DB.PUT a 1");
+    editor.sendCommands("DB.PUT a 2");
+    gateway.registry.getResendIndex().expireEntries(0);
+    gateway.registry.getResendIndex().expireEntries(Duration.ofMinutes(10).toNanos());
+
+    assertThat(editor.sendCommands("DB.PUT a 1")).isEqualTo(joinLines(":3"));
+  }
+
+  @Test
+  void refusesResentHttpWrite() {
+    String request = "PUT /v1/keys/a HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\n1";
+    Caller caller = gateway.openHttp();
+    caller.exchange(request);
+    resetConnection(caller);
+    editor.sendCommands("DB.PUT a 2");
+
+    assertThat(gateway.openHttp().exchange(request)).startsWith("HTTP/1.1 504");
+  }
+
+  @Test
+  void reportsUnknownOutcomeOfChosenIdDuringOutage() {
+    gateway.client.errorForKey = key -> new UnavailableException("the primary is unreachable");
+
+    assertThat(editor.sendCommands("DB.PUT a 1 ID edit-1")).startsWith("-INDETERMINATE");
+    assertThat(editor.sendCommands("DB.PUT a 1")).startsWith("-UNAVAILABLE");
+  }
+
+  private Caller openConnection(String library) {
+    Caller caller = gateway.openResp(RedisWriteMode.COMMIT);
+    caller.sendCommands("CLIENT SETINFO LIB-NAME " + library);
+    return caller;
+  }
+
+  private String sendAndReset(String... commands) {
+    Caller caller = openConnection("other");
+    String replies = caller.sendCommands(commands);
+    resetConnection(caller);
+    return replies;
+  }
+
+  private static void resetConnection(Caller caller) {
+    caller.channel().pipeline().fireExceptionCaught(new IOException("Connection reset"));
+  }
+}
