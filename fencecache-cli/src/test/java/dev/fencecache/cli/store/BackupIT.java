@@ -75,8 +75,9 @@ class BackupIT {
     cluster.runCommand("stop", "primary-1", "primary-2", "primary-3").assertSuccess();
     cluster.runCommand("backup", directory.resolve("unused")).assertError(1, "no leader");
     // To the command, this is a running member whose admin port is unreachable.
+    // The other nodes connect too, and must not fill the backlog.
     int memberPort = cluster.loadDeployment().config().getMember("primary-2").port();
-    try (var _ = new ServerSocket(memberPort, 1, InetAddress.getLoopbackAddress())) {
+    try (var _ = new ServerSocket(memberPort, 1000, InetAddress.getLoopbackAddress())) {
       cluster.runCommand("restore", backupFile, "--id=primary-1").assertError(1, "stop it first");
     }
     byte[] bytes = Files.readAllBytes(backupFile);
