@@ -11,6 +11,8 @@
  * Standby 0 is unlisted: the origin has no URL for it, and sees only its WAL acknowledgements. Once
  * its connection has ended, it or a copy from any base backup can open another under the same name.
  * The primary cannot tell them apart, so the record stays disconnected until it is excluded.
+ * Once it has flushed the triggers that refuse every change, it accepts a write only after an
+ * operator has stopped the primary. Its record is then marked as guarded, and needs no evidence.
  *
  * A copy can also take over the URL of a listed standby once the origin has seen its promotion.
  */
@@ -34,6 +36,8 @@ Standby standbys[STANDBY_COUNT];
 mtype call = IDLE;
 bool is_disconnected; /* The recorded connection of standby 0 has ended. */
 bool is_copy_connected; /* A copy of standby 0 streams under its name. */
+bool has_guards; /* Standby 0 has flushed the triggers. */
+bool is_guarded; /* The mark of its record. */
 
 /* The checker's record. */
 bool has_write, call_must_fail;
@@ -127,6 +131,12 @@ inline check_unlisted_standby() {
   :: is_disconnected = false
 #endif
   :: STANDBY.evidence == ACKNOWLEDGING -> STANDBY.evidence = CONFIRMED
+  :: STANDBY.running && !STANDBY.has_later_timeline && !is_disconnected -> has_guards = true
+#ifdef MUTANT_GUARDS_NOT_FLUSHED
+  :: !is_disconnected -> is_guarded = true
+#else
+  :: has_guards && !is_disconnected -> is_guarded = true
+#endif
   :: skip /* The check fails. */
   fi
 }
@@ -134,7 +144,7 @@ inline check_unlisted_standby() {
 inline finish_call() {
   for (i : 0 .. STANDBY_COUNT - 1) {
     if
-    :: !STANDBY.skipped && STANDBY.evidence != CONFIRMED -> call = IDLE
+    :: !STANDBY.skipped && STANDBY.evidence != CONFIRMED && !(i == 0 && is_guarded) -> call = IDLE
     :: else
     fi
   }
@@ -151,7 +161,7 @@ active proctype deployment() {
        choose_value(i, 0, STANDBY_COUNT - 1);
        if
        :: STANDBY.running && !STANDBY.excluded -> advance_promotion()
-       :: STANDBY.writable -> has_write = true
+       :: STANDBY.writable && !(i == 0 && has_guards) -> has_write = true
        :: STANDBY.running = !STANDBY.running; STANDBY.writable = false
        :: !STANDBY.running -> STANDBY.has_signal_file = true /* It will restart in recovery. */
        :: !WAS_PROMOTED -> STANDBY.excluded = !STANDBY.excluded

@@ -23,15 +23,6 @@ def start_database(directory: Path) -> Iterator[Database]:
     database.stop_server()
 
 
-@pytest.fixture(name="standby")
-def start_standby(directory: Path, database: Database) -> Iterator[Database]:
-    standby = Database(directory / "standby")
-    database.run_program("pg_basebackup", "--write-recovery-conf", "--checkpoint=fast", "--no-sync", "--pgdata", standby.directory)
-    standby.start_server()
-    yield standby
-    standby.stop_server()
-
-
 @pytest.fixture(name="cluster")
 def create_cluster(directory: Path) -> Iterator[Cluster]:
     cluster = Cluster(directory / "cluster")

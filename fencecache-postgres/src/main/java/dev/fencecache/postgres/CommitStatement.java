@@ -73,6 +73,7 @@ final class CommitStatement {
    * @param indirectKeyHashes see {@link Receipt}
    * @param detail for {@code REFUSED}, the rejection, or null after a conflict; for {@code
    *     NOT_SHAREABLE}, a key prefix whose commits must run alone
+   * @param historyId that of the server on which it ran
    */
   record Result(
       Outcome outcome,
@@ -80,7 +81,8 @@ final class CommitStatement {
       long[] versions,
       boolean hasSameValues,
       long @Nullable [] indirectKeyHashes,
-      @Nullable String detail) {}
+      @Nullable String detail,
+      long historyId) {}
 
   /**
    * A {@code fencecache.api_write}.
@@ -122,7 +124,7 @@ final class CommitStatement {
       SELECT ARRAY(SELECT key FROM fencecache.outbox
                     WHERE transaction_id = pg_current_xact_id_if_assigned() LIMIT ?) AS keys,
              concat(current_setting('fencecache.table_markers', true)) AS table_markers,
-             fencecache.has_unrecorded_keys()
+             fencecache.has_unrecorded_keys(), (SELECT id FROM fencecache.history) AS history_id
       """;
 
   private static final String READ_COMMITTED_SQL = Sql.wrapInTransaction(SQL);
@@ -190,7 +192,9 @@ final class CommitStatement {
         recorded.isTrue("has_unrecorded_keys")
             ? null
             : hashIndirectKeys(catalog, appliedWrites, recorded);
-    return results.get(2).stream().map(row -> decodeResult(row, indirectKeyHashes)).toList();
+    return results.get(2).stream()
+        .map(row -> decodeResult(row, indirectKeyHashes, recorded.getLong("history_id")))
+        .toList();
   }
 
   /**
@@ -281,7 +285,7 @@ final class CommitStatement {
   }
 
   /** The indirect keys of a repeated transaction are no longer known. */
-  private static Result decodeResult(Row row, long @Nullable [] indirectKeyHashes) {
+  private static Result decodeResult(Row row, long @Nullable [] indirectKeyHashes, long historyId) {
     Outcome outcome = decodeOutcome(row);
     return new Result(
         outcome,
@@ -289,7 +293,8 @@ final class CommitStatement {
         row.getLongs("versions"),
         row.isTrue("has_same_values"),
         outcome == Outcome.APPLIED ? indirectKeyHashes : null,
-        row.findString("detail"));
+        row.findString("detail"),
+        historyId);
   }
 
   private static byte[] computeDigest(Transaction transaction) {

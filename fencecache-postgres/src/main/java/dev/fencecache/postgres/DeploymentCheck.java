@@ -5,6 +5,7 @@ import dev.fencecache.postgres.failover.Exclusion;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.failover.PrimaryConfirmation;
 import dev.fencecache.postgres.failover.ServerStatus;
+import dev.fencecache.postgres.failover.StandbyCounter;
 import dev.fencecache.postgres.failover.StandbyRecords;
 import dev.fencecache.postgres.failover.UnlistedStandby;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
@@ -65,6 +66,7 @@ public final class DeploymentCheck {
 
   private final List<Finding> findings = new ArrayList<>();
   private final Set<String> listedStandbyStartTimes = new HashSet<>();
+  private final StandbyCounter standbyCounter = new StandbyCounter();
   private final boolean hasWriterEndpoint;
   private long connectedStandbyCount;
 
@@ -122,6 +124,7 @@ public final class DeploymentCheck {
       if (ServerStatus.fetch(connection).isStandby()) {
         addFinding(Severity.ERROR, "primary=" + primaryUrl + " is a standby");
       } else {
+        standbyCounter.addServer(connection, primaryUrl);
         checkPrimary(connection, standbys, tableNames);
       }
     } catch (SQLException e) {
@@ -152,9 +155,7 @@ public final class DeploymentCheck {
             "node_id=%s is excluded: it must not be promoted before this warning is gone"
                 .formatted(exclusion.nodeId()));
       }
-      if (!hasWriterEndpoint) {
-        checkUnlistedStandbys(StandbyRecords.load(connection));
-      }
+      checkUnlistedStandbys(connection);
     } else if (tableNames.isEmpty()) {
       addFinding(Severity.ERROR, "no table is installed; run \"fencecache postgres install\"");
     }
@@ -168,41 +169,55 @@ public final class DeploymentCheck {
     }
     connectedStandbyCount = server.getLong("standby_count");
     standbys.forEach(standby -> checkStandby(standby, server.getString("database")));
+    if (!server.isTrue("sees_acknowledgements")) {
+      addFinding(
+          hasWriterEndpoint ? Severity.WARNING : Severity.ERROR,
+          ("the role lacks pg_read_all_stats: a standby without a slot would stop %s. Have an administrator"
+                  + " run GRANT pg_read_all_stats TO %s")
+              .formatted(hasWriterEndpoint ? "commits" : "reads", server.getString("role_name")));
+    }
+    if (catalog.isInstalled()
+        && connectedStandbyCount > 0
+        && !Sql.queryRow(connection, "SELECT fencecache.has_ddl_trigger()")
+            .isTrue("has_ddl_trigger")) {
+      addFinding(
+          Severity.WARNING,
+          "the event trigger fencecache_check_ddl, which only a superuser can create, is missing or disabled:"
+              + " a promoted standby accepts DDL before it is confirmed");
+    }
     if (hasWriterEndpoint) {
       addFinding(
           Severity.OK,
-          "writer endpoint: the platform must stop the old primary before another server accepts"
-              + " a write, and its replication decides whether a failover can lose acknowledged commits");
+          "writer endpoint: the platform must move it for all hosts at once, and its replication decides"
+              + " whether a failover can lose commits in plain SQL");
     } else {
-      checkFailover(connection, server, standbys);
+      checkFailover(connection, standbys);
     }
   }
 
-  private void checkFailover(Connection connection, Row server, List<Instance> standbys)
-      throws SQLException {
-    if (!server.isTrue("sees_acknowledgements")) {
-      addFinding(
-          Severity.ERROR,
-          "the role lacks pg_read_all_stats: attaching a standby would stop reads. Have an administrator run GRANT pg_read_all_stats TO "
-              + server.getString("role_name"));
-    }
-    long unlistedCount = Math.max(0, connectedStandbyCount - listedStandbyStartTimes.size());
+  private void checkFailover(Connection connection, List<Instance> standbys) throws SQLException {
+    long unlistedCount =
+        Math.max(
+            standbyCounter.countUnlistedStandbys(),
+            connectedStandbyCount - listedStandbyStartTimes.size());
     findings.add(
         DurabilityCheck.checkDurability(
             connection,
             standbys.stream().filter(Instance::isPromotable).count() + unlistedCount,
             standbys.size() + unlistedCount));
-    if (connectedStandbyCount > listedStandbyStartTimes.size()) {
+    if (unlistedCount > 0) {
       addFinding(
           Severity.ERROR,
           ("standby_count=%d standbys are streaming, but only %d of them are given as replica URLs;"
-                  + " reads would stop once another disconnects. Give each with --postgres-replica-url or"
+                  + " commits would stop once another disconnects. Give each with --postgres-replica-url or"
                   + " --unpromotable-replica-url")
-              .formatted(connectedStandbyCount, listedStandbyStartTimes.size()));
+              .formatted(
+                  listedStandbyStartTimes.size() + unlistedCount, listedStandbyStartTimes.size()));
     }
   }
 
-  private void checkUnlistedStandbys(StandbyRecords records) {
+  private void checkUnlistedStandbys(Connection connection) throws SQLException {
+    StandbyRecords records = StandbyRecords.load(connection);
     Stream.concat(
             records.unpromotableNames().stream(),
             records.standbys().stream()
@@ -215,14 +230,17 @@ public final class DeploymentCheck {
                     Severity.WARNING,
                     "the unlisted standby=" + id + " is excluded: it must not be promoted"));
     for (UnlistedStandby standby : records.listCandidates()) {
+      if (hasWriterEndpoint && standby.isConnected()) {
+        continue;
+      }
       addFinding(
-          standby.isConnected() ? Severity.WARNING : Severity.ERROR,
+          standby.isConnected() || hasWriterEndpoint ? Severity.WARNING : Severity.ERROR,
           "standby=%1$s %2$s, until \"fencecache postgres exclude %1$s\""
               .formatted(
                   standby.id(),
                   standby.isConnected()
-                      ? "is an unlisted failover candidate: reads will stop when its connection ends"
-                      : "may have been promoted: reads are stopped"));
+                      ? "is an unlisted failover candidate: commits will stop when its connection ends"
+                      : "may have been promoted: commits are stopped, and reads can be"));
     }
   }
 
@@ -260,6 +278,7 @@ public final class DeploymentCheck {
             label + " accepts writes: it is the primary or has been promoted");
         return;
       }
+      standbyCounter.addServer(connection, standby.url());
       connectedStandbyCount += server.getLong("standby_count");
       if (!server.isTrue("is_streaming")) {
         addFinding(Severity.WARNING, label + " is not streaming");

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 /** Turns the results of one transaction's attempts into its reply. Confined to the event loop. */
 final class PendingCommit {
   private static final int MAX_ATTEMPT_COUNT = 4;
+  private static final String HISTORY_CHANGE_DETAIL =
+      "PostgreSQL started a new history during the commit";
 
   /** PostgreSQL's message can quote a whole value. */
   private static final int MAX_REJECTION_LENGTH = 1000;
@@ -88,6 +90,12 @@ final class PendingCommit {
   }
 
   void handleResult(Result result) {
+    // The connections to a writer endpoint can lead to different servers.
+    if (result.historyId() != sequencer.getLog().getHead().historyId()
+        && result.outcome() != CommitStatement.Outcome.NOT_SHAREABLE) {
+      fail(ErrorCode.INDETERMINATE, HISTORY_CHANGE_DETAIL);
+      return;
+    }
     switch (result.outcome()) {
       case APPLIED, REPEATED -> {
         mayHaveCommitted = true;
@@ -160,8 +168,8 @@ final class PendingCommit {
 
   private void sendReceipt(Result result) {
     BatchLog log = sequencer.getLog();
-    if (log.getHead().historyId() != historyId) {
-      fail(ErrorCode.INDETERMINATE, "PostgreSQL started a new history during the commit");
+    if (log.getHead().historyId() != historyId || result.historyId() != historyId) {
+      fail(ErrorCode.INDETERMINATE, HISTORY_CHANGE_DETAIL);
       return;
     }
     long position = log.getHead().position();

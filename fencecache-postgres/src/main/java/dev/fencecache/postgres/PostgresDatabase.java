@@ -350,11 +350,11 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   }
 
   private void applyStatus(InstanceStatus status) {
-    if (status.unconfirmedServer() != null && kind != Instance.Kind.READ_ONLY) {
+    if (status.unconfirmedServer() != null && !kind.isReader()) {
       confirmation.confirmServer(status.unconfirmedServer(), this::finishConfirmation);
       return;
     }
-    timeline = kind == Instance.Kind.READ_ONLY ? 0 : status.timeline();
+    timeline = kind.isReader() ? 0 : status.timeline();
     if (timeline == 0 && kind == Instance.Kind.WRITER_ENDPOINT) {
       // Only a new connection finds the server to which the endpoint has moved.
       executor.abortConnectionsOpenedBefore(context.getClock().readNanos());
@@ -428,6 +428,12 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private final class RoundListener implements Sequencer.Listener {
     @Override
     public void onRoundSuccess(List<Exclusion> exclusions, WalPosition newWalPosition) {
+      if (kind == Instance.Kind.WRITER_ENDPOINT
+          && !walPosition.equals(WalPosition.NONE)
+          && !walPosition.startTime().equals(newWalPosition.startTime())) {
+        // The other connections can still lead to the previous server.
+        executor.abortConnectionsOpenedBefore(context.getClock().readNanos());
+      }
       walPosition = newWalPosition;
       guard.setExclusions(exclusions);
       if (sequencer.getLog().getHead().historyId() != head.historyId()) {

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.postgres.failover.Exclusion;
 import dev.fencecache.postgres.failover.FailoverCandidates;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.local.LocalServer;
@@ -68,6 +69,42 @@ class CandidateFlushIT extends PostgresFixture {
                 registerResource(standby.openConnection()),
                 "SELECT price FROM product WHERE id = 1"))
         .isEqualTo(11);
+  }
+
+  @Test
+  void acknowledgesNoCommitWhileCandidateHasOtherWalOnSameTimeline() throws Exception {
+    LocalServer successor = startStandby();
+    successor.runSql("SELECT pg_promote()", CONFIRM_SQL);
+    standby.runSql(
+        "SELECT pg_promote()",
+        CONFIRM_SQL,
+        "CREATE TABLE report AS SELECT generate_series(1, 100000)");
+    LocalServer diverged = registerResource(standby.createStandby(findFreePort()));
+    diverged.start();
+    standby.crash();
+
+    TestOrigin origin =
+        startOrigin(
+            PRIMARY_ID,
+            Mode.PRIMARY,
+            List.of(createInstance(PRIMARY_ID, successor), createInstance(STANDBY_ID, diverged)));
+
+    assertThat(canCommit(origin)).as("commit that a diverged candidate lacks").isFalse();
+  }
+
+  @Test
+  void includesNoStandbyThatLacksAcknowledgedCommit() throws Exception {
+    stopStreaming(standby);
+    var candidates = new FailoverCandidates(instances);
+    candidates.excludeInstance(STANDBY_ID);
+    assertThat(canCommit(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances))).isTrue();
+
+    assertThatThrownBy(() -> candidates.includeInstance(STANDBY_ID))
+        .hasMessageContaining("lacks the primary's WAL");
+
+    assertThat(Exclusion.loadAll(connection))
+        .extracting(Exclusion::isEnding)
+        .containsExactly(false);
   }
 
   @Test

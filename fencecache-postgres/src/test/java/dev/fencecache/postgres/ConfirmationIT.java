@@ -2,6 +2,7 @@ package dev.fencecache.postgres;
 
 import static dev.fencecache.postgres.TestOrigin.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.database.DatabaseState.Mode;
@@ -9,6 +10,7 @@ import dev.fencecache.postgres.failover.FailoverCandidates;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.local.LocalServer;
+import dev.fencecache.postgres.schema.Installer;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -53,6 +55,75 @@ class ConfirmationIT extends PostgresFixture {
   }
 
   @Test
+  void refusesOnlyDdlThatChangesCachedValues() throws Exception {
+    closeResource(startPrimaryOrigin());
+    waitForReplay(standby, server);
+    standby.runSql("SELECT pg_promote()");
+    String rewrite = "ALTER TABLE product ALTER price TYPE integer USING 1";
+
+    assertWriteWaits(standby, rewrite);
+    assertWriteWaits(standby, "SET session_replication_role = replica; DROP TABLE product");
+    standby.runSql("CREATE TABLE report AS TABLE product", "CREATE INDEX ON product (price)");
+
+    standby.runSql(CONFIRM_SQL, rewrite);
+  }
+
+  @Test
+  void refusesTruncationOfAttachedPartitions() throws Exception {
+    runSql(
+        """
+        CREATE TABLE sale (id integer PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE earlier PARTITION OF sale FOR VALUES IN (1);
+        CREATE TABLE detached PARTITION OF sale FOR VALUES IN (2)
+        """);
+    installTable("sale");
+    runSql(
+        """
+        CREATE TABLE later PARTITION OF sale FOR VALUES IN (3);
+        CREATE TABLE attached (LIKE sale);
+        ALTER TABLE sale ATTACH PARTITION attached FOR VALUES IN (4)
+        """);
+    server.runSql("ALTER TABLE sale DETACH PARTITION detached CONCURRENTLY");
+    waitForReplay(standby, server);
+
+    standby.runSql("SELECT pg_promote()");
+
+    for (String partition : List.of("earlier", "later", "attached")) {
+      assertWriteWaits(standby, "TRUNCATE " + partition);
+    }
+    assertThat(server.runProgram("pg_dump", "--table=detached")).doesNotContain("fencecache");
+  }
+
+  @Test
+  void acceptsDdlWhileOwnSchemaIsDamaged() {
+    assertThatCode(
+            () ->
+                server.runSql(
+                    "DROP FUNCTION fencecache.needs_confirmation",
+                    "ALTER SCHEMA fencecache RENAME TO renamed",
+                    "ALTER TABLE product ADD title text",
+                    "DROP SCHEMA renamed CASCADE"))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void acceptsWritesAfterDataOnlyRestoreOfDumpFromEarlierTimeline() throws Exception {
+    closeResource(startPrimaryOrigin());
+    String fileOption = "--file=" + standby.getDirectory().resolve("dump.sql");
+    server.runProgram("pg_dump", "--data-only", "--disable-triggers", fileOption);
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL, "TRUNCATE product");
+    List<Instance> promoted = List.of(createInstance(PRIMARY_ID, standby));
+    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, promoted));
+
+    standby.runProgram("psql", "--no-psqlrc", fileOption);
+
+    assertWriteSucceeds(standby);
+    // The restore leaves the triggers without ENABLE ALWAYS.
+    new Installer(registerResource(standby.openConnection())).installTables();
+    assertThat(startOrigin(PRIMARY_ID, Mode.PRIMARY, promoted).readText("product:3")).isNotNull();
+  }
+
+  @Test
   void confirmsNoServerThatOldPrimaryDoesNotList() {
     startPrimaryOrigin();
     waitForReplay(standby, server);
@@ -85,6 +156,22 @@ class ConfirmationIT extends PostgresFixture {
     server.crash();
     standby.runSql(CONFIRM_SQL);
     waitUntil(origin::canProbe);
+  }
+
+  @Test
+  void confirmsNoServerWhoseExclusionOnlyItsOriginHasSeen() throws Exception {
+    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
+    waitForReplay(standby, server);
+    stopStreaming(standby);
+    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+    TestOrigin origin = startOrigin(STANDBY_ID, Mode.REPLICA, instances);
+    waitUntil(() -> PRIMARY_ID.equals(origin.getState().primaryId()));
+    server.crash();
+
+    standby.runSql("SELECT pg_promote()");
+
+    origin.waitForMode(Mode.UNAVAILABLE);
+    assertWriteWaits(standby, WRITE_SQL);
   }
 
   @Test
@@ -123,6 +210,30 @@ class ConfirmationIT extends PostgresFixture {
     assertWriteWaits(standby, WRITE_SQL);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void confirmsNoPrimaryThatExcludedServerHasReplaced(boolean isSuccessorRunning) throws Exception {
+    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
+    waitForReplay(standby, server);
+    // A copy stands in for the replaced primary, so that the shared server keeps its timeline.
+    LocalServer replaced = startStandby();
+    server.crash();
+    instances = List.of(createInstance(PRIMARY_ID, replaced), instances.getLast());
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
+    closeResource(startOrigin(STANDBY_ID, Mode.PRIMARY, instances));
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.REPLICA, instances);
+    waitUntil(() -> STANDBY_ID.equals(origin.getState().primaryId()));
+    if (!isSuccessorRunning) {
+      standby.crash();
+    }
+
+    replaced.runSql("SELECT pg_promote()");
+
+    origin.waitForMode(Mode.UNAVAILABLE);
+    assertWriteWaits(replaced, WRITE_SQL);
+  }
+
   @Test
   void acceptsWritesAfterRestartAndCrash() throws Exception {
     standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
@@ -140,7 +251,7 @@ class ConfirmationIT extends PostgresFixture {
   void acceptsWritesAfterDumpIsRestoredOnLaterTimeline(String option) throws SQLException {
     String fileOption = "--file=" + standby.getDirectory().resolve("dump.sql");
     server.runProgram("pg_dump", option, fileOption);
-    standby.runSql("SELECT pg_promote()", "DROP TABLE product; DROP SCHEMA fencecache CASCADE");
+    standby.runSql("SELECT pg_promote()", "DROP SCHEMA fencecache CASCADE; DROP TABLE product");
 
     standby.runProgram("psql", "--no-psqlrc", "--set=ON_ERROR_STOP=1", fileOption);
 

@@ -163,7 +163,10 @@ class InstallerIT extends PostgresFixture {
     assertThat(DeploymentCheck.checkDeployment(url, List.of(standby), List.of()))
         .filteredOn(finding -> finding.severity() != Severity.OK)
         .extracting(finding -> finding.message().replaceAll(":.*", ""))
-        .containsExactly("the role lacks pg_read_all_stats", "synchronous_standby_names is empty");
+        .containsExactly(
+            "the role lacks pg_read_all_stats",
+            "the event trigger fencecache_check_ddl, which only a superuser can create, is missing or disabled",
+            "synchronous_standby_names is empty");
     assertThat(listFindings(url, Severity.ERROR).getFirst())
         .endsWith("GRANT pg_read_all_stats TO shop");
     runSql("GRANT pg_read_all_stats TO shop");

@@ -191,6 +191,21 @@ abstract class PostgresFixture {
         () -> queryLong(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);
   }
 
+  /** Waits until exactly {@code expectedCount} standbys are recorded, connected and guarded. */
+  void waitForGuardedStandbys(int expectedCount) {
+    String query =
+        """
+        SELECT CASE WHEN bool_and(is_guarded AND sender_ids <> '{}') THEN count(*) ELSE 0 END
+          FROM fencecache.unlisted_standby WHERE NOT is_excluded
+        """;
+    TestOrigin.waitUntil(() -> queryLong(connection, query) == expectedCount);
+  }
+
+  static boolean canCommit(TestOrigin origin) {
+    var transaction = TestOrigin.createTransaction(TestOrigin.createWrite("product:2", "{}"));
+    return TestOrigin.getOutcome(origin.startCommit(transaction)).equals("OK");
+  }
+
   void runSql(String statements) throws SQLException {
     Sql.runStatements(connection, statements);
   }

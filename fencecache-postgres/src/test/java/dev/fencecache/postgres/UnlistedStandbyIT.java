@@ -217,6 +217,49 @@ class UnlistedStandbyIT extends PostgresFixture {
     assertThat(origin.canProbe()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesOnlyCommitsWhileGuardedStandbyIsDisconnected(boolean hasSlot) throws Exception {
+    guardAllChanges();
+    TestOrigin origin = startShopOrigin(true);
+    LocalServer standby = hasSlot ? startStandby() : startStandbyWithoutSlot(server);
+    waitForGuardedStandbys(1);
+
+    standby.stop();
+
+    waitUntil(origin::canProbe);
+    assertThat(canCommit(origin)).isFalse();
+    standby.start();
+    waitUntil(() -> canCommit(origin));
+    waitForGuardedStandbys(1);
+    standby.stop();
+    runSql("ALTER EVENT TRIGGER fencecache_check_ddl DISABLE");
+    waitUntil(() -> !origin.canProbe());
+  }
+
+  @Test
+  void replacesOnlySilentRecordOfGuardedStandbyWithSameName() throws Exception {
+    guardAllChanges();
+    TestOrigin origin = startShopOrigin(true);
+    LocalServer standby = startStandbyWithoutSlot(server);
+    waitForGuardedStandbys(1);
+    long senderPid = queryLong(connection, "SELECT pid FROM pg_stat_replication");
+    LocalServer other = startStandbyWithoutSlot(server);
+    waitForGuardedStandbys(2);
+
+    runShell("kill -STOP " + senderPid);
+    try {
+      standby.crash();
+      standby.start();
+      waitUntil(() -> canCommit(origin));
+    } finally {
+      runShell("kill -CONT " + senderPid);
+    }
+
+    other.stop();
+    assertThat(canCommit(origin)).isFalse();
+  }
+
   @Test
   void recordsStandbyFromWhichListedOneStreams() throws Exception {
     LocalServer unlisted = startStandbyWithoutSlot(server);
@@ -283,6 +326,24 @@ class UnlistedStandbyIT extends PostgresFixture {
 
     assertThat(origin.canProbe()).isTrue();
     assertThat(countRecords("true")).isOne();
+  }
+
+  /** Creates the event trigger as an administrator, and disables prepared transactions. */
+  private void guardAllChanges() throws IOException, SQLException {
+    runSql(
+        """
+        CREATE EVENT TRIGGER fencecache_check_ddl ON ddl_command_end EXECUTE FUNCTION fencecache.check_ddl();
+        ALTER EVENT TRIGGER fencecache_check_ddl ENABLE ALWAYS
+        """);
+    server.runSql("ALTER SYSTEM SET max_prepared_transactions = 0");
+    registerResource(
+        () -> {
+          server.runSql("ALTER SYSTEM RESET max_prepared_transactions");
+          server.stop();
+        });
+    server.stop();
+    server.start();
+    connection = openSession();
   }
 
   private static CompletableFuture<String> startProgram(String name, String... arguments) {

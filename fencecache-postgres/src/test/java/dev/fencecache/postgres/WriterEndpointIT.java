@@ -1,10 +1,14 @@
 package dev.fencecache.postgres;
 
+import static dev.fencecache.postgres.TestOrigin.createTransaction;
 import static dev.fencecache.postgres.TestOrigin.createWrite;
+import static dev.fencecache.postgres.TestOrigin.getOutcome;
 import static dev.fencecache.postgres.TestOrigin.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.database.Database;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.DeploymentCheck.Severity;
@@ -19,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** The primary's URL follows failovers, and the platform stops the old primary first. */
+/** The primary's URL follows failovers. */
 class WriterEndpointIT extends PostgresFixture {
   private static final String STANDBY_ID = "replica-1";
 
@@ -39,6 +43,8 @@ class WriterEndpointIT extends PostgresFixture {
     assertThat(DeploymentCheck.checkWriterEndpoint(endpoint.getUrl(), List.of(), List.of()))
         .noneMatch(finding -> finding.severity() == Severity.ERROR);
     runSql("INSERT INTO fencecache.unlisted_standby VALUES ('silent', 'silent', '{}')");
+    // As in a record that an older format stored before the cluster had a writer endpoint.
+    runSql("UPDATE fencecache.unlisted_standby SET timeline = NULL");
     standby.crash();
 
     TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
@@ -113,6 +119,103 @@ class WriterEndpointIT extends PostgresFixture {
     waitUntil(() -> !origin.canProbe());
     new FailoverCandidates(listInstances(endpoint)).excludeInstance(STANDBY_ID);
     waitUntil(origin::canProbe);
+  }
+
+  @Test
+  void acknowledgesNoCommitUntilStoppedStandbyHasIt() throws Exception {
+    var endpoint = registerResource(new EndpointProxy(server, true));
+    TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
+    waitForGuardedStandbys(1);
+    assertThat(origin.listUnlistedStandbys()).isEmpty();
+    Transaction transaction = createTransaction(createWrite("product:1", null));
+
+    standby.crash();
+
+    assertThat(getOutcome(origin.startCommit(transaction))).isIn("UNAVAILABLE", "INDETERMINATE");
+    waitUntil(origin::canProbe);
+    standby.start();
+    waitUntil(() -> getOutcome(origin.startCommit(transaction)).equals("OK"));
+    server.crash();
+    standby.runSql("SELECT pg_promote()");
+    endpoint.setTarget(standby);
+    waitUntil(() -> canCommit(origin));
+    assertThat(origin.readText("product:1")).isNull();
+  }
+
+  @Test
+  void resumesCommitsOncePlatformDropsSlotOfStandby() throws Exception {
+    var endpoint = registerResource(new EndpointProxy(server, true));
+    TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
+    waitForGuardedStandbys(1);
+    standby.crash();
+    waitUntil(() -> origin.listUnlistedStandbys().size() == 1);
+    assertThat(canCommit(origin)).isFalse();
+
+    runSql("SELECT pg_drop_replication_slot(name) FROM fencecache.unlisted_standby");
+
+    waitUntil(() -> canCommit(origin));
+  }
+
+  @Test
+  void doesNotWaitForUnpromotableReader() throws Exception {
+    TestOrigin origin =
+        startOrigin(
+            PRIMARY_ID,
+            Mode.PRIMARY,
+            List.of(
+                new Instance(
+                    PRIMARY_ID, new JdbcUrl(server.getUrl()), Instance.Kind.WRITER_ENDPOINT),
+                new Instance(
+                    STANDBY_ID,
+                    new JdbcUrl(standby.getUrl()),
+                    Instance.Kind.UNPROMOTABLE_READ_ONLY)));
+    // The scan that finds this standby has also seen the reader.
+    startStandby();
+    waitForGuardedStandbys(1);
+
+    standby.crash();
+
+    waitUntil(() -> canCommit(origin));
+  }
+
+  @Test
+  void servesNoReplacedPrimaryToWhichPoolerStillLeads() throws Exception {
+    var endpoint = registerResource(new EndpointProxy(server, true));
+    List<Instance> instances = listInstances(endpoint).subList(0, 1);
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    waitUntil(origin::canProbe);
+    long oldHistoryId = origin.getState().historyId();
+    standby.runSql("SELECT pg_promote()");
+    endpoint.setTarget(standby);
+    waitUntil(() -> origin.canProbe() && origin.getState().historyId() != oldHistoryId);
+
+    endpoint.setTarget(server);
+
+    waitUntil(
+        () ->
+            !origin.canProbe()
+                && queryLong(
+                        connection,
+                        "SELECT count(replaced_server_started_at) FROM fencecache.history")
+                    == 1);
+    assertThatThrownBy(() -> runSql("SELECT fencecache.append_batch('primary-1', 0, 0)"))
+        .hasMessageContaining("has replaced this one");
+    server.stop();
+    server.start();
+    waitUntil(origin::canProbe);
+  }
+
+  @Test
+  void refusesProbesWithinMarginOfBoundAfterEndpointMoves() throws Exception {
+    var endpoint = registerResource(new EndpointProxy(server, true));
+    TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
+    standby.crash();
+    waitUntil(origin::canProbe);
+
+    endpoint.setTarget(standby);
+    Thread.sleep(400);
+
+    assertThat(origin.canProbe()).isFalse();
   }
 
   @Test

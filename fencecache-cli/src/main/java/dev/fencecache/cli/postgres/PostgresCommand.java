@@ -213,7 +213,7 @@ public final class PostgresCommand {
       @Option(
               names = "--permanent",
               description =
-                  "Declare that no unlisted standby with this name is ever promoted, so that it can reconnect without stopping reads.")
+                  "Declare that no unlisted standby with this name is ever promoted, so that no request waits for it.")
           boolean isPermanent,
       @Parameters(
               paramLabel = "NODE_ID",

@@ -31,13 +31,16 @@ final class StandbyOptions {
   @Option(
       names = {"--postgres-writer-endpoint", "--writer-endpoint"},
       description =
-          "Declare that the primary's URL follows failovers, and that its platform stops the old primary before another server accepts a write. No standby can then stop reads.")
+          "Declare that the platform moves the primary's URL to each new primary, for all hosts at once. A standby that is down then stops no reads.")
   private boolean hasWriterEndpoint;
 
   PostgresConfig createConfig() {
     return new PostgresConfig(
         listInstances().stream()
-            .filter(instance -> instance.kind() == Instance.Kind.UNPROMOTABLE)
+            .filter(
+                instance ->
+                    instance.kind() == Instance.Kind.UNPROMOTABLE
+                        || instance.kind() == Instance.Kind.UNPROMOTABLE_READ_ONLY)
             .map(Instance::nodeId)
             .toList(),
         hasWriterEndpoint);
@@ -53,9 +56,10 @@ final class StandbyOptions {
       int number = instances.size() + 1;
       String nodeId = PostgresConfig.formatNodeId(number);
       instances.add(
-          hasWriterEndpoint
-              ? new Instance(nodeId, new JdbcUrl(url), Instance.Kind.READ_ONLY)
-              : new Instance(nodeId, new JdbcUrl(url), number <= promotableUrls.size()));
+          new Instance(
+              nodeId,
+              new JdbcUrl(url),
+              Instance.Kind.ofStandby(number <= promotableUrls.size(), hasWriterEndpoint)));
     }
     return instances;
   }

@@ -103,12 +103,9 @@ public record PostgresConfig(List<String> unpromotableReplicas, Boolean writerEn
   }
 
   private Instance.Kind getKind(String nodeId, String primaryId) {
-    if (writerEndpoint) {
-      return nodeId.equals(primaryId) ? Instance.Kind.WRITER_ENDPOINT : Instance.Kind.READ_ONLY;
-    }
-    return unpromotableReplicas.contains(nodeId)
-        ? Instance.Kind.UNPROMOTABLE
-        : Instance.Kind.PROMOTABLE;
+    return writerEndpoint && nodeId.equals(primaryId)
+        ? Instance.Kind.WRITER_ENDPOINT
+        : Instance.Kind.ofStandby(!unpromotableReplicas.contains(nodeId), writerEndpoint);
   }
 
   void checkMembers(List<MemberConfig> members) {

@@ -2,12 +2,15 @@ package dev.fencecache.postgres.failover;
 
 import dev.fencecache.core.runtime.ClockReading;
 import dev.fencecache.core.runtime.NodeContext;
-import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,24 +21,45 @@ import org.jspecify.annotations.Nullable;
  * #close}.
  */
 final class EndpointMonitor implements AutoCloseable {
-  private static final Duration LEASE_DURATION = Duration.ofSeconds(2);
-  private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(500);
+  /** A successor that needs no confirmation adds this to the 4.5 s for which a probe is used. */
+  private static final Duration LEASE_DURATION = Duration.ofMillis(300);
 
-  /** Adds the time for which a node caches a DNS answer. */
-  static final Duration CONFIRMATION_DELAY = LEASE_DURATION.plusSeconds(1);
+  private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(200);
+  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Outlasts the lease and the time for which a node caches a DNS answer. */
+  static final Duration CONFIRMATION_DELAY = Duration.ofSeconds(3);
+
+  /** Makes every origin's rounds fail on the server with the given start time. */
+  private static final String MARK_REPLACED_SQL =
+      Exclusion.wrapStatements(
+          """
+          UPDATE fencecache.history SET replaced_server_started_at = pg_postmaster_start_time()
+           WHERE extract(epoch FROM pg_postmaster_start_time())::text = ?
+          """);
 
   private record Lease(String startTime, ClockReading requestedAt) {}
 
+  private record Waiter(WalPosition position, Consumer<@Nullable String> handler) {}
+
   private final NodeContext context;
   private final SqlExecutor executor;
-  private List<Consumer<String>> waiters = new ArrayList<>();
+  private final SqlExecutor statusExecutor;
+
+  /** A pooler in front of the endpoint keeps its connections to these servers. */
+  private final Set<String> replacedStartTimes = ConcurrentHashMap.newKeySet();
+
+  private List<Waiter> waiters = new ArrayList<>();
   private @Nullable Lease lease;
+  private WalPosition verifiedPosition = WalPosition.NONE;
   private long movedAtNanos;
   private boolean isRenewing;
 
-  EndpointMonitor(NodeContext context, JdbcUrl url) {
+  /** The connections of {@code statusExecutor} are closed whenever the lease changes its server. */
+  EndpointMonitor(NodeContext context, SqlExecutor statusExecutor) {
+    this.statusExecutor = statusExecutor;
     this.context = context;
-    this.executor = new SqlExecutor(url, LEASE_DURATION, context);
+    this.executor = new SqlExecutor(statusExecutor.getUrl(), SOCKET_TIMEOUT, context);
     this.movedAtNanos = context.getClock().readNanos();
     executor.stopPooling();
   }
@@ -46,18 +70,20 @@ final class EndpointMonitor implements AutoCloseable {
   }
 
   /**
-   * Verifies that the server with {@code startTime} has the lease.
+   * Verifies that the server of {@code position} has the lease, or gets it after this call.
    *
    * @param handler receives null on success, and otherwise the reason
    */
-  void verifyServer(String startTime, Consumer<@Nullable String> handler) {
-    if (!hasLease(startTime, RENEWAL_INTERVAL)) {
-      renewLease(startTime);
+  void verifyServer(WalPosition position, Consumer<@Nullable String> handler) {
+    boolean hasLease = hasLease(position.startTime(), LEASE_DURATION);
+    if (!hasLease) {
+      waiters.add(new Waiter(position, handler));
     }
-    if (hasLease(startTime, LEASE_DURATION)) {
-      handler.accept(null);
-    } else {
-      waiters.add(problem -> handler.accept(hasLease(startTime, LEASE_DURATION) ? null : problem));
+    if (!hasLease(position.startTime(), RENEWAL_INTERVAL)) {
+      renewLease(position.startTime());
+    }
+    if (hasLease) {
+      handler.accept(acceptServer(position));
     }
   }
 
@@ -72,31 +98,64 @@ final class EndpointMonitor implements AutoCloseable {
         && !lease.requestedAt.isOlderThan(maxAge, context.getClock());
   }
 
+  /** Returns null, or the reason if a promoted server has been accepted since this one. */
+  private @Nullable String acceptServer(WalPosition position) {
+    if (replacedStartTimes.contains(position.startTime())) {
+      return "the writer endpoint led to a primary that a promoted server has replaced; reconnect any pooler,"
+          + " or restart that primary to return to it";
+    }
+    if (position.timeline() > verifiedPosition.timeline()) {
+      replacedStartTimes.add(verifiedPosition.startTime());
+    }
+    verifiedPosition = position;
+    return null;
+  }
+
   private void renewLease(String expectedStartTime) {
     if (isRenewing) {
       return;
     }
     isRenewing = true;
+    List<Waiter> earlierWaiters = waiters;
+    waiters = new ArrayList<>();
     ClockReading requestedAt = ClockReading.of(context.getClock());
     executor.submitTask(
-        ServerStatus::fetch,
-        status -> {
-          lease = new Lease(status.startTime(), requestedAt);
-          if (status.startTime().equals(expectedStartTime)) {
-            finishRenewal("took more than timeout=" + LEASE_DURATION.toSeconds() + "s");
-          } else {
-            movedAtNanos = context.getClock().readNanos();
-            finishRenewal("led to another server");
+        this::fetchStartTime,
+        startTime -> {
+          if (lease != null && !startTime.equals(lease.startTime)) {
+            statusExecutor.abortConnectionsOpenedBefore(context.getClock().readNanos());
           }
+          if (!startTime.equals(expectedStartTime)) {
+            movedAtNanos = context.getClock().readNanos();
+          }
+          lease = new Lease(startTime, requestedAt);
+          finishRenewal(earlierWaiters, startTime, "led to another server");
         },
-        exception -> finishRenewal("failed: " + Sql.describeFailure(exception)));
+        exception ->
+            finishRenewal(earlierWaiters, null, "failed: " + Sql.describeFailure(exception)));
   }
 
-  /** {@code cause} is for the waiters whose server has no lease. */
-  private void finishRenewal(String cause) {
+  /** Runs on a JDBC thread. */
+  private String fetchStartTime(Connection connection) throws SQLException {
+    String startTime = ServerStatus.fetch(connection).startTime();
+    if (replacedStartTimes.contains(startTime)) {
+      Sql.runStatements(connection, MARK_REPLACED_SQL, startTime);
+    }
+    return startTime;
+  }
+
+  /** {@code cause} is for those of {@code earlierWaiters} whose server lacks {@code startTime}. */
+  private void finishRenewal(
+      List<Waiter> earlierWaiters, @Nullable String startTime, String cause) {
     isRenewing = false;
-    List<Consumer<String>> completed = waiters;
+    for (Waiter waiter : earlierWaiters) {
+      waiter.handler.accept(
+          waiter.position.startTime().equals(startTime)
+              ? acceptServer(waiter.position)
+              : "a new connection to the writer endpoint " + cause);
+    }
+    List<Waiter> laterWaiters = waiters;
     waiters = new ArrayList<>();
-    completed.forEach(waiter -> waiter.accept("a new connection to the writer endpoint " + cause));
+    laterWaiters.forEach(waiter -> verifyServer(waiter.position, waiter.handler));
   }
 }

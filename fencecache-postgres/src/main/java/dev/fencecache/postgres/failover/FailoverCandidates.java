@@ -1,6 +1,7 @@
 package dev.fencecache.postgres.failover;
 
 import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.jdbc.SqlExecutor;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -11,18 +12,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** An operator's changes to the {@link Exclusion}s. They need the primary and no running node. */
 public final class FailoverCandidates {
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration CATCH_UP_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
   private final Map<String, ServerStatus> statusesByNodeId = new HashMap<>();
+  private final List<Instance> instances;
   private final List<String> nodeIds;
   private final Instance primary;
 
   /** Asks each instance for its role. Throws {@link IllegalStateException} if none is writable. */
   public FailoverCandidates(List<Instance> instances) {
+    this.instances = instances;
     nodeIds = instances.stream().map(Instance::nodeId).toList();
     var failures = new ArrayList<String>();
     Instance newest = null;
@@ -31,8 +37,7 @@ public final class FailoverCandidates {
       try (Connection connection = instance.url().openConnection(SOCKET_TIMEOUT)) {
         ServerStatus status = ServerStatus.fetch(connection);
         statusesByNodeId.put(instance.nodeId(), status);
-        if (instance.kind() != Instance.Kind.READ_ONLY
-            && status.getWritableTimeline() > newestTimeline) {
+        if (!instance.kind().isReader() && status.getWritableTimeline() > newestTimeline) {
           newest = instance;
           newestTimeline = status.timeline();
         }
@@ -96,7 +101,7 @@ public final class FailoverCandidates {
   }
 
   /**
-   * Makes the instance a failover candidate again.
+   * Makes the instance a failover candidate again, once it has every acknowledged commit.
    *
    * @param nodeId a node id, or a name that was excluded permanently
    */
@@ -121,11 +126,57 @@ public final class FailoverCandidates {
       throw new IllegalStateException(
           "node_id=" + nodeId + " cannot be included: its instance does not answer as a standby");
     }
+    Instance standby = instances.get(nodeIds.indexOf(nodeId));
+    WalPosition position = WalPosition.fetch(connection);
+    awaitStandby(standby, session -> ServerStatus.fetch(session).hasFlushed(position));
     for (Exclusion exclusion : Exclusion.loadAll(connection)) {
-      if (exclusion.nodeId().equals(nodeId)) {
+      if (exclusion.nodeId().equals(nodeId) && !exclusion.isEnding()) {
+        exclusion.markAsEnding(connection);
+      }
+    }
+    List<Exclusion> exclusions = Exclusion.loadAll(connection);
+    for (Exclusion exclusion : exclusions) {
+      if (exclusion.nodeId().equals(nodeId) && exclusion.isEnding()) {
+        for (Instance candidate : listCandidates(exclusions)) {
+          // An origin can end the exclusion first.
+          awaitStandby(
+              candidate,
+              session ->
+                  StoredRoles.load(session).exclusions().contains(exclusion)
+                      || !Exclusion.loadAll(connection).contains(exclusion));
+        }
         exclusion.deleteRecord(connection);
       }
     }
+  }
+
+  private List<Instance> listCandidates(List<Exclusion> exclusions) {
+    List<String> excludedIds =
+        exclusions.stream()
+            .filter(exclusion -> !exclusion.isEnding())
+            .map(Exclusion::nodeId)
+            .toList();
+    return instances.stream()
+        .filter(instance -> instance.isPromotable() && !excludedIds.contains(instance.nodeId()))
+        .toList();
+  }
+
+  private static void awaitStandby(Instance standby, SqlExecutor.Task<Boolean> condition) {
+    String problem =
+        "the exclusion remains, because node_id=%s at %s lacks the primary's WAL: "
+            .formatted(standby.nodeId(), standby.url());
+    try (Connection session = standby.url().openConnection(SOCKET_TIMEOUT)) {
+      for (long pollCount = CATCH_UP_TIMEOUT.dividedBy(POLL_INTERVAL); pollCount > 0; pollCount--) {
+        if (condition.run(session)) {
+          return;
+        }
+        LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      }
+    } catch (SQLException e) {
+      throw new IllegalStateException(problem + Sql.describeFailure(e), e);
+    }
+    throw new IllegalStateException(
+        problem + "timeout=" + CATCH_UP_TIMEOUT.toSeconds() + "s expired");
   }
 
   private IllegalArgumentException createUnknownIdError(

@@ -14,13 +14,24 @@ public record Instance(String nodeId, JdbcUrl url, Kind kind) {
     PROMOTABLE,
     /** A standby that is never made the primary. */
     UNPROMOTABLE,
-    /**
-     * An address that follows the primary. Its platform stops the old primary before another server
-     * accepts a write. All other instances are {@link #READ_ONLY}.
-     */
+    /** An address that its platform moves to each new primary. All other instances are readers. */
     WRITER_ENDPOINT,
     /** Serves only reads, even while the writer endpoint leads to its server. */
-    READ_ONLY
+    READ_ONLY,
+    /** A {@link #READ_ONLY} standby that is never made the primary. */
+    UNPROMOTABLE_READ_ONLY;
+
+    /** Returns whether the instance serves reads beside a writer endpoint. */
+    public boolean isReader() {
+      return this == READ_ONLY || this == UNPROMOTABLE_READ_ONLY;
+    }
+
+    public static Kind ofStandby(boolean isPromotable, boolean hasWriterEndpoint) {
+      if (hasWriterEndpoint) {
+        return isPromotable ? READ_ONLY : UNPROMOTABLE_READ_ONLY;
+      }
+      return isPromotable ? PROMOTABLE : UNPROMOTABLE;
+    }
   }
 
   /** Creates an instance of a deployment without a writer endpoint. */

@@ -26,12 +26,14 @@ final class InstanceMonitor implements AutoCloseable {
   /**
    * One answer of the server.
    *
-   * @param wasPrimary whether it is a standby whose last history is its own. It can then have
-   *     writes that the primary lacks on any timeline, because two promotions can choose one
-   *     number.
+   * @param roles of a standby, as of its start or of a later query that needed them
+   * @param position of a primary that has exclusions, after {@code roles} were read
    */
   private record Reply(
-      ServerStatus status, @Nullable DataDirectory directory, boolean wasPrimary) {}
+      ServerStatus status,
+      @Nullable DataDirectory directory,
+      StoredRoles roles,
+      WalPosition position) {}
 
   private record Waiter(long requestNumber, LongConsumer handler) {}
 
@@ -48,8 +50,14 @@ final class InstanceMonitor implements AutoCloseable {
   /** Survives failures, so that a promoted server stays promoted until it replies otherwise. */
   private @Nullable Reply lastReply;
 
+  /** The last reply, if the server was writable. It also survives the server's exclusion. */
+  private @Nullable Reply primaryReply;
+
   /** Survives later replies, because a copy can take over the URL of a promoted server. */
   private @Nullable ServerStatus highestStatus;
+
+  /** That of the last position that was passed to {@link #hasFlushed}. */
+  private volatile @Nullable String expectedPrimaryStartTime;
 
   private @Nullable String queryFailure;
   private long completedQueryStartNanos;
@@ -141,12 +149,45 @@ final class InstanceMonitor implements AutoCloseable {
     return lastReply == null || queryFailure != null ? null : lastReply.status;
   }
 
+  /**
+   * Returns whether it is a standby whose last history is its own. It can then have writes that the
+   * primary lacks on any timeline, because two promotions can choose one number.
+   */
   boolean wasPrimary() {
-    return lastReply != null && lastReply.wasPrimary;
+    return lastReply != null && lastReply.status.isStandby() && hasOwnHistory(lastReply);
   }
 
+  /**
+   * Returns whether the standby has the primary's WAL up to {@code position}. Other WAL can have
+   * the same timeline and LSN, so it must also have replayed the start of a history of that
+   * primary.
+   */
   boolean hasFlushed(WalPosition position) {
-    return lastReply != null && lastReply.status.hasFlushed(position);
+    expectedPrimaryStartTime = position.startTime();
+    return lastReply != null
+        && position.startTime().equals(lastReply.roles.primaryStartTime())
+        && lastReply.status.hasFlushed(position);
+  }
+
+  /**
+   * Returns whether this server last answered as a primary with an exclusion of {@code nodeId} that
+   * the {@code promoted} server may not have received.
+   */
+  boolean hasUnreplicatedExclusion(
+      String nodeId, ServerStatus promoted, StoredRoles promotedRoles) {
+    return primaryReply != null
+        && (primaryReply.position.timeline() == promotedRoles.timeline()
+            ? primaryReply.position.lsn() > promoted.flushedLsn()
+            : primaryReply.position.timeline() > promotedRoles.timeline())
+        && primaryReply.roles.exclusions().stream()
+            .anyMatch(other -> other.nodeId().equals(nodeId) && !other.isEnding());
+  }
+
+  /** Returns the timeline on which it last answered as a primary with {@code systemId}, or 0. */
+  long getPrimaryTimeline(long systemId) {
+    return primaryReply != null && primaryReply.status.systemId() == systemId
+        ? primaryReply.status.timeline()
+        : 0;
   }
 
   /**
@@ -192,13 +233,14 @@ final class InstanceMonitor implements AutoCloseable {
             highestStatus = reply.status;
           }
           lastReply = reply;
+          primaryReply = reply.status.isStandby() ? null : reply;
           queryFailure = null;
           directoryReader.setDirectory(reply.directory);
           hasReturned =
               exclusion != null
                   && exclusion.equals(startExclusion)
                   && reply.status.isStandby()
-                  && !reply.wasPrimary
+                  && !wasPrimary()
                   && (hasFailedWhileExcluded
                       || !reply.status.startTime().equals(exclusion.startTime()));
           completeWaiters(startNumber, reply.status.isStandby() ? reply.status.timeline() : 0);
@@ -221,17 +263,44 @@ final class InstanceMonitor implements AutoCloseable {
   private Reply queryServer(Connection connection, @Nullable Reply previous) throws SQLException {
     ServerStatus status = ServerStatus.fetch(connection);
     if (!status.isStandby()) {
-      return new Reply(status, null, false);
+      return queryPrimary(connection, status, previous);
     }
-    if (previous != null && previous.status.startTime().equals(status.startTime())) {
+    if (previous == null || !previous.status.startTime().equals(status.startTime())) {
       return new Reply(
-          status, previous.directory, previous.wasPrimary && hasOwnHistory(connection));
+          status, DataDirectory.find(connection), StoredRoles.load(connection), WalPosition.NONE);
     }
-    return new Reply(status, DataDirectory.find(connection), hasOwnHistory(connection));
+    String expectedStartTime = expectedPrimaryStartTime;
+    boolean needsRoles =
+        hasOwnHistory(previous)
+            || (expectedStartTime != null
+                && !expectedStartTime.equals(previous.roles.primaryStartTime()));
+    return new Reply(
+        status,
+        previous.directory,
+        needsRoles ? StoredRoles.load(connection) : previous.roles,
+        WalPosition.NONE);
   }
 
-  private boolean hasOwnHistory(Connection connection) throws SQLException {
-    return instance.nodeId().equals(StoredRoles.load(connection).primaryId());
+  private Reply queryPrimary(Connection connection, ServerStatus status, @Nullable Reply previous)
+      throws SQLException {
+    try {
+      StoredRoles roles = StoredRoles.load(connection);
+      return new Reply(
+          status,
+          null,
+          roles,
+          roles.exclusions().isEmpty() ? WalPosition.NONE : WalPosition.fetch(connection));
+    } catch (SQLException e) {
+      // A locked table must not hide that the server accepts writes.
+      Sql.runStatements(connection, "ROLLBACK");
+      return previous == null
+          ? new Reply(status, null, StoredRoles.NONE, WalPosition.NONE)
+          : new Reply(status, null, previous.roles, previous.position);
+    }
+  }
+
+  private boolean hasOwnHistory(Reply reply) {
+    return instance.nodeId().equals(reply.roles.primaryId());
   }
 
   private void finishQuery(Timer slowTimer, long startNanos) {

@@ -74,14 +74,22 @@ public final class PrimaryConfirmation {
     executor.submitTask(
         StoredRoles::load,
         roles -> {
-          if (instance.nodeId().equals(roles.primaryId())) {
-            // A candidate that replaced this server in the meantime has excluded it.
-            guard.setExclusions(roles.exclusions());
-            guard.verifyListedCandidates(instance.nodeId(), position, resultHandler);
+          Runnable verification =
+              () -> {
+                if (instance.nodeId().equals(roles.primaryId())) {
+                  // A candidate that replaced this server in the meantime has excluded it.
+                  guard.setExclusions(roles.exclusions());
+                  guard.verifyListedCandidates(instance.nodeId(), position, resultHandler);
+                } else {
+                  verifyCandidate(roles, status, resultHandler);
+                }
+              };
+          if (guard.hasUnreplicatedExclusion(instance.nodeId(), status, roles)) {
+            resultHandler.accept("the old primary has excluded node_id=" + instance.nodeId());
           } else {
             checkExclusions(
                 guard.listOtherWritableExecutors(instance.nodeId()).iterator(),
-                () -> verifyCandidate(roles, status, resultHandler),
+                verification,
                 resultHandler);
           }
         },

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 public final class PromotionGuard implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PromotionGuard.class);
   private static final Duration QUERY_INTERVAL = Duration.ofMillis(250);
-  private static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
+  static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MIN_FLUSH_POLL_DELAY = Duration.ofMillis(1);
 
   private final NodeContext context;
@@ -57,7 +57,9 @@ public final class PromotionGuard implements AutoCloseable {
           instance.nodeId(),
           new InstanceMonitor(context, instance, originsByNodeId.apply(instance.nodeId())));
       if (instance.kind() == Instance.Kind.WRITER_ENDPOINT) {
-        endpointMonitors.put(instance.nodeId(), new EndpointMonitor(context, instance.url()));
+        endpointMonitors.put(
+            instance.nodeId(),
+            new EndpointMonitor(context, getMonitor(instance.nodeId()).getExecutor()));
       }
     }
   }
@@ -143,10 +145,11 @@ public final class PromotionGuard implements AutoCloseable {
     verification.addUnlistedResult(null);
   }
 
-  /** Returns whether the last query of a failover candidate other than {@code nodeId} failed. */
+  /** Returns whether a failover candidate other than {@code nodeId} is known to be unreachable. */
   public boolean hasUnreachableCandidate(String nodeId) {
     return streamOtherMonitors(nodeId)
-        .anyMatch(monitor -> monitor.isCandidate() && monitor.getQueryFailure() != null);
+            .anyMatch(monitor -> monitor.isCandidate() && monitor.getQueryFailure() != null)
+        || getUnlistedMonitor(nodeId).hasDisconnectedCandidate();
   }
 
   /**
@@ -159,10 +162,10 @@ public final class PromotionGuard implements AutoCloseable {
       getMonitor(primaryId).getExecutor().abortConnectionsOpenedBefore(endpoint.getMovedAtNanos());
     } else {
       collectPromotions(primaryId, timeline);
-      UnlistedStandbyMonitor monitor = getUnlistedMonitor(primaryId);
-      if (isServing || monitor.hasUnrecordedPromotions()) {
-        monitor.pollPrimary();
-      }
+    }
+    UnlistedStandbyMonitor monitor = getUnlistedMonitor(primaryId);
+    if (isServing || monitor.hasUnrecordedPromotions()) {
+      monitor.pollPrimary();
     }
   }
 
@@ -246,6 +249,19 @@ public final class PromotionGuard implements AutoCloseable {
         .toList();
   }
 
+  /**
+   * Returns whether the newest primary that has answered this origin had excluded {@code nodeId} in
+   * WAL that the {@code promoted} server lacks.
+   */
+  boolean hasUnreplicatedExclusion(
+      String nodeId, ServerStatus promoted, StoredRoles promotedRoles) {
+    return streamOtherMonitors(nodeId)
+        .filter(monitor -> monitor.getPrimaryTimeline(promoted.systemId()) > 0)
+        .max(Comparator.comparingLong(monitor -> monitor.getPrimaryTimeline(promoted.systemId())))
+        .filter(monitor -> monitor.hasUnreplicatedExclusion(nodeId, promoted, promotedRoles))
+        .isPresent();
+  }
+
   private void advanceExclusion(String primaryId, Exclusion exclusion) {
     submitIfIdle(
         getMonitor(primaryId).getExecutor(),
@@ -311,8 +327,13 @@ public final class PromotionGuard implements AutoCloseable {
         primaryId,
         _ -> {
           var executors = new HashMap<String, SqlExecutor>();
-          monitors.forEach((nodeId, monitor) -> executors.put(nodeId, monitor.getExecutor()));
-          return new UnlistedStandbyMonitor(context, executors, primaryId);
+          // The platform may promote a READ_ONLY server, and its URL can lead to several.
+          monitors.values().stream()
+              .filter(monitor -> monitor.getInstance().kind() != Instance.Kind.READ_ONLY)
+              .forEach(
+                  monitor -> executors.put(monitor.getInstance().nodeId(), monitor.getExecutor()));
+          return new UnlistedStandbyMonitor(
+              context, executors, primaryId, endpointMonitors.containsKey(primaryId));
         });
   }
 
@@ -329,7 +350,7 @@ public final class PromotionGuard implements AutoCloseable {
       Stream<InstanceMonitor> candidates, Predicate<ServerStatus> filter) {
     record Primary(String nodeId, boolean isReachable, long systemId, long timeline) {}
     return candidates
-        .filter(monitor -> monitor.getInstance().kind() != Instance.Kind.READ_ONLY)
+        .filter(monitor -> !monitor.getInstance().kind().isReader())
         .flatMap(
             monitor ->
                 Stream.ofNullable(monitor.findLastStatus())
@@ -392,9 +413,13 @@ public final class PromotionGuard implements AutoCloseable {
 
     void start() {
       EndpointMonitor endpoint = endpointMonitors.get(nodeId);
+      if (requiresFlush) {
+        pendingCount++;
+        getUnlistedMonitor(nodeId).verifyFlush(position, this::addUnlistedResult);
+      }
       if (endpoint != null) {
         endpoint.verifyServer(
-            position.startTime(),
+            position,
             problem ->
                 addResult(
                     problem == null ? findPromotedReader(nodeId, position.timeline()) : problem));
@@ -406,7 +431,9 @@ public final class PromotionGuard implements AutoCloseable {
 
     /** Leaves the listed candidates time to answer, because they can show the new primary. */
     private void addUnlistedResult(@Nullable String problem) {
-      unlistedProblem = problem;
+      if (problem != null) {
+        unlistedProblem = problem;
+      }
       addResult(null);
     }
 

@@ -80,11 +80,12 @@ record ReplicationSnapshot(Map<String, ReplicationStatus> statuses, Map<String, 
     var receivers = new ArrayList<Receiver>();
     for (Receiver receiver :
         streamReceivers(statuses.keySet())
-            .filter(this::mayUseListedPort)
             .sorted(Comparator.comparing(Receiver::hasHiddenField).thenComparing(Receiver::id))
             .toList()) {
       Optional<Sender> sender =
-          unmatchedSenders.stream().filter(receiver::mayBeClientOf).findFirst();
+          unmatchedSenders.stream()
+              .filter(other -> receiver.mayBeClientOf(other) && mayBeConnected(receiver, other))
+              .findFirst();
       if (sender.isPresent()) {
         unmatchedSenders.remove(sender.get());
         receivers.add(receiver);
@@ -118,11 +119,19 @@ record ReplicationSnapshot(Map<String, ReplicationStatus> statuses, Map<String, 
         .filter(Objects::nonNull);
   }
 
-  /** A slot identifies the connection even through a proxy on another port. */
-  private boolean mayUseListedPort(Receiver receiver) {
+  /** A slot or the start times identify the connection even through a proxy or another network. */
+  private boolean mayBeConnected(Receiver receiver, Sender sender) {
     return receiver.senderPort() == 0
         || !receiver.slotName().isEmpty()
+        || receiver.startTime().mayCause(sender.startTime())
         || statuses.values().stream()
-            .anyMatch(status -> status.ports().contains(receiver.senderPort()));
+            .filter(
+                status ->
+                    status.senders().contains(sender)
+                        && status.ports().contains(receiver.senderPort()))
+            .anyMatch(
+                status ->
+                    status.address().equals(receiver.senderHost())
+                        || receiver.address().equals(sender.clientAddress()));
   }
 }

@@ -64,6 +64,14 @@ public record StandbyRecords(
           LOCK fencecache.unlisted_standby IN EXCLUSIVE MODE;
           UPDATE fencecache.unlisted_standby SET is_excluded = true WHERE id = ?
           """);
+  private static final String DELETE_RETIRED_SQL =
+      Exclusion.wrapStatements(
+          """
+          DELETE FROM fencecache.unlisted_standby s USING (%s) wal
+           WHERE s.timeline IS DISTINCT FROM wal.timeline
+              OR (has_slot AND sender_ids = '{}' AND name NOT IN (SELECT slot_name FROM pg_replication_slots))
+          """
+              .formatted(WalPosition.QUERY));
   private static final String ADD_NAME_SQL =
       Exclusion.wrapStatements(
           "INSERT INTO fencecache.reserved_row VALUES (?, '') ON CONFLICT DO NOTHING");
@@ -117,6 +125,14 @@ public record StandbyRecords(
         nodeId,
         Exclusion.ROW_PREFIX + nodeId,
         declarationId);
+  }
+
+  /**
+   * Deletes the standbys whose slot the platform of a writer endpoint has dropped, and those of a
+   * former primary, one of which is this server.
+   */
+  static void deleteRetiredStandbys(Connection connection) throws SQLException {
+    Sql.runStatements(connection, DELETE_RETIRED_SQL);
   }
 
   static void storeExclusion(Connection connection, String id) throws SQLException {

@@ -10,18 +10,26 @@ import org.jspecify.annotations.Nullable;
 /**
  * The roles of the instances according to one server's copy of the data, which can lag.
  *
+ * @param primaryStartTime the {@link ServerStatus#startTime} of the server that began the history
+ * @param timeline that of the history's start
  * @param promotableIds the promotable instances in the configuration of the primary's origin
  */
 record StoredRoles(
-    @Nullable String primaryId, List<String> promotableIds, List<Exclusion> exclusions) {
+    @Nullable String primaryId,
+    @Nullable String primaryStartTime,
+    long timeline,
+    List<String> promotableIds,
+    List<Exclusion> exclusions) {
   private static final String QUERY =
       Exclusion.wrapStatements(
-          "SELECT primary_id, promotable_ids FROM fencecache.history; " + Exclusion.QUERY);
+          "SELECT primary_id, extract(epoch FROM server_started_at)::text AS start_time, promotable_ids"
+              + ", coalesce(timeline_stamp::bit(32)::bigint, 0) AS timeline FROM fencecache.history; "
+              + Exclusion.QUERY);
 
   /** A missing schema, table, column or privilege. */
   private static final String[] NO_INSTALLATION_STATES = {"3F", "42"};
 
-  private static final StoredRoles NONE = new StoredRoles(null, List.of(), List.of());
+  static final StoredRoles NONE = new StoredRoles(null, null, 0, List.of(), List.of());
 
   /** Returns no roles from a server that has not replayed the installation. */
   static StoredRoles load(Connection connection) throws SQLException {
@@ -32,7 +40,11 @@ record StoredRoles(
           .map(
               row ->
                   new StoredRoles(
-                      row.findString("primary_id"), row.getStrings("promotable_ids"), exclusions))
+                      row.findString("primary_id"),
+                      row.findString("start_time"),
+                      row.getLong("timeline"),
+                      row.getStrings("promotable_ids"),
+                      exclusions))
           .findFirst()
           .orElse(NONE);
     } catch (SQLException e) {

@@ -9,7 +9,8 @@ import java.util.Set;
  * that has streamed from a listed instance, or a server that was promoted at a listed URL.
  *
  * <p>A record is never connected again once it is disconnected, because a copy of a standby sends
- * the primary the same messages as the standby itself. Only an exclusion ends it.
+ * the primary the same messages as the standby itself. Only an exclusion ends it, by an operator or
+ * by {@link GuardedStandbyTracker}.
  *
  * @param id {@code name}, with a suffix if several records have that name; the node id for a server
  *     that was promoted at a listed URL

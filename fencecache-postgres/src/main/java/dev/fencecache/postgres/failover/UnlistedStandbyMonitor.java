@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Records the {@link UnlistedStandby}s on one primary, and gathers evidence that none has been
- * promoted. Confined to the event loop.
+ * promoted or lacks a commit. Confined to the event loop.
  */
 final class UnlistedStandbyMonitor {
   private static final Logger LOGGER = LoggerFactory.getLogger(UnlistedStandbyMonitor.class);
@@ -31,16 +31,25 @@ final class UnlistedStandbyMonitor {
   private static final Duration MAX_RECORD_AGE = Duration.ofMillis(500);
 
   private record Poll(
-      StandbyRecords records, List<String> senderIds, Map<String, Long> lsnsBySlotName) {}
+      long timeline,
+      StandbyRecords records,
+      List<String> senderIds,
+      Map<String, Long> lsnsBySlotName,
+      GuardedStandbyTracker.State guardState) {}
 
   private record Promotion(ServerStatus status, String declarationId) {}
 
-  private record Waiter(WalPosition position, Consumer<@Nullable String> handler) {}
+  private record Waiter(Runnable nextAction, Consumer<@Nullable String> handler) {}
 
   private final NodeContext context;
   private final Map<String, SqlExecutor> executorsByNodeId;
   private final String primaryId;
   private final SqlExecutor primary;
+  private final boolean hasWriterEndpoint;
+  private final AcknowledgementChecker checker;
+  private final GuardedStandbyTracker guardTracker;
+  private final CheckQueue streamingChecks;
+  private final CheckQueue flushChecks;
   private final StandbyMatcher matcher = new StandbyMatcher();
   private final SlotTracker slotTracker = new SlotTracker();
   private final Map<String, Promotion> unrecordedPromotionsByNodeId = new HashMap<>();
@@ -49,16 +58,27 @@ final class UnlistedStandbyMonitor {
   private List<String> scannedSenderIds = List.of();
   private long nextScanNanos;
   private long recordsExpireAtNanos;
+  private long recordsTimeline;
   private boolean isPolling;
   private boolean isScanning;
-  private boolean isChecking;
 
   UnlistedStandbyMonitor(
-      NodeContext context, Map<String, SqlExecutor> executorsByNodeId, String primaryId) {
+      NodeContext context,
+      Map<String, SqlExecutor> executorsByNodeId,
+      String primaryId,
+      boolean hasWriterEndpoint) {
     this.context = context;
     this.executorsByNodeId = executorsByNodeId;
     this.primaryId = primaryId;
     this.primary = Objects.requireNonNull(executorsByNodeId.get(primaryId));
+    this.hasWriterEndpoint = hasWriterEndpoint;
+    this.checker = new AcknowledgementChecker(context, executorsByNodeId, primary);
+    this.guardTracker = new GuardedStandbyTracker(primary, checker, hasWriterEndpoint);
+    this.streamingChecks =
+        new CheckQueue(
+            (position, handler) ->
+                checker.verifyStreaming(listUnguardedCandidates(), position, handler));
+    this.flushChecks = new CheckQueue(this::checkFlush);
     this.nextScanNanos = context.getClock().readNanos();
     this.recordsExpireAtNanos = nextScanNanos;
   }
@@ -79,10 +99,16 @@ final class UnlistedStandbyMonitor {
     return !unrecordedPromotionsByNodeId.isEmpty();
   }
 
-  /** Describes the candidates about which there can be no more evidence, or returns null. */
+  boolean hasDisconnectedCandidate() {
+    return !candidates.stream().allMatch(UnlistedStandby::isConnected);
+  }
+
+  /**
+   * Describes the unguarded candidates about which there can be no more evidence, or returns null.
+   */
   @Nullable String findDisconnectionProblem() {
     var ids = new TreeSet<>(unrecordedPromotionsByNodeId.keySet());
-    candidates.stream()
+    listUnguardedCandidates().stream()
         .filter(standby -> !standby.isConnected())
         .forEach(standby -> ids.add(standby.id()));
     if (ids.isEmpty()) {
@@ -116,13 +142,15 @@ final class UnlistedStandbyMonitor {
           unrecordedPromotionsByNodeId.keySet().removeAll(promotionsByNodeId.keySet());
           isPolling = false;
           recordsExpireAtNanos = startNanos + MAX_RECORD_AGE.toNanos();
+          recordsTimeline = poll.timeline;
           setCandidates(poll.records.listCandidates());
+          guardTracker.updateState(poll.guardState, candidates);
           slotTracker.updatePositions(poll.lsnsBySlotName);
           if (canScan
               && (!poll.senderIds.equals(scannedSenderIds) || startNanos - nextScanNanos >= 0)) {
             startScan(poll);
           }
-          startCheck();
+          takeWaiters().forEach(waiter -> waiter.nextAction.run());
         },
         exception -> {
           isPolling = false;
@@ -131,15 +159,47 @@ final class UnlistedStandbyMonitor {
   }
 
   /**
-   * Verifies that no recorded candidate was promoted before this call, or lacks {@code position}.
+   * Verifies that no unguarded candidate was promoted before this call.
    *
    * @param handler receives null on success, and otherwise the reason
    */
   void verifyCandidates(WalPosition position, Consumer<@Nullable String> handler) {
-    waiters.add(new Waiter(position, handler));
-    if (context.getClock().readNanos() - recordsExpireAtNanos < 0) {
-      startCheck();
+    awaitRecords(
+        () -> {
+          String problem = findDisconnectionProblem();
+          if (problem != null || listUnguardedCandidates().isEmpty()) {
+            handler.accept(problem);
+          } else {
+            streamingChecks.requestCheck(position, handler);
+          }
+        },
+        handler);
+  }
+
+  /**
+   * Waits until each candidate has flushed {@code position}.
+   *
+   * @param handler receives null on success, and otherwise the reason
+   */
+  void verifyFlush(WalPosition position, Consumer<@Nullable String> handler) {
+    awaitRecords(() -> flushChecks.requestCheck(position, handler), handler);
+  }
+
+  private void checkFlush(WalPosition position, Consumer<@Nullable String> handler) {
+    if (recordsTimeline > position.timeline()) {
+      handler.accept("the primary has been replaced by a server on timeline=" + recordsTimeline);
+    } else if (candidates.isEmpty()) {
+      handler.accept(null);
     } else {
+      checker.verifyFlush(candidates, position, handler);
+    }
+  }
+
+  private void awaitRecords(Runnable nextAction, Consumer<@Nullable String> failureHandler) {
+    if (context.getClock().readNanos() - recordsExpireAtNanos < 0) {
+      nextAction.run();
+    } else {
+      waiters.add(new Waiter(nextAction, failureHandler));
       pollPrimary();
     }
   }
@@ -153,35 +213,25 @@ final class UnlistedStandbyMonitor {
             connection, promotion.getKey(), promotion.getValue().declarationId());
       }
     }
+    if (hasWriterEndpoint) {
+      StandbyRecords.deleteRetiredStandbys(connection);
+    }
+    StandbyRecords records = StandbyRecords.load(connection);
+    ReplicationStatus status =
+        ReplicationStatus.fetch(connection, primaryId, primary.getUrl().getPort());
     return new Poll(
-        StandbyRecords.load(connection),
-        ReplicationStatus.fetch(connection, primaryId, primary.getUrl().getPort())
-            .senders()
-            .stream()
-            .map(ReplicationStatus.Sender::id)
-            .toList(),
-        SlotTracker.fetchPositions(connection));
+        status.timeline(),
+        records,
+        status.senders().stream().map(ReplicationStatus.Sender::id).toList(),
+        SlotTracker.fetchPositions(connection),
+        records.standbys().isEmpty()
+            ? GuardedStandbyTracker.State.NONE
+            : guardTracker.fetchState(connection));
   }
 
-  private void startCheck() {
-    String disconnectionProblem = findDisconnectionProblem();
-    if (candidates.isEmpty() || disconnectionProblem != null) {
-      takeWaiters().forEach(waiter -> waiter.handler.accept(disconnectionProblem));
-    } else if (!waiters.isEmpty() && !isChecking) {
-      isChecking = true;
-      List<Waiter> checkedWaiters = takeWaiters();
-      new AcknowledgementCheck(
-              context,
-              executorsByNodeId,
-              candidates,
-              checkedWaiters.getLast().position,
-              problem -> {
-                isChecking = false;
-                checkedWaiters.forEach(waiter -> waiter.handler.accept(problem));
-                startCheck();
-              })
-          .start(primaryId);
-    }
+  /** Thread-safe. */
+  private List<UnlistedStandby> listUnguardedCandidates() {
+    return candidates.stream().filter(standby -> !guardTracker.isGuarded(standby)).toList();
   }
 
   private List<Waiter> takeWaiters() {
@@ -240,12 +290,11 @@ final class UnlistedStandbyMonitor {
     for (UnlistedStandby standby : newCandidates) {
       String id = standby.id();
       if (!isCandidate(id)) {
-        LOGGER.warn(
-            "Reads stop once the unlisted PostgreSQL standby={} is disconnected, until it is excluded",
-            id);
+        LOGGER.info("Commits wait for the unlisted PostgreSQL standby={} until it is excluded", id);
         context
             .getMetrics()
-            .registerGauge("postgres_unlisted_standby", () -> isCandidate(id) ? 1 : 0, "name", id);
+            .registerGauge(
+                "postgres_unlisted_standby", () -> needsOperator(id) ? 1 : 0, "name", id);
         context
             .getMetrics()
             .registerGauge(
@@ -260,9 +309,16 @@ final class UnlistedStandbyMonitor {
     return candidates.stream().anyMatch(standby -> standby.id().equals(id));
   }
 
+  /** Thread-safe. A connected standby behind a writer endpoint is expected to be unlisted. */
+  private boolean needsOperator(String id) {
+    return candidates.stream()
+        .anyMatch(
+            standby -> standby.id().equals(id) && !(hasWriterEndpoint && standby.isConnected()));
+  }
+
   /** Thread-safe. */
   private boolean isDisconnected(String id) {
-    return candidates.stream()
+    return listUnguardedCandidates().stream()
         .anyMatch(standby -> standby.id().equals(id) && !standby.isConnected());
   }
 }

@@ -1,6 +1,9 @@
 package dev.fencecache.postgres.failover;
 
 import dev.fencecache.postgres.jdbc.Row;
+import dev.fencecache.postgres.jdbc.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
 
 /**
  * The end of the WAL that a primary has flushed.
@@ -17,6 +20,10 @@ public record WalPosition(String startTime, long timeline, long lsn) {
              left(pg_walfile_name(lsn), 8) AS timeline, lsn - '0/0' AS lsn
         FROM pg_current_wal_flush_lsn() lsn
       """;
+
+  static WalPosition fetch(Connection connection) throws SQLException {
+    return decodeRow(Sql.queryRow(connection, QUERY));
+  }
 
   public static WalPosition decodeRow(Row row) {
     return new WalPosition(

@@ -7,4 +7,16 @@ CREATE SEQUENCE fencecache.confirmed_timeline;
 ALTER TABLE fencecache.history
   ADD promotable_ids text[] NOT NULL DEFAULT '{}',     -- As configured in the origin of primary_id.
   ADD ending_exclusions text[] NOT NULL DEFAULT '{}',  -- Each is 'NODE_ID/DECLARATION_ID'.
-  ADD timeline_stamp bigint;                           -- As of the history's start.
+  ADD timeline_stamp bigint,                           -- As of the history's start.
+  ADD replaced_server_started_at timestamptz,          -- A writer endpoint has left this server.
+  ADD confirmed_stamp bigint;                          -- As of the last confirm_primary().
+
+-- A data-only restore must not add a second row.
+CREATE UNIQUE INDEX history_single_row ON fencecache.history ((true));
+
+-- A guarded standby has flushed WAL after which it changes no cached value without a confirmation.
+ALTER TABLE fencecache.unlisted_standby
+  ADD is_guarded boolean NOT NULL DEFAULT false,
+  ADD has_slot boolean NOT NULL DEFAULT false,
+  ADD timeline text;  -- Of the primary that recorded it; NULL in a record of an older format.
+ALTER TABLE fencecache.unlisted_standby ALTER timeline SET DEFAULT left(pg_walfile_name(pg_current_wal_lsn()), 8);

@@ -23,11 +23,16 @@ BEGIN
 END $$;
 
 -- Whether this is a promoted physical copy that is not confirmed as the primary. A restart keeps the
--- timeline, and a restored dump or pg_upgrade changes the identity.
+-- timeline, and a restored dump or pg_upgrade changes the identity. A data-only restore sets back the
+-- sequence, but cannot replace the row of history.
 CREATE OR REPLACE FUNCTION fencecache.needs_confirmation() RETURNS boolean LANGUAGE plpgsql AS $$
+DECLARE
+  stamp CONSTANT bigint := fencecache.get_timeline_stamp();
 BEGIN
-  RETURN ((pg_sequence_last_value('fencecache.confirmed_timeline') # fencecache.get_timeline_stamp())
-          BETWEEN 1 AND (1::bigint << 32) - 1) IS TRUE;
+  IF (pg_sequence_last_value('fencecache.confirmed_timeline') # stamp) BETWEEN 1 AND (1::bigint << 32) - 1 THEN
+    RETURN NOT EXISTS (SELECT FROM fencecache.history WHERE confirmed_stamp = stamp);
+  END IF;
+  RETURN false;
 END $$;
 
 -- States that the old primary answers no more, or that this copy does not replace it.
@@ -35,6 +40,7 @@ CREATE OR REPLACE FUNCTION fencecache.confirm_primary() RETURNS void LANGUAGE pl
 BEGIN
   PERFORM set_config('synchronous_commit', 'local', true),
           setval('fencecache.confirmed_timeline', fencecache.get_timeline_stamp());
+  UPDATE fencecache.history SET confirmed_stamp = fencecache.get_timeline_stamp();
 END $$;
 
 -- Returns true once the server needs no confirmation. It is declared IMMUTABLE so that it runs only
@@ -60,23 +66,78 @@ BEGIN
   RETURN NULL;
 END $$;
 
--- Gives check_truncate to exactly the user's tables whose writes are recorded.
+-- Refuses DDL that can change a cached value on an unconfirmed server, and guards new partitions.
+CREATE OR REPLACE FUNCTION fencecache.check_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+  IF current_setting('fencecache.is_own_write', true) = 'on' THEN
+    RETURN;
+  ELSIF fencecache.needs_confirmation() THEN
+    IF EXISTS (SELECT FROM fencecache.cached_table WHERE fingerprint <> fencecache.list_facts(key_prefix)) THEN
+      PERFORM fencecache.require_confirmation();
+    END IF;
+  END IF;
+  IF TG_TAG IN ('CREATE TABLE', 'ALTER TABLE', 'CREATE SCHEMA')
+     AND current_setting('fencecache.is_updating_triggers', true) IS DISTINCT FROM 'on' AND EXISTS (
+    SELECT FROM pg_event_trigger_ddl_commands()
+     WHERE CASE WHEN object_type = 'table' THEN pg_partition_root(objid) IS NOT NULL END) THEN
+    PERFORM fencecache.update_truncate_triggers();
+  END IF;
+EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR object_in_use THEN
+  NULL;  -- A damaged installation or another role's partition must not block the database's DDL.
+END $$;
+
+CREATE OR REPLACE FUNCTION fencecache.has_ddl_trigger() RETURNS boolean LANGUAGE sql STABLE AS $$
+  SELECT EXISTS (SELECT FROM pg_event_trigger
+                  WHERE evtfoid = to_regproc('fencecache.check_ddl') AND evtenabled = 'A'
+                    AND evtevent = 'ddl_command_end' AND evttags IS NULL)
+$$;
+
+-- Returns the statements that give check_truncate to exactly the user's tables whose writes are
+-- recorded. A partition inherits no statement trigger and keeps its own when it is detached, so it
+-- gets one only if check_ddl will remove it. That one's name differs from any in a restored dump.
+CREATE OR REPLACE FUNCTION fencecache.plan_truncate_triggers() RETURNS SETOF text LANGUAGE sql STABLE AS $$
+  WITH own_trigger AS MATERIALIZED (
+    SELECT t.*, p.proname = 'check_truncate' AS is_check
+      FROM pg_depend schema_link JOIN pg_proc p ON p.oid = schema_link.objid, LATERAL (
+        SELECT objid FROM pg_depend
+         WHERE refclassid = 'pg_proc'::regclass AND refobjid = p.oid AND classid = 'pg_trigger'::regclass OFFSET 0) d,
+           LATERAL (SELECT tgrelid, tgname, tgparentid FROM pg_trigger WHERE oid = d.objid OFFSET 0) t
+     WHERE schema_link.refclassid = 'pg_namespace'::regclass AND schema_link.refobjid = 'fencecache'::regnamespace
+       AND schema_link.classid = 'pg_proc'::regclass AND p.prorettype = 'trigger'::regtype)
+  SELECT CASE WHEN existing.tgname IS NULL THEN format(
+           'CREATE OR REPLACE TRIGGER %1$I BEFORE TRUNCATE ON %2$s EXECUTE FUNCTION fencecache.check_truncate();
+            ALTER TABLE %2$s ENABLE ALWAYS TRIGGER %1$I',
+           concat_ws('_', 'fencecache_check_truncate', CASE WHEN recorded.tgparentid <> 0 THEN tgrelid END),
+           tgrelid::regclass)
+         ELSE format('DROP TRIGGER IF EXISTS %I ON %s', existing.tgname, tgrelid::regclass) END
+    FROM (SELECT * FROM own_trigger
+           WHERE tgname = 'fencecache_record_write' AND tgrelid <> 'fencecache.reserved_row'::regclass
+             AND (tgparentid = 0 OR (SELECT fencecache.has_ddl_trigger()))
+             AND (SELECT relkind FROM pg_class WHERE oid = tgrelid) <> 'f') recorded
+    FULL JOIN (SELECT * FROM own_trigger WHERE is_check) existing USING (tgrelid)
+   WHERE recorded.tgname IS NULL OR existing.tgname IS NULL
+$$;
+
 CREATE OR REPLACE FUNCTION fencecache.update_truncate_triggers() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
-  table_id regclass;
-  is_recorded boolean;
+  statement text;
 BEGIN
-  FOR table_id, is_recorded IN
-    SELECT tgrelid, bool_or(tgname = 'fencecache_record_write') FROM pg_trigger
-     WHERE tgname IN ('fencecache_record_write', 'fencecache_check_truncate') AND tgparentid = 0
-       AND tgrelid <> 'fencecache.reserved_row'::regclass
-     GROUP BY tgrelid HAVING count(*) = 1
-  LOOP
-    EXECUTE format(CASE WHEN is_recorded THEN
-      'CREATE TRIGGER fencecache_check_truncate BEFORE TRUNCATE ON %1$s EXECUTE FUNCTION fencecache.check_truncate();
-       ALTER TABLE %1$s ENABLE ALWAYS TRIGGER fencecache_check_truncate'
-      ELSE 'DROP TRIGGER fencecache_check_truncate ON %s' END, table_id);
+  PERFORM set_config('fencecache.is_updating_triggers', 'on', true);
+  FOR statement IN SELECT * FROM fencecache.plan_truncate_triggers() LOOP
+    EXECUTE statement;
   END LOOP;
+  PERFORM set_config('fencecache.is_updating_triggers', '', true);
+END $$;
+
+-- Whether a promoted copy changes no cached value before its confirmation. COMMIT PREPARED fires no
+-- trigger of any kind.
+CREATE OR REPLACE FUNCTION fencecache.guards_all_changes() RETURNS boolean
+LANGUAGE plpgsql STABLE SET jit = off AS $$
+BEGIN
+  RETURN fencecache.has_ddl_trigger() AND current_setting('max_prepared_transactions') = '0'
+     AND NOT EXISTS (SELECT FROM fencecache.cached_table WHERE fencecache.find_problem(fingerprint) IS NOT NULL)
+     AND NOT EXISTS (SELECT FROM fencecache.plan_truncate_triggers());
 END $$;
 
 -- The stored node ids can be those of an earlier cluster or configuration.
@@ -138,7 +199,10 @@ DECLARE
   history record;
   version_increase bigint;
 BEGIN
-  IF stamp IS DISTINCT FROM pg_sequence_last_value('fencecache.confirmed_timeline') THEN
+  IF EXISTS (SELECT FROM fencecache.history WHERE replaced_server_started_at = pg_postmaster_start_time()) THEN
+    RAISE read_only_sql_transaction USING MESSAGE =
+      'a promoted server has replaced this one; reconnect any pooler, or restart this server to return to it';
+  ELSIF stamp IS DISTINCT FROM pg_sequence_last_value('fencecache.confirmed_timeline') THEN
     IF fencecache.needs_confirmation() THEN
       RAISE read_only_sql_transaction USING MESSAGE = 'this server was promoted and is not confirmed as the primary';
     END IF;
@@ -185,5 +249,21 @@ SELECT setval('fencecache.confirmed_timeline', fencecache.get_timeline_stamp())
  WHERE NOT fencecache.needs_confirmation();
 
 -- An upgrade keeps the history, which began without a timeline_stamp.
-UPDATE fencecache.history SET timeline_stamp = pg_sequence_last_value('fencecache.confirmed_timeline')
+UPDATE fencecache.history SET timeline_stamp = stamp, confirmed_stamp = stamp
+  FROM pg_sequence_last_value('fencecache.confirmed_timeline') stamp
  WHERE timeline_stamp IS NULL;
+
+-- The trigger runs the code of the schema's owner in every role's DDL, so that owner must itself have
+-- the right to create it.
+DO $$
+BEGIN
+  IF NOT fencecache.has_ddl_trigger() AND EXISTS (
+    SELECT FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner
+     WHERE nspname = 'fencecache' AND (rolsuper OR rolname = current_user)) THEN
+    DROP EVENT TRIGGER IF EXISTS fencecache_check_ddl;
+    CREATE EVENT TRIGGER fencecache_check_ddl ON ddl_command_end EXECUTE FUNCTION fencecache.check_ddl();
+    ALTER EVENT TRIGGER fencecache_check_ddl ENABLE ALWAYS;
+  END IF;
+EXCEPTION WHEN insufficient_privilege THEN
+  NULL;  -- "postgres check" reports the consequence.
+END $$;

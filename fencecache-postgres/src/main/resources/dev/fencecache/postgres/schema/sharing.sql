@@ -55,7 +55,7 @@ BEGIN
   RETURN (SELECT coalesce(max(level), 0) FROM (
     SELECT 2 FROM pg_trigger
      WHERE tgrelid = table_id
-       AND (tgdeferrable OR NOT (tgisinternal OR tgname IN ('fencecache_record_write', 'fencecache_check_truncate')))
+       AND (tgdeferrable OR NOT (tgisinternal OR tgname ~ '^fencecache_(record_write|check_truncate[_0-9]*)$'))
     UNION ALL
     SELECT 2 FROM pg_rewrite WHERE ev_class = table_id
     UNION ALL

@@ -6,12 +6,15 @@ import dev.fencecache.postgres.failover.ReplicationSnapshot.Failure;
 import dev.fencecache.postgres.failover.ReplicationStatus.ClientKind;
 import dev.fencecache.postgres.failover.ReplicationStatus.Receiver;
 import dev.fencecache.postgres.failover.ReplicationStatus.Sender;
+import dev.fencecache.postgres.failover.ReplicationStatus.StartTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** One listed standby, and senders that by default differ only in their ids. */
 class StandbyMatcherTest {
@@ -19,6 +22,10 @@ class StandbyMatcherTest {
   private final Map<String, String> namesBySenderId = new HashMap<>();
   private long receiverStartLsn;
   private long walLsn;
+  private long receiverStartMillis;
+  private String senderHost = "10.0.0.1";
+  private long senderPort = 5432;
+  private String clientAddress = "10.0.0.3";
   private Set<String> unpromotableNames = Set.of();
   private List<UnlistedStandby> standbys = List.of();
 
@@ -141,6 +148,27 @@ class StandbyMatcherTest {
     assertThat(listSenderIds()).containsExactly(Set.of("unlisted"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "10.0.0.2, 5432, 10.0.0.2,    200, 1", // In cascade.
+    "10.0.0.2, 5432, 10.0.0.2, -60000, 1", // In cascade, after a restart of the primary.
+    "10.0.0.2, 6432, 10.0.0.2,     -5, 0", // Through a proxy.
+    "10.1.0.1, 5432, 10.1.0.3,     -5, 0", // Through another network.
+    "primary,  5432, 10.0.0.3,  60000, 0", // Directly, before a step of the clock.
+    "10.0.0.1, 5432, 10.1.0.3,  60000, 0"
+  })
+  void recordsSenderOnlyIfListedReceiverUsesAnotherServer(
+      String host, long port, String address, long startMillis, int expectedCount) {
+    senderHost = host;
+    senderPort = port;
+    clientAddress = address;
+    receiverStartMillis = startMillis;
+
+    scanWithReceiver("receiver", "sender");
+
+    assertThat(standbys).hasSize(expectedCount);
+  }
+
   @Test
   void recordsKnownSenderOnlyIfItIsAcknowledgedWithoutListedReceiver() {
     scanWithReceiver("direct", "orphan");
@@ -163,7 +191,20 @@ class StandbyMatcherTest {
   private void scanWithReceiver(String receiverId, String... senderIds) {
     var replica =
         new ReplicationStatus(
-            1, List.of(), "", List.of(), new Receiver(receiverId, null, "", receiverStartLsn, 0));
+            1,
+            "10.0.0.3",
+            List.of(5432L),
+            "",
+            List.of(),
+            new Receiver(
+                receiverId,
+                null,
+                "",
+                receiverStartLsn,
+                senderPort,
+                senderHost,
+                "10.0.0.3",
+                new StartTime(receiverStartMillis, receiverStartMillis)));
     applySnapshot(Map.of("primary-1", createPrimary(senderIds), "replica-1", replica), Map.of());
   }
 
@@ -183,7 +224,8 @@ class StandbyMatcherTest {
   private ReplicationStatus createPrimary(String... senderIds) {
     return new ReplicationStatus(
         1,
-        List.of(),
+        "10.0.0.1",
+        List.of(5432L),
         "",
         Stream.of(senderIds)
             .map(
@@ -196,7 +238,9 @@ class StandbyMatcherTest {
                         "",
                         0,
                         walLsn,
-                        id.equals("orphan") ? 0 : walLsn))
+                        id.equals("orphan") ? 0 : walLsn,
+                        clientAddress,
+                        new StartTime(0, 0)))
             .toList(),
         null);
   }
