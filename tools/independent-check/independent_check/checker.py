@@ -72,7 +72,7 @@ class Checker:
             change = self.record.history_changes[len(earlier) - 1]
             history = History(change.end)
             for transaction in earlier[-1].transactions.values():
-                history.inherit_transaction(transaction, change)
+                history.inherit_transaction(transaction, earlier[-1].start, change)
             return history
         history = History(-math.inf)
         attempts_by_id: dict[str, list[Call]] = defaultdict(list)
@@ -214,10 +214,10 @@ class Checker:
                     self.check_promise("view_is_snapshot", holds, call, shown, other)
 
     def check_sessions_near_change(self, history: History, index: int) -> None:
-        """Until its HISTORYCHANGED, a session has P3 and P4 in whichever history it reads."""
+        """Through its HISTORYCHANGED, a session has P3 and P4 in whichever history it reads."""
         floors: defaultdict[tuple[str, str, str], Floor] = defaultdict(Floor)
         for call, possible in self.call_histories.items():
-            if not call.history_scope or min(possible) != index or call.error == "HISTORYCHANGED":
+            if not call.history_scope or min(possible) != index:
                 continue
             written = self.list_commit_floors(history, call) if len(possible) == 1 else []
             for key, derived_key, floor in written:

@@ -150,4 +150,5 @@ class Postgres:
         start = time.monotonic()
         self.run_sql("standby", "SELECT pg_promote()")
         self.primary = "standby"
-        return HistoryChange(start, time.monotonic(), retained_before, lost_after)
+        end = time.monotonic()
+        return HistoryChange(start, end, retained_before, lost_after, is_promotion=True)

@@ -94,6 +94,8 @@ class HistoryChange:
     retained_before: float
     # A commit to the old history that began after this time is not.
     lost_after: float
+    # A promotion also retains every commit that fencecache acknowledged.
+    is_promotion: bool = False
 
 
 @dataclass

@@ -96,10 +96,20 @@ class History:
             self.states_by_body[write.key, write.body].append(state)
         return transaction
 
-    def inherit_transaction(self, earlier: Transaction, change: HistoryChange) -> None:
+    def inherit_transaction(
+        self, earlier: Transaction, earlier_history_start: float, change: HistoryChange
+    ) -> None:
         """Adds a transaction of the previous history, unless `change` certainly lost it."""
         if earlier.committed_by < change.retained_before:
             self.add_transaction(earlier.attempts).committed_by = earlier.committed_by
+            return
+        receipt_times = [
+            attempt.end
+            for attempt in earlier.attempts
+            if attempt.versions and earlier_history_start < attempt.start <= change.end
+        ]
+        if change.is_promotion and receipt_times:
+            self.add_transaction(earlier.attempts).committed_by = min(receipt_times)
             return
         attempts = [
             attempt

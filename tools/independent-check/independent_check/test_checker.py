@@ -223,7 +223,21 @@ class CheckerTest(unittest.TestCase):
         self.add_history_change(retained_before=12)
         self.add_commit(19, "lost", 3, history_scope="session")
         self.add_read(22, "new", history_scope="session", error="HISTORYCHANGED")
+        self.assert_violations("session_holds_near_change")
+
+    def test_promotion_loses_acknowledged_commit(self) -> None:
+        self.record.history_changes.append(HistoryChange(20, 21, 12, 12, is_promotion=True))
+        self.add_commit(18, "sql", None, interface="sql")
+        self.add_read(22, "new", primary=True)
         self.assert_violations()
+        self.add_commit(19, "acknowledged", 3)
+        self.assert_violations("no_lost_write")
+
+    def test_commit_acknowledged_during_promotion_is_lost(self) -> None:
+        self.record.history_changes.append(HistoryChange(20, 21, 12, 12, is_promotion=True))
+        self.add_commit(20.5, "acknowledged", 3)
+        self.add_read(22, "new", primary=True)
+        self.assert_violations("no_lost_write")
 
     def test_version_of_lost_commit_is_reused(self) -> None:
         self.add_history_change(retained_before=5)

@@ -41,8 +41,10 @@ final class RowHistory {
     initialState.commitMicros = WriteRecord.BEFORE_RUN;
   }
 
-  synchronized void addAttempt(long fingerprint, long scheduledMicros) {
-    attempts.add(new WriteRecord(fingerprint, scheduledMicros));
+  synchronized void addAttempt(long fingerprint, long scheduledMicros, boolean plainSql) {
+    var write = new WriteRecord(fingerprint, scheduledMicros);
+    write.plainSql = plainSql;
+    attempts.add(write);
   }
 
   synchronized void addOutboxRecord(long position, long observedMicros) {

@@ -126,7 +126,8 @@ final class WriteHistory {
 
   private void addAttempts(Request.Commit commit) {
     for (Request.RowWrite write : commit.rows()) {
-      getOrCreateRow(write.id()).addAttempt(write.fingerprint(), commit.scheduledMicros());
+      getOrCreateRow(write.id())
+          .addAttempt(write.fingerprint(), commit.scheduledMicros(), commit.plainSql());
     }
   }
 
@@ -167,7 +168,10 @@ final class WriteHistory {
     for (EndedHistory ended : settings.faultLog().endedHistories()) {
       int historyIndex = findHistoryIndex(ended.historyId());
       for (WriteRecord write : row.getCommits().listWrites()) {
-        if (write.historyIndex == historyIndex && write.commitMicros >= ended.lossStartMicros()) {
+        boolean acknowledgedByCache = write.acknowledged && !write.plainSql;
+        if (!acknowledgedByCache
+            && write.historyIndex == historyIndex
+            && write.commitMicros >= ended.lossStartMicros()) {
           write.mayBeLost = true;
           findings.databaseLostWriteCount.add(write.acknowledged ? 1 : 0);
         }

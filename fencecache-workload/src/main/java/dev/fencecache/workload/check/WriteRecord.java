@@ -27,6 +27,7 @@ final class WriteRecord {
   volatile long version = LogRecord.NO_VERSION;
   volatile int historyIndex;
   boolean acknowledged;
+  boolean plainSql;
 
   // What reads claimed. A fork raises the version of a surviving write that had no position yet.
   volatile long maxObservedVersion;

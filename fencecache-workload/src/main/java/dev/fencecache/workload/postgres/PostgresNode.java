@@ -35,12 +35,13 @@ final class PostgresNode implements ManagedProcess {
 
   /**
    * A commit takes its timestamp before it writes its WAL record, so every commit that was complete
-   * at the last replayed timestamp has been replayed too.
+   * at the last replayed timestamp has been replayed too. The same holds for a checkpoint.
    */
   private static final String REPLAY_AGE_QUERY =
       """
-      SELECT ceil(1e6 * extract(epoch FROM
-        clock_timestamp() - coalesce(pg_last_xact_replay_timestamp(), 'epoch')))::bigint AS age_micros
+      SELECT ceil(1e6 * extract(epoch FROM clock_timestamp() - coalesce(
+        pg_last_xact_replay_timestamp(), (pg_control_checkpoint()).checkpoint_time)))::bigint
+        AS age_micros
       """;
 
   private final ManagedProcess origin;

@@ -263,8 +263,23 @@ class CheckerTest {
     assertThat(verdict.lostWriteCount()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MIN_VALUE, 4_900_000})
+  void requiresEveryCommitThatTheCacheAcknowledgedBeforeAPromotion(long lossStartMicros) {
+    history.addWrite(WRITER, 1000, FIRST);
+    history.addWrite(WRITER, 5000, SECOND);
+    history.addRead(READER, 12_000, moveToSecondHistory(FIRST));
+    history.setFinalState(moveToSecondHistory(FIRST));
+
+    Verdict verdict = checkPromotion(ConstructedHistory.FIRST_HISTORY, lossStartMicros);
+    assertThat(verdict.violationCounts()).isEqualTo(Map.of(Promise.P2, 1L));
+    assertThat(verdict.lostWriteCount()).isEqualTo(1);
+    assertThat(verdict.databaseLostWriteCount()).isZero();
+  }
+
   @Test
   void excusesOnlyTheCommitsThatAPromotionLost() {
+    history.usePlainSql();
     history.addWrite(WRITER, 1000, FIRST);
     history.addRemoteWrite(3000, createValue(3, 15));
     history.addWrite(WRITER, 5000, SECOND);
@@ -280,6 +295,7 @@ class CheckerTest {
 
   @Test
   void requiresWriteThatWasCommittedBeforeTheLastReplayedCommit() {
+    history.usePlainSql();
     history.addWrite(WRITER, 1000, FIRST);
     history.addWrite(WRITER, 5000, SECOND);
     history.addRead(READER, 12_000, moveToSecondHistory(FIRST));
@@ -296,6 +312,7 @@ class CheckerTest {
 
   @Test
   void ordersAHistoryThatTheAuditMissedBeforeThePromotedOne() {
+    history.usePlainSql();
     long crashHistoryId = 9;
     Row lostValue = new Row(FIRST.id(), FIRST.fingerprint(), crashHistoryId, FIRST.version());
     history.addUnauditedWrite(WRITER, 1000, lostValue);

@@ -33,9 +33,15 @@ final class ConstructedHistory {
   private final List<LogRecord> clientRecords = new ArrayList<>();
   private final List<LogRecord> auditRecords = new ArrayList<>();
   private final List<LogRecord> finalRecords = new ArrayList<>();
+  private boolean plainSql;
 
   ConstructedHistory(Path directory) {
     logs = new RunLogs(directory);
+  }
+
+  /** Makes the writes that are added later plain SQL writes. */
+  void usePlainSql() {
+    plainSql = true;
   }
 
   static Row createValue(long tag, long version) {
@@ -74,7 +80,7 @@ final class ConstructedHistory {
             0,
             startMillis * 1000,
             List.of(new Request.RowWrite(ID, row.fingerprint(), false)),
-            false));
+            plainSql));
   }
 
   void addOutboxRecord(long observedMillis, long position) {
