@@ -1,9 +1,8 @@
 package dev.fencecache.transport;
 
+import dev.fencecache.core.runtime.CredentialDigest;
 import dev.fencecache.core.runtime.Permission;
 import java.net.InetSocketAddress;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -17,7 +16,7 @@ public final class AccessPolicy {
   /** The credential of a peer that has none. A listener accepts it on loopback only. */
   public static final String ANONYMOUS = "";
 
-  private record Grant(byte[] credential, Set<Permission> permissions) {}
+  private record Grant(CredentialDigest digest, Set<Permission> permissions) {}
 
   private final List<Grant> grants;
 
@@ -27,8 +26,12 @@ public final class AccessPolicy {
 
   /** Returns a policy that also grants {@code permissions} to holders of {@code credential}. */
   public AccessPolicy withGrant(String credential, Permission... permissions) {
+    return withGrant(CredentialDigest.computeDigest(credential), permissions);
+  }
+
+  public AccessPolicy withGrant(CredentialDigest digest, Permission... permissions) {
     var extended = new ArrayList<>(grants);
-    extended.add(new Grant(credential.getBytes(StandardCharsets.UTF_8), Set.of(permissions)));
+    extended.add(new Grant(digest, Set.of(permissions)));
     return new AccessPolicy(extended);
   }
 
@@ -37,10 +40,10 @@ public final class AccessPolicy {
    * constant time.
    */
   public Set<Permission> findPermissions(String credential) {
-    byte[] presented = credential.getBytes(StandardCharsets.UTF_8);
+    CredentialDigest presented = CredentialDigest.computeDigest(credential);
     Set<Permission> permissions = EnumSet.noneOf(Permission.class);
     for (Grant grant : grants) {
-      if (MessageDigest.isEqual(presented, grant.credential())) {
+      if (presented.matchesDigest(grant.digest())) {
         permissions.addAll(grant.permissions());
       }
     }

@@ -140,7 +140,7 @@ public record Deployment(Path configFile, ClusterConfig config, Secrets secrets)
                 Permission.READ,
                 Permission.COMMIT,
                 Permission.NODE)
-            .withGrant(secrets.readCredential(Permission.ADMIN), Permission.values());
+            .withGrant(secrets.readAdminDigest(), Permission.values());
     return config.authentication()
         ? policy
         : policy.withGrant(AccessPolicy.ANONYMOUS, Permission.READ, Permission.COMMIT);
@@ -148,9 +148,7 @@ public record Deployment(Path configFile, ClusterConfig config, Secrets secrets)
 
   public AdminAuthorizer createAdminAuthorizer() {
     return new AdminAuthorizer(
-        config.authentication(),
-        secrets.readMonitoringCredential(),
-        secrets.readCredential(Permission.ADMIN));
+        config.authentication(), secrets.readMonitoringCredential(), secrets.readAdminDigest());
   }
 
   /** Serves {@code routes} on {@code port} with the member's address and certificate. */

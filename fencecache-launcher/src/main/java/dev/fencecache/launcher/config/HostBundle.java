@@ -39,9 +39,8 @@ public final class HostBundle {
           Path configFile = getConfigFile(deployment, host);
           FileOperations.replaceFile(configFile, configText);
           names.stream()
-              .map(secrets.directory()::resolve)
-              .filter(Files::exists)
-              .forEach(Secrets.locate(configFile)::importFile);
+              .filter(name -> Files.exists(secrets.directory().resolve(name)))
+              .forEach(name -> secrets.exportSecret(name, Secrets.locate(configFile)));
         });
     String[] hosts = getBundlesDirectory(deployment).toFile().list();
     for (String host : Objects.requireNonNullElse(hosts, new String[0])) {

@@ -2,6 +2,7 @@ package dev.fencecache.launcher.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.fencecache.core.runtime.CredentialDigest;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.core.signing.Signer;
 import java.io.IOException;
@@ -21,6 +22,8 @@ import java.util.stream.Stream;
 public record Secrets(Path directory) {
   private static final String SIGNING_SECRET = "signing.secret";
   private static final String MONITORING_CREDENTIAL = "monitoring.credential";
+  private static final String ADMIN_CREDENTIAL = formatCredentialName(Permission.ADMIN);
+  private static final String DIGEST_PREFIX = "sha256:";
 
   public static Secrets locate(Path configFile) {
     return new Secrets(configFile.toAbsolutePath().resolveSibling("secrets"));
@@ -68,7 +71,22 @@ public record Secrets(Path directory) {
   }
 
   public String readCredential(Permission permission) {
-    return readSecret(formatCredentialName(permission));
+    String name = formatCredentialName(permission);
+    String credential = readSecret(name);
+    if (credential.startsWith(DIGEST_PREFIX)) {
+      throw new IllegalArgumentException(
+          "secret file="
+              + directory.resolve(name)
+              + " holds only a digest; run this command in the directory in which the cluster was generated, or copy the file from there");
+    }
+    return credential;
+  }
+
+  CredentialDigest readAdminDigest() {
+    String text = readSecret(ADMIN_CREDENTIAL);
+    return text.startsWith(DIGEST_PREFIX)
+        ? CredentialDigest.parseHex(text.substring(DIGEST_PREFIX.length()))
+        : CredentialDigest.computeDigest(text);
   }
 
   public boolean hasMonitoringCredential() {
@@ -148,6 +166,15 @@ public record Secrets(Path directory) {
       case CACHE -> {}
     }
     return names;
+  }
+
+  /** Copies a secret into a host's {@code bundle}. No node presents the admin credential. */
+  void exportSecret(String name, Secrets bundle) {
+    if (name.equals(ADMIN_CREDENTIAL)) {
+      bundle.writeSecret(name, DIGEST_PREFIX + readAdminDigest().formatHex());
+    } else {
+      bundle.importFile(directory.resolve(name));
+    }
   }
 
   /** Copies {@code file} into this directory. */

@@ -3,7 +3,7 @@ package dev.fencecache.server.admin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.Headers;
-import java.security.MessageDigest;
+import dev.fencecache.core.runtime.CredentialDigest;
 import java.util.Base64;
 import java.util.Locale;
 import java.util.Objects;
@@ -16,25 +16,26 @@ public final class AdminAuthorizer {
       Pattern.compile("(localhost|127(\\.\\d{1,3}){3}|\\[::1])(:\\d+)?", Pattern.CASE_INSENSITIVE);
 
   private final boolean authentication;
-  private final byte[] monitoringCredential;
-  private final byte[] adminCredential;
+  private final CredentialDigest monitoringDigest;
+  private final CredentialDigest adminDigest;
 
   public AdminAuthorizer(
-      boolean authentication, String monitoringCredential, String adminCredential) {
+      boolean authentication, String monitoringCredential, CredentialDigest adminDigest) {
     this.authentication = authentication;
-    this.monitoringCredential = monitoringCredential.getBytes(UTF_8);
-    this.adminCredential = adminCredential.getBytes(UTF_8);
+    this.monitoringDigest = CredentialDigest.computeDigest(monitoringCredential);
+    this.adminDigest = adminDigest;
   }
 
   boolean isAllowed(Route.Access access, Headers headers) {
-    byte[] credential = extractCredential(headers.getFirst("Authorization")).getBytes(UTF_8);
-    boolean admin = MessageDigest.isEqual(credential, adminCredential);
+    CredentialDigest presented =
+        CredentialDigest.computeDigest(extractCredential(headers.getFirst("Authorization")));
+    boolean admin = presented.matchesDigest(adminDigest);
     return switch (access) {
       case PUBLIC -> true;
       case ADMIN -> admin;
       case MONITORING ->
           admin
-              || MessageDigest.isEqual(credential, monitoringCredential)
+              || presented.matchesDigest(monitoringDigest)
               || (!authentication && hasLoopbackHost(headers));
     };
   }

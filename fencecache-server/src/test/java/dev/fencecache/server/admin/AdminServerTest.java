@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.core.runtime.CredentialDigest;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -75,7 +76,7 @@ class AdminServerTest {
     return new AdminServer(
         new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
         null,
-        new AdminAuthorizer(authentication, "monitoring", "admin"),
+        new AdminAuthorizer(authentication, "monitoring", CredentialDigest.computeDigest("admin")),
         List.of(
             PrometheusExporter.createRoute(metrics),
             Route.ofGet("/livez", Route.Access.PUBLIC, () -> response),
