@@ -44,7 +44,7 @@ Mutants from `mutants/mutants.toml` were compiled into a copy of the jars and ru
 | `write_raises_no_session_floor` | 5 `read_your_writes` |
 | `read_raises_no_session_floor` | 6 `monotonic_reads` |
 | `near_entry_not_detached` | 2 `reported_age` |
-| `fill_without_fence` | None, in a run that was interrupted; not shown to be caught |
+| `fill_without_fence` | 317 in `backlog_and_lag`, `random_links` and `pause_each_role`, 51 of them `bounded_staleness` |
 
 ## Mistakes in the check itself
 
@@ -71,7 +71,7 @@ A model that had written none of these changes read each.
 | Change | Verdict |
 |---|---|
 | The actors no longer read one key twice in a batch. | Sound. Two reads of a view's key are two snapshots. `ReadTest` covers the repeated key. |
-| A batch that reports `HISTORYCHANGED` is exempt from `session_holds_near_change`. | Sound. The session has been told, and the batch's answers must still be committed and fresh. |
+| A batch that reports `HISTORYCHANGED` is exempt from `session_holds_near_change`. | Judged sound, and [withdrawn later](bugs/checkers-excuse-acknowledged-commits.md). |
 | `NumberedDeleteTest` checked 2 heartbeats instead of 5. | Needed, since the gap is read sooner. It now checks every heartbeat until that read. |
 | `BatchingTest` allows a commit to wait 10 ms instead of 1 ms. | It follows the design, but had lost the upper bound. It now asserts the cap of 12 ms. |
 | `CongestionTest` slows a node by 5 ms instead of 0.8 ms. | It follows the design. The diversion and the return are asserted more strictly. |

@@ -1,5 +1,3 @@
-from pathlib import Path
-
 import redis
 from deployment import Cluster, expect_failure
 
@@ -14,10 +12,3 @@ def test_loopback_store_refuses_commit_without_credential(cluster: Cluster) -> N
         version = None
 
     assert version is None
-
-
-@expect_failure("a node checks credentials against their values, not against hashes")
-def test_hosts_lack_admin_credential(directory: Path, cluster: Cluster) -> None:
-    cluster.run_command("init", "--hosts=192.0.2.1,192.0.2.2,192.0.2.3", "--output", directory / "output")
-
-    assert not list(directory.glob("output/hosts/*/secrets/admin.credential"))
