@@ -7,6 +7,7 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.message.BorrowedHit;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
+import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.message.UnknownMessage;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
@@ -45,6 +46,7 @@ final class NettyConnection implements Connection {
   private volatile String peerId;
   private @Nullable String closeReason;
   private boolean closed;
+  private boolean carriesCommits;
   private long measuredBytes;
   private long turnHitBytes;
   private long flushedAtNanos;
@@ -70,6 +72,10 @@ final class NettyConnection implements Connection {
   public void send(Message message) {
     if (!closed && handshake.checkSupport(message)) {
       try {
+        if (!carriesCommits && message instanceof OriginMessage.CommitRequest) {
+          carriesCommits = true;
+          configureClose();
+        }
         sendQueue.addMessage(message);
         completeSend();
       } catch (OutOfMemoryError e) {
@@ -178,6 +184,7 @@ final class NettyConnection implements Connection {
     channel.config().setWriteBufferWaterMark(WATERMARK).setAllocator(runtime.allocator);
     setMaxTurnBytes(Integer.MAX_VALUE);
     Sockets.enableDeadPeerDetection(channel);
+    configureClose();
     requestFlush();
   }
 
@@ -298,6 +305,13 @@ final class NettyConnection implements Connection {
     closeReason = detail;
     runtime.errors.reportDroppedConnection(reason, peerId, detail);
     close();
+  }
+
+  /** A commit that the kernel retransmits after a close could overwrite a later commit. */
+  private void configureClose() {
+    if (carriesCommits && channel != null) {
+      Sockets.enableResetOnClose(channel);
+    }
   }
 
   private void completeSend() {

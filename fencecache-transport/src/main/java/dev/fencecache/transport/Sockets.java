@@ -57,6 +57,13 @@ final class Sockets {
     }
   }
 
+  /** Makes a close, or the exit of this process, discard the bytes that have not been delivered. */
+  static void enableResetOnClose(Channel channel) {
+    if (channel.isOpen()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    }
+  }
+
   /**
    * Makes the kernel close a connection to an unreachable host. Retransmission backoff would
    * otherwise keep it silent long after a partition has healed.
@@ -64,7 +71,14 @@ final class Sockets {
   static void enableDeadPeerDetection(Channel channel) {
     channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     if (USES_EPOLL) {
-      channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, 4000);
+      channel
+          .pipeline()
+          .addLast(
+              new UserTimeoutHandler(
+                  timeoutMillis ->
+                      channel
+                          .config()
+                          .setOption(EpollChannelOption.TCP_USER_TIMEOUT, timeoutMillis)));
       channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, 60);
       channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, 5);
     }

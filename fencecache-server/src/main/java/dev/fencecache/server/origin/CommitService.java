@@ -5,7 +5,6 @@ import dev.fencecache.core.cluster.GatewayRosterRow;
 import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.core.codec.MalformedMessageException;
 import dev.fencecache.core.data.ErrorCode;
-import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Signature;
@@ -37,6 +36,9 @@ final class CommitService {
       ClusterView.RESERVED_PREFIX.getBytes(StandardCharsets.UTF_8);
   private static final int WRITE_OVERHEAD_BYTES = 256;
 
+  /** A caller can have given up during such a pause, and committed through another process. */
+  private static final Duration MIN_LONG_PAUSE = Duration.ofSeconds(1);
+
   private final Database database;
   private final Signer signer;
   private final RequestGate gate;
@@ -57,8 +59,7 @@ final class CommitService {
     this.database = database;
     this.signer = signer;
     this.gate = gate;
-    this.pauseDetector =
-        new PauseDetector(context, Limits.MAX_COMMIT_ATTEMPT_AGE, Duration.ofMillis(500));
+    this.pauseDetector = new PauseDetector(context, MIN_LONG_PAUSE, Duration.ofMillis(100));
     this.viewWriteListener = viewWriteListener;
     this.maxPendingBytes = settings.maxPendingCommitBytes();
     this.metrics = context.getMetrics();

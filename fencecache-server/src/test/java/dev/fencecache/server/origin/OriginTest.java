@@ -39,6 +39,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class OriginTest {
@@ -70,8 +71,9 @@ class OriginTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void refusesCommitThatWaitedInSocketDuringLongPause(boolean stopsMonotonicClock) {
+  @CsvSource({"false, 1100", "true, 1100", "false, 40000", "true, 40000"})
+  void refusesCommitThatWaitedInSocketDuringLongPause(
+      boolean stopsMonotonicClock, int pauseMillis) {
     var process = cluster.network.findProcess("primary-1");
     var write = new Write(KEY, new byte[] {7}, Write.ANY_VERSION);
     cluster.runMillis(10);
@@ -81,7 +83,7 @@ class OriginTest {
       process.pause();
     }
     primary.send(createCommit(write));
-    cluster.runMillis(40_000);
+    cluster.runMillis(pauseMillis);
     process.resume();
     cluster.runMillis(1600);
 

@@ -21,6 +21,7 @@ import java.util.function.Predicate;
 public final class Peer implements ConnectionHandler {
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
   private static final long DEFERRAL_NANOS = Duration.ofMillis(40).toNanos();
+  private static final long MIN_WITHDRAWAL_SILENCE_NANOS = Duration.ofMillis(200).toNanos();
   private static final int MAX_CALL_COUNT = 131_072;
 
   /** A copying node publishes its progress. Asking at this interval only covers a lost message. */
@@ -170,6 +171,18 @@ public final class Peer implements ConnectionHandler {
   public void deferCall(Call call, long maxDelayNanos) {
     registerCall(call, maxDelayNanos + hedgeDelay.getDelayNanos());
     deferMessage(call.createRequest(), maxDelayNanos);
+  }
+
+  /** Drops a silent connection that may not have delivered {@code call}, so that it never does. */
+  public void withdrawCall(Call call) {
+    long nowNanos = clock.readNanos();
+    long silenceNanos = Math.min(nowNanos - repliedAtNanos, nowNanos - call.sentAtNanos);
+    if (connected
+        && calls.containsKey(call.callId)
+        && silenceNanos >= MIN_WITHDRAWAL_SILENCE_NANOS) {
+      connected = false;
+      link.reconnect();
+    }
   }
 
   public long getLatencyNanos() {
