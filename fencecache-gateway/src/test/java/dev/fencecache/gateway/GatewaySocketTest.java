@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -44,7 +45,7 @@ class GatewaySocketTest {
     runtime.close();
   }
 
-  @Test
+  @RepeatedTest(5)
   void answersLongPipelineOfCallerThatHasEndedItsOutput() throws IOException {
     String value = "x".repeat(4096);
     try (Socket caller =

@@ -42,6 +42,9 @@ public final class CommitGate {
   private long backlogBytes;
   private boolean socketDrained = true;
 
+  // False while flow control can leave new input in the socket.
+  private boolean awaitingInput = true;
+
   // The connection's reply count at which all expired input has been answered.
   private long lastExpiredReplyCount;
 
@@ -88,6 +91,7 @@ public final class CommitGate {
   /** Records a read from the socket, and whether it returned everything that was there. */
   public void recordRead(int byteCount, boolean drained) {
     socketDrained = drained;
+    awaitingInput = false;
     detectPauses();
     backlogBytes = socketDrained ? 0 : backlogBytes - byteCount;
   }
@@ -97,6 +101,10 @@ public final class CommitGate {
    * answered and {@code queuedCount} unanswered.
    */
   public void recordInputParsed(long replyCount, int queuedCount) {
+    if (!awaitingInput && monitor != null && seenLongPauseSequence != monitor.longPauseSequence) {
+      detectPauses();
+    }
+    awaitingInput = true;
     if (backlogBytes <= 0) {
       lastExpiredReplyCount = Math.min(lastExpiredReplyCount, replyCount + queuedCount);
     }
@@ -160,7 +168,7 @@ public final class CommitGate {
 
   private void expireInput() {
     inputExpired = true;
-    backlogBytes = socketDrained ? 0 : MAX_BACKLOG_BYTES;
+    backlogBytes = socketDrained && awaitingInput ? 0 : MAX_BACKLOG_BYTES;
     lastExpiredReplyCount = Long.MAX_VALUE;
   }
 

@@ -17,6 +17,22 @@ class CommitGateTest {
   private final CommitGate gate = new CommitGate(monitor, new WriteLog());
 
   @Test
+  void refusesCommitThatFlowControlLeftInSocketDuringPause() {
+    var admissions = new ArrayList<Boolean>();
+    gate.recordRead(1024, /* drained= */ true);
+    process.pause();
+    network.runFor(Duration.ofSeconds(4));
+    process.resume();
+    network.runFor(Duration.ofSeconds(1));
+    gate.recordInputParsed(300, 0);
+    gate.recordRead(20, /* drained= */ true);
+
+    gate.admitCommits(() -> admissions.add(true), error -> admissions.add(false));
+
+    assertThat(admissions).containsExactly(false);
+  }
+
+  @Test
   void refusesCommitsOfWholeAcceptBacklog() {
     var admissions = new ArrayList<Boolean>();
     Runnable acceptConnection =
