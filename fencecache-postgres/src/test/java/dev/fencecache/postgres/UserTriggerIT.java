@@ -217,6 +217,7 @@ class UserTriggerIT extends PostgresFixture {
         """,
         "ALTER TABLE product ADD created_at timestamptz DEFAULT now()",
         "ALTER TABLE product ADD created_at timestamptz DEFAULT CURRENT_TIMESTAMP",
+        "ALTER TABLE product ADD created_at timestamp DEFAULT 'now'::text::timestamp",
         "CREATE DOMAIN instant timestamptz DEFAULT now(); ALTER TABLE product ADD created_at instant"
       })
   void givesEachCommitItsOwnTransactionIfSchemaCanTell(String definition) throws SQLException {

@@ -66,7 +66,9 @@ BEGIN
                          ELSE 2 END
                FROM pg_proc WHERE oid = call[1]::oid) END
       FROM unnest(fencecache.list_expressions(table_id, key_columns)) tree,
-           regexp_matches(tree, 'funcid ([0-9]+)|SQLVALUEFUNCTION', 'g') call
+           -- A cast from text to a date or time type can parse 'now'.
+           regexp_matches(tree, 'funcid ([0-9]+)|SQLVALUEFUNCTION'
+             '|:resulttype (?:108[23]|1114|1184|1266) :resultcollid 0 :coerceformat', 'g') call
     UNION ALL
     SELECT 1 FROM pg_attribute
      WHERE attrelid = table_id AND attidentity <> '' AND attname <> ALL (key_columns)
