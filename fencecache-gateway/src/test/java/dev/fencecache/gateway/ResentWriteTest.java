@@ -156,6 +156,19 @@ class ResentWriteTest {
     assertThat(editor.sendCommands("DB.PUT a 1")).startsWith("-UNAVAILABLE");
   }
 
+  @Test
+  void refusesPipelinedSuccessorOfUnresolvedCommitOfItsKey() {
+    gateway.client.paused = true;
+    editor.sendCommands("DB.PUT a 1 ID first", "DB.PUT a 2 ID second", "DB.PUT b 1 ID third");
+    gateway.client.errorForKey = key -> new UnavailableException("the primary is unreachable");
+    gateway.client.pendingCalls.removeFirst().run();
+    gateway.client.errorForKey = key -> null;
+    gateway.client.resume();
+
+    assertThat(editor.receiveText().lines().map(reply -> reply.split(" ", 2)[0]))
+        .containsExactly("-INDETERMINATE", "-INDETERMINATE", ":1");
+  }
+
   private Caller openConnection(String library) {
     Caller caller = gateway.openResp(RedisWriteMode.COMMIT);
     caller.sendCommands("CLIENT SETINFO LIB-NAME " + library);

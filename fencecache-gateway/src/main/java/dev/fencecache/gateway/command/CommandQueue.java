@@ -7,6 +7,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -159,6 +160,21 @@ public final class CommandQueue {
 
   ReadWindow getReadWindow() {
     return readWindow;
+  }
+
+  /**
+   * Marks the waiting commits of {@code keys} that have chosen ids. If they committed, a repeat of
+   * the pipeline would return their recorded results and apply only their unresolved predecessor.
+   */
+  void markSuccessors(Set<Key> keys) {
+    for (Command command : waiting) {
+      if (command instanceof CommitCommand commit
+          && !commit.followsUnresolvedCommit
+          && commit.getTransaction().callerChosenId()) {
+        commit.followsUnresolvedCommit =
+            commit.getTransaction().writes().stream().anyMatch(write -> keys.contains(write.key()));
+      }
+    }
   }
 
   boolean isFirst(Command command) {

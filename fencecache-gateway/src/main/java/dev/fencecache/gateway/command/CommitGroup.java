@@ -6,6 +6,7 @@ import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.RequestRejectedException;
+import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.cluster.GatewayRosterRow;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * request id or token or may be a resend, that commit is a group by itself.
  */
 final class CommitGroup {
+  private static final Set<ErrorKind> UNRESOLVED_KINDS =
+      Set.of(ErrorKind.INDETERMINATE, ErrorKind.UNAVAILABLE);
+
   private final CommandQueue queue;
   private final List<CommitCommand> commands = new ArrayList<>();
 
@@ -61,6 +65,10 @@ final class CommitGroup {
   }
 
   void start() {
+    if (commands.getFirst().followsUnresolvedCommit) {
+      failCommands(new UnavailableException("an earlier pipelined commit of the key has failed"));
+      return;
+    }
     queue.getCommitGate().admitCommits(this::verifyToken, this::failCommands);
   }
 
@@ -213,6 +221,9 @@ final class CommitGroup {
   private void recordError(CommitCommand command, FenceCacheException error) {
     queue.getCommitGate().recordFailure(error);
     Transaction transaction = command.getTransaction();
+    if (transaction.callerChosenId() && UNRESOLVED_KINDS.contains(ErrorKind.of(error))) {
+      queue.markSuccessors(keys);
+    }
     // UNAVAILABLE would deny the effect of an earlier copy of the request.
     boolean mayHaveCommitted =
         ErrorKind.of(error) == ErrorKind.UNAVAILABLE
