@@ -81,6 +81,7 @@ public final class CommitOperation extends Operation {
   private String lossSuffix = "";
   private @Nullable LogPosition startPosition;
   private CommitOrder.@Nullable Entry orderEntry;
+  private @Nullable Call lastCall;
 
   // Set until the next retry if an attempt was refused only because its predecessor had not
   // committed. That shows no outage, so a caller that has half-closed is still waiting.
@@ -206,6 +207,9 @@ public final class CommitOperation extends Operation {
         error instanceof UnavailableException || error instanceof FreshnessUnprovenException;
     if (unresolvedAttemptCount > 0) {
       order.raiseEpoch();
+      if (lastCall != null) {
+        lastCall.peer.withdrawCall(lastCall);
+      }
     } else if (!unavailable || !transaction.callerChosenId()) {
       callback.onFailure(error);
       return;
@@ -222,11 +226,11 @@ public final class CommitOperation extends Operation {
     int callCount = primary.getCallCount();
     // By Little's law, this is the time in which BATCH_SIZE commits arrive, or half of the latency.
     long delayNanos = primary.getLatencyNanos() * BATCH_SIZE / Math.max(2 * BATCH_SIZE, callCount);
+    lastCall = new CommitCall(primary, attempt);
     if (callCount < 2 || delayNanos < MIN_BATCH_DELAY_NANOS || byteCount > MAX_BATCHED_BYTES) {
-      primary.sendCall(new CommitCall(primary, attempt));
+      primary.sendCall(lastCall);
     } else {
-      primary.deferCall(
-          new CommitCall(primary, attempt), Math.min(MAX_BATCH_DELAY_NANOS, delayNanos));
+      primary.deferCall(lastCall, Math.min(MAX_BATCH_DELAY_NANOS, delayNanos));
     }
   }
 
