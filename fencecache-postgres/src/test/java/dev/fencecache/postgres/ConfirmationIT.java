@@ -214,12 +214,7 @@ class ConfirmationIT extends PostgresFixture {
   @ValueSource(booleans = {true, false})
   void confirmsNoPrimaryThatExcludedServerHasReplaced(boolean isSuccessorRunning) throws Exception {
     new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
-    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
-    waitForReplay(standby, server);
-    // A copy stands in for the replaced primary, so that the shared server keeps its timeline.
-    LocalServer replaced = startStandby();
-    server.crash();
-    instances = List.of(createInstance(PRIMARY_ID, replaced), instances.getLast());
+    LocalServer replaced = replacePrimaryWithCopyInRecovery();
     standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
     closeResource(startOrigin(STANDBY_ID, Mode.PRIMARY, instances));
     TestOrigin origin = startOrigin(PRIMARY_ID, Mode.REPLICA, instances);
@@ -232,6 +227,48 @@ class ConfirmationIT extends PostgresFixture {
 
     origin.waitForMode(Mode.UNAVAILABLE);
     assertWriteWaits(replaced, WRITE_SQL);
+  }
+
+  @Test
+  void confirmsPrimaryThatIsPromotedAgainOnceLostCandidateIsExcluded() throws Exception {
+    LocalServer primary = replacePrimaryWithCopyInRecovery();
+    standby.crash();
+    primary.runSql("SELECT pg_promote()");
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.UNAVAILABLE, instances);
+
+    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+
+    waitUntil(origin::canProbe);
+  }
+
+  @Test
+  void takesNoEvidenceFromDataDirectoryOfFormerPrimary() throws Exception {
+    LocalServer primary = replacePrimaryWithCopyInRecovery();
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
+    TestOrigin successor = startOrigin(STANDBY_ID, Mode.PRIMARY, instances);
+    successor.startListener();
+    restartInRecovery(standby);
+    successor.waitForMode(Mode.REPLICA);
+    // The origin finds the data directory at its next query.
+    Thread.sleep(1000);
+    standby.crash();
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.REPLICA, instances);
+
+    primary.runSql("SELECT pg_promote()");
+
+    origin.waitForMode(Mode.UNAVAILABLE);
+    assertWriteWaits(primary, WRITE_SQL);
+  }
+
+  @Test
+  void refusesTruncationAfterInstallHasRepairedDisabledTriggers() throws Exception {
+    runSql("ALTER TABLE product DISABLE TRIGGER USER");
+    installTable("product");
+    waitForReplay(standby, server);
+
+    standby.runSql("SELECT pg_promote()");
+
+    assertWriteWaits(standby, "TRUNCATE product");
   }
 
   @Test
@@ -279,6 +316,16 @@ class ConfirmationIT extends PostgresFixture {
     upgraded.start();
 
     assertWriteSucceeds(upgraded);
+  }
+
+  /** Like a restart of the primary in recovery, but the shared server keeps its timeline. */
+  private LocalServer replacePrimaryWithCopyInRecovery() throws Exception {
+    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
+    waitForReplay(standby, server);
+    LocalServer copy = startStandby();
+    server.crash();
+    instances = List.of(createInstance(PRIMARY_ID, copy), instances.getLast());
+    return copy;
   }
 
   private static void assertWriteWaits(LocalServer target, String statement) {

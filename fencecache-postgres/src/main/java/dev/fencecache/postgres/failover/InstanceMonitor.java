@@ -144,17 +144,23 @@ final class InstanceMonitor implements AutoCloseable {
     return instance.isPromotable() && (exclusion == null || exclusion.isEnding());
   }
 
+  /** Returns the timeline on which the last query found a standby, or 0. */
+  long getRepliedStandbyTimeline() {
+    ServerStatus status = findStatus();
+    return status != null && status.isStandby() ? status.timeline() : 0;
+  }
+
   /** Returns the result of the last query, or null if it failed. */
   @Nullable ServerStatus findStatus() {
     return lastReply == null || queryFailure != null ? null : lastReply.status;
   }
 
   /**
-   * Returns whether it is a standby whose last history is its own. It can then have writes that the
-   * primary lacks on any timeline, because two promotions can choose one number.
+   * Returns whether its last history is its own. It can then have writes that the primary lacks on
+   * any timeline, because two promotions can choose one number.
    */
   boolean wasPrimary() {
-    return lastReply != null && lastReply.status.isStandby() && hasOwnHistory(lastReply);
+    return lastReply != null && hasOwnHistory(lastReply);
   }
 
   /**

@@ -141,6 +141,7 @@ public final class PromotionGuard implements AutoCloseable {
   void verifyListedCandidates(
       String nodeId, WalPosition position, Consumer<@Nullable String> handler) {
     var verification = new Verification(nodeId, position, /* requiresFlush= */ false, handler);
+    verification.isConfirmation = true;
     verification.queryCandidates();
     verification.addUnlistedResult(null);
   }
@@ -172,7 +173,7 @@ public final class PromotionGuard implements AutoCloseable {
   /** Reads the data directory of this node's own instance for another origin. */
   public void readOwnStandbyTimeline(LongConsumer handler) {
     InstanceMonitor monitor = monitors.get(context.getNodeId());
-    if (monitor == null) {
+    if (monitor == null || monitor.wasPrimary()) {
       handler.accept(0);
     } else {
       monitor.getDirectoryReader().readLocalTimeline(handler);
@@ -379,7 +380,7 @@ public final class PromotionGuard implements AutoCloseable {
         standbyTimeline == 0
             ? Objects.requireNonNullElse(
                 monitor.getQueryFailure(),
-                monitor.wasPrimary()
+                monitor.wasPrimary() && monitor.getRepliedStandbyTimeline() != 0
                     ? "it has been the primary since it last followed another server"
                     : "it accepts writes")
             : "it is on timeline=%d and the primary on timeline=%d"
@@ -398,6 +399,7 @@ public final class PromotionGuard implements AutoCloseable {
     private final long startNanos = context.getClock().readNanos();
     private int pendingCount = 1;
     private @Nullable String unlistedProblem;
+    private boolean isConfirmation;
     private boolean isComplete;
 
     Verification(
@@ -449,7 +451,13 @@ public final class PromotionGuard implements AutoCloseable {
       monitor.fetchStandbyTimeline(
           standbyTimeline -> {
             collectPromotions(nodeId, position.timeline());
-            String problem = findProblem(monitor, standbyTimeline, position.timeline());
+            // A data directory does not show whose promotion began its timeline.
+            boolean lacksReply =
+                isConfirmation
+                    && standbyTimeline == position.timeline()
+                    && monitor.getRepliedStandbyTimeline() != standbyTimeline;
+            String problem =
+                findProblem(monitor, lacksReply ? 0 : standbyTimeline, position.timeline());
             if (problem == null) {
               problem = getUnlistedMonitor(nodeId).findDisconnectionProblem();
             }

@@ -91,7 +91,7 @@ final class TriggerFunction {
         view_key pg_catalog.text;
         matched_id pg_catalog.oid;
       BEGIN
-        IF fencecache.require_confirmation()
+        IF %10$s
            AND pg_catalog.texteq(pg_catalog.current_setting('fencecache.has_bulk_write', true), 'on') THEN
           IF fencecache.has_bulk_write(%1$s) THEN
             RETURN NULL;
@@ -130,7 +130,11 @@ final class TriggerFunction {
             MAX_TRANSACTION_WRITE_COUNT,
             Sql.quoteLiteral(table.toSql()),
             String.join(",", columnNumbers),
-            Scripts.quoteArray(listColumnNames()));
+            Scripts.quoteArray(listColumnNames()),
+            // A confirmation can depend on an exclusion, which is a reserved row.
+            table.equals(CachedTable.RESERVED.table())
+                ? "true"
+                : "fencecache.require_confirmation()");
   }
 
   /** Tells an API commit that it wrote a table without keys of its own. */

@@ -102,13 +102,14 @@ CREATE OR REPLACE FUNCTION fencecache.plan_truncate_triggers() RETURNS SETOF tex
       FROM pg_depend schema_link JOIN pg_proc p ON p.oid = schema_link.objid, LATERAL (
         SELECT objid FROM pg_depend
          WHERE refclassid = 'pg_proc'::regclass AND refobjid = p.oid AND classid = 'pg_trigger'::regclass OFFSET 0) d,
-           LATERAL (SELECT tgrelid, tgname, tgparentid FROM pg_trigger WHERE oid = d.objid OFFSET 0) t
+           LATERAL (SELECT tgrelid, tgname, tgparentid, tgenabled FROM pg_trigger WHERE oid = d.objid OFFSET 0) t
      WHERE schema_link.refclassid = 'pg_namespace'::regclass AND schema_link.refobjid = 'fencecache'::regnamespace
        AND schema_link.classid = 'pg_proc'::regclass AND p.prorettype = 'trigger'::regtype)
-  SELECT CASE WHEN existing.tgname IS NULL THEN format(
+  SELECT CASE WHEN recorded.tgname IS NOT NULL THEN format(
            'CREATE OR REPLACE TRIGGER %1$I BEFORE TRUNCATE ON %2$s EXECUTE FUNCTION fencecache.check_truncate();
             ALTER TABLE %2$s ENABLE ALWAYS TRIGGER %1$I',
-           concat_ws('_', 'fencecache_check_truncate', CASE WHEN recorded.tgparentid <> 0 THEN tgrelid END),
+           coalesce(existing.tgname,
+                    concat_ws('_', 'fencecache_check_truncate', CASE WHEN recorded.tgparentid <> 0 THEN tgrelid END)),
            tgrelid::regclass)
          ELSE format('DROP TRIGGER IF EXISTS %I ON %s', existing.tgname, tgrelid::regclass) END
     FROM (SELECT * FROM own_trigger
@@ -116,7 +117,7 @@ CREATE OR REPLACE FUNCTION fencecache.plan_truncate_triggers() RETURNS SETOF tex
              AND (tgparentid = 0 OR (SELECT fencecache.has_ddl_trigger()))
              AND (SELECT relkind FROM pg_class WHERE oid = tgrelid) <> 'f') recorded
     FULL JOIN (SELECT * FROM own_trigger WHERE is_check) existing USING (tgrelid)
-   WHERE recorded.tgname IS NULL OR existing.tgname IS NULL
+   WHERE recorded.tgname IS NULL OR existing.tgenabled IS DISTINCT FROM 'A'
 $$;
 
 CREATE OR REPLACE FUNCTION fencecache.update_truncate_triggers() RETURNS void LANGUAGE plpgsql AS $$
