@@ -140,8 +140,15 @@ final class RowHistory {
     if (settings.auditComplete() && !ordered.isEmpty() && !outboxRecords.isEmpty()) {
       // Whatever the positions mean, every write had committed when the last record was observed.
       WriteRecord last = ordered.getLast();
-      last.recordObservation(
-          last.historyIndex, last.version, outboxRecords.getLast().observedMicros());
+      // A write in plain SQL that a promotion lost can lack a record.
+      boolean mayLackRecord =
+          last.plainSql
+              && settings.faultLog().endedHistories().stream()
+                  .anyMatch(ended -> last.commitMicros >= ended.lossStartMicros());
+      if (!mayLackRecord) {
+        last.recordObservation(
+            last.historyIndex, last.version, outboxRecords.getLast().observedMicros());
+      }
     }
     ordered.addFirst(initialState);
     commits = new CommitSequence(ordered, unorderedDeleteMicros);

@@ -311,6 +311,20 @@ class CheckerTest {
   }
 
   @Test
+  void takesNoCommitTimeOfLostWriteFromOutboxRecordOfEarlierOne() {
+    history.usePlainSql();
+    history.addWrite(WRITER, 1000, FIRST);
+    history.addUnauditedWrite(WRITER, 5000, SECOND);
+    history.addRead(READER, 12_000, moveToSecondHistory(FIRST));
+    history.setFinalState(moveToSecondHistory(FIRST));
+
+    assertThat(checkPromotion(ConstructedHistory.FIRST_HISTORY, 4_900_000).violationExamples())
+        .isEmpty();
+    assertThat(checkPromotion(ConstructedHistory.FIRST_HISTORY, 5_100_000).lostWriteCount())
+        .isEqualTo(1);
+  }
+
+  @Test
   void ordersAHistoryThatTheAuditMissedBeforeThePromotedOne() {
     history.usePlainSql();
     long crashHistoryId = 9;
