@@ -8,6 +8,7 @@ import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
+import dev.fencecache.launcher.process.Polling;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -80,7 +81,19 @@ class IndirectWriteIT extends DatabaseFixture {
       assertViewsFollowEdits(
           value -> writer.sendCommand(() -> "DB.PUT".getBytes(UTF_8), "item:1", value),
           reader::get);
+
+      assertThat(Polling.waitUntil(Duration.ofSeconds(30), () -> isUnchangedListCached(client)))
+          .isTrue();
     }
+  }
+
+  private static boolean isUnchangedListCached(FenceCacheClient client) {
+    long readCount = client.getStatistics().databaseReadCount();
+    for (int editCount = 0; editCount < 10; editCount++) {
+      client.commitValue("item:1", "{\"note\": \"" + editCount + "\"}", Codec.UTF_8);
+      client.get("ids:0");
+    }
+    return client.getStatistics().databaseReadCount() == readCount;
   }
 
   /** Edits the row after another writer has moved it to the next category. */

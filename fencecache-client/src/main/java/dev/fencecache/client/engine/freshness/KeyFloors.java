@@ -47,6 +47,14 @@ final class KeyFloors {
         : Math.max(getFloor(key.getHash()), getFloor(key.computePrefixHash()));
   }
 
+  /**
+   * Returns the floor of the key's prefix if that exceeds its own, and otherwise the base floor.
+   */
+  long getSharedFloor(Key key) {
+    long prefixFloor = getFloor(key.computePrefixHash());
+    return prefixFloor > getFloor(key.getHash()) ? prefixFloor : baseFloor;
+  }
+
   long getFloor(long keyHash) {
     if (isFilteredOut(keyHash)) {
       return baseFloor;
@@ -74,10 +82,6 @@ final class KeyFloors {
 
   long getHighestFloor() {
     return Math.max(baseFloor, highestEntryPosition);
-  }
-
-  long getBaseFloor() {
-    return baseFloor;
   }
 
   void raiseBaseFloor(long position) {

@@ -74,10 +74,11 @@ public final class SessionState {
   }
 
   /**
-   * Returns the floor of all keys. On the event loop only, and possibly outdated: never a proof.
+   * Returns the floor that {@code key} shares with all keys, or with those of its view. On the
+   * event loop only, and possibly outdated: never a proof.
    */
-  public long estimateBaseFloor() {
-    return floors.getBaseFloor();
+  public long estimateSharedFloor(Key key) {
+    return floors.getSharedFloor(key);
   }
 
   public long getFloor(Key key) {

@@ -60,13 +60,13 @@ final class GetCall extends Call {
   }
 
   /**
-   * Returns whether the floor applies to every key, so that the key has probably not been written.
+   * Returns whether the floor applies to many keys, so that the key has probably not been written.
    * A healthy stream is about to prove that for a recent floor. An older one waits for a gap repair
    * only if the database is likely to refuse the read.
    */
   private boolean isAwaitingStream() {
     return priority == ReadPriority.HIGH
-        && floor.position() == read.estimateBaseFloor()
+        && floor.position() == read.estimateSharedFloor()
         && (reader.prober.getWindow().estimateLagNanos(floor.position() - 1, sentAtNanos)
                 < CacheMessage.StreamWait.MAX_NANOS
             || (reader.router.isPrimaryOverloaded(sentAtNanos)

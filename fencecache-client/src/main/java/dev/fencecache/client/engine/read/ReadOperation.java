@@ -345,10 +345,12 @@ final class ReadOperation extends RoutedOperation {
     return leading;
   }
 
-  /** Returns the part of this read's floor that applies to every key. */
-  long estimateBaseFloor() {
+  /**
+   * Returns the part of this read's floor that applies to every key, or to the key's whole view.
+   */
+  long estimateSharedFloor() {
     LogPosition minimum = requirement.minimum();
-    return Math.max(session.estimateBaseFloor(), minimum == null ? 0 : minimum.position());
+    return Math.max(session.estimateSharedFloor(key), minimum == null ? 0 : minimum.position());
   }
 
   void handleHit(Answer answer, Peer cacheNode) {
