@@ -41,6 +41,7 @@ public final class SnapshotDownload implements BlockSource {
   private long transferId;
   private int blockCount;
   private boolean endRead;
+  private int formatVersion;
 
   private SnapshotDownload(NodeContext context, Member member) {
     this.context = context;
@@ -76,12 +77,12 @@ public final class SnapshotDownload implements BlockSource {
               BlockReply.class);
       transferId = reply.transferId();
       if (blockCount++ == 0) {
+        formatVersion = SnapshotBlocks.getFormatVersion(reply.block());
         return reply.block();
       }
       endRead = SnapshotBlocks.isLastBlock(reply.block());
       byte[] block =
-          SnapshotBlocks.replaceValue(
-              reply.block(), ClusterView.ROW_KEY, SnapshotDownload::removeMembers);
+          SnapshotBlocks.replaceValue(reply.block(), ClusterView.ROW_KEY, this::removeMembers);
       if (block.length > 0) {
         return block;
       }
@@ -90,12 +91,14 @@ public final class SnapshotDownload implements BlockSource {
   }
 
   /** A restored cluster keeps the uncached prefixes, and takes its members from its own file. */
-  private static byte @Nullable [] removeMembers(byte[] row) {
+  private byte @Nullable [] removeMembers(byte[] row) {
     ClusterView view = ClusterViewCodec.decodeView(row);
+    // The release of format 2 would adopt the empty member list if its version were positive.
+    long version = formatVersion < 3 ? 0 : view.version();
     return view.uncachedPrefixes().isEmpty()
         ? null
         : ClusterViewCodec.encodeView(
-            new ClusterView(view.version(), List.of(), view.copyCount(), view.uncachedPrefixes()));
+            new ClusterView(version, List.of(), view.copyCount(), view.uncachedPrefixes()));
   }
 
   private <T> T callMember(LongFunction<Message> requestFactory, Class<T> replyType)

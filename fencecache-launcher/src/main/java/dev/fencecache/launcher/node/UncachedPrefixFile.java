@@ -21,19 +21,18 @@ final class UncachedPrefixFile {
   private static final Logger LOGGER = LoggerFactory.getLogger(UncachedPrefixFile.class);
 
   private final Path file;
-  private RetainedPrefixes prefixes;
+  private RetainedPrefixes prefixes = new RetainedPrefixes(0, List.of());
   private CompletableFuture<Void> lastWrite = CompletableFuture.allOf();
 
   UncachedPrefixFile(Path nodeDirectory) {
     file = nodeDirectory.resolve("uncached-prefixes.json");
     try {
-      prefixes =
-          Files.exists(file)
-              ? Json.parse(Files.readAllBytes(file), RetainedPrefixes.class)
-              : new RetainedPrefixes(0, List.of());
+      if (Files.exists(file)) {
+        prefixes = Json.parse(Files.readAllBytes(file), RetainedPrefixes.class);
+      }
     } catch (IOException e) {
-      throw new IllegalStateException(
-          "file=" + file + " is unreadable; delete it, start the node and run `config publish`", e);
+      LOGGER.warn(
+          "Cannot read file={}; the database and the other origins supply the prefixes", file, e);
     }
   }
 

@@ -53,8 +53,8 @@ final class ViewPublisher implements ConnectionHandler {
   private final long clusterFingerprint;
   // The latest version of the view that is known to have had each configured prefix.
   private final Map<String, Long> retainedVersions = new HashMap<>();
-  // The prefixes that each watched origin has started with, which this one's files may lack.
-  private final Map<String, List<String>> peerPrefixes = new TreeMap<>();
+  // By node id, the prefixes in views of version 0: each peer's initial one, and a restored row.
+  private final Map<String, List<String>> unversionedPrefixes = new TreeMap<>();
   private List<PeerLink> links = List.of();
   // Every write to the member list at or before this position has caused a load.
   private long checkedPosition;
@@ -62,7 +62,10 @@ final class ViewPublisher implements ConnectionHandler {
   private long duePosition;
   private boolean loading;
   private boolean loadRequired;
-  private boolean hasCommittedView;
+  private long commitCount;
+  private long loadedCommitCount;
+  // The row as first read after the latest commit of it through this origin.
+  private @Nullable ClusterView committedView;
   // Counts changes of history and mode, after each of which the row may have changed unnoticed.
   private long epoch;
   private long loadedEpoch = -1;
@@ -133,13 +136,14 @@ final class ViewPublisher implements ConnectionHandler {
 
   /** Loads a member list that was committed through this origin. */
   void loadCommittedView() {
-    hasCommittedView = true;
+    commitCount++;
     loadView();
   }
 
   /** Loads the member list after a change of history or mode. */
   void startEpoch() {
     epoch++;
+    loadedCommitCount = commitCount;
     loadView();
   }
 
@@ -165,7 +169,7 @@ final class ViewPublisher implements ConnectionHandler {
   private void updateHashedView() {
     ClusterView view = control.getView();
     var prefixes = new ArrayList<>(configuredPrefixes);
-    peerPrefixes.values().forEach(prefixes::addAll);
+    unversionedPrefixes.values().forEach(prefixes::addAll);
     prefixes.removeAll(removedPrefixes);
     // After a restore, only this version shows that a file without a retained prefix is outdated.
     long version = retainedVersions.values().stream().reduce(view.version(), Math::max);
@@ -182,18 +186,30 @@ final class ViewPublisher implements ConnectionHandler {
     }
   }
 
-  /** Watches the primary group, and the primary if it is a promoted replica. */
+  /** A primary also watches the replicas, whose files may have prefixes that its own have lost. */
   void updateWatchedMembers() {
-    String primaryId = database.getState().primaryId();
+    boolean watchesReplicas = isViewSource(context.getNodeId());
     List<Member> members =
         control.getView().members().stream()
-            .filter(member -> member.role() == Role.PRIMARY_GROUP || member.id().equals(primaryId))
+            .filter(
+                member ->
+                    isViewSource(member) || (watchesReplicas && member.role() == Role.REPLICA))
             .filter(member -> !member.id().equals(context.getNodeId()))
             .toList();
     if (!members.equals(links.stream().map(PeerLink::getMember).toList())) {
       links.forEach(PeerLink::close);
       links = members.stream().map(member -> new PeerLink(context, member, this)).toList();
     }
+  }
+
+  private boolean isViewSource(String nodeId) {
+    return control.getView().findMember(nodeId).filter(this::isViewSource).isPresent();
+  }
+
+  /** Returns whether {@code member} is in the primary group, or is a promoted replica. */
+  private boolean isViewSource(Member member) {
+    return member.role() == Role.PRIMARY_GROUP
+        || member.id().equals(database.getState().primaryId());
   }
 
   private void renewWatches() {
@@ -220,10 +236,11 @@ final class ViewPublisher implements ConnectionHandler {
   public void onMessage(Connection connection, Message message) {
     if (message instanceof ControlMessage.ViewUpdate(ClusterView view)) {
       if (view.version() == 0) {
-        peerPrefixes.put(connection.getPeerId(), view.uncachedPrefixes());
+        unversionedPrefixes.put(connection.getPeerId(), view.uncachedPrefixes());
         updateHashedView();
+      } else if (isViewSource(connection.getPeerId())) {
+        adoptView(view);
       }
-      adoptView(view);
     }
   }
 
@@ -252,9 +269,15 @@ final class ViewPublisher implements ConnectionHandler {
         Long.MAX_VALUE);
   }
 
-  private void publishView(byte[] row) {
+  private void publishView(byte[] row, boolean followsCommit) {
     try {
       ClusterView stored = ClusterViewCodec.decodeView(row);
+      if (followsCommit) {
+        committedView = stored;
+      }
+      if (stored.version() == 0) {
+        unversionedPrefixes.put(context.getNodeId(), stored.uncachedPrefixes());
+      }
       // The row can be that of an earlier cluster or time, which never had the configured prefixes.
       removedPrefixes =
           ClusterViewCodec.decodeRemovedPrefixes(row, clusterFingerprint).stream()
@@ -277,7 +300,7 @@ final class ViewPublisher implements ConnectionHandler {
    */
   private ClusterView replaceForeignMembers(ClusterView stored) {
     ClusterView current = control.getView();
-    if ((hasCommittedView && !stored.members().isEmpty())
+    if ((stored.equals(committedView) && !stored.members().isEmpty())
         || !Collections.disjoint(stored.members(), current.getMembers(Role.PRIMARY_GROUP))) {
       return stored;
     }
@@ -290,6 +313,7 @@ final class ViewPublisher implements ConnectionHandler {
     private final Runnable successHandler;
     private final Consumer<RequestError> failureHandler;
     private final long startEpoch = epoch;
+    private final long startCommitCount = commitCount;
 
     RowRead(Runnable successHandler, Consumer<RequestError> failureHandler) {
       this.successHandler = successHandler;
@@ -317,8 +341,9 @@ final class ViewPublisher implements ConnectionHandler {
         return;
       }
       if (answer.value() != null) {
-        publishView(answer.value());
+        publishView(answer.value(), startCommitCount > loadedCommitCount);
       }
+      loadedCommitCount = Math.max(loadedCommitCount, startCommitCount);
       loadedEpoch = Math.max(loadedEpoch, startEpoch);
       successHandler.run();
     }

@@ -4,14 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.HashedView;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.message.ControlMessage.ProbeReply;
 import dev.fencecache.core.message.ControlMessage.ProbeRequest;
+import dev.fencecache.core.message.OriginMessage.CommitRequest;
 import dev.fencecache.simulatedruntime.database.PositionModel;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ViewPublisherTest {
   private final OriginCluster cluster = new OriginCluster(PositionModel.EXACT);
@@ -48,11 +55,45 @@ class ViewPublisherTest {
   }
 
   @Test
-  void addsPrefixesThatAnotherMemberHasStartedWith() {
+  void ignoresForeignMembersThatReplaceOwnPublication() {
+    var write =
+        new Write(ClusterView.ROW_KEY, ClusterViewCodec.encodeView(published), Write.ANY_VERSION);
+    cluster
+        .connectPeer("primary-1")
+        .send(new CommitRequest(1, new Transaction(new RequestId(0, 1), List.of(write))));
+    cluster.runMillis(1000);
+    assertThat(probeViews()).containsExactly(published);
+    var foreign =
+        new ClusterView(
+            2, List.of(new Member("primary-1", Role.PRIMARY_GROUP, "other", 1)), 1, List.of());
+
+    cluster.group.commitWrites(
+        List.of(
+            new Write(
+                ClusterView.ROW_KEY, ClusterViewCodec.encodeView(foreign), Write.ANY_VERSION)));
+    cluster.runMillis(5000);
+
+    assertThat(probeViews())
+        .containsExactly(new ClusterView(2, published.members(), 1, published.uncachedPrefixes()));
+  }
+
+  @Test
+  void appliesPrefixesOfBackupFromEarlierRelease() {
+    restartPrimary(
+        ClusterViewCodec.encodeView(new ClusterView(0, List.of(), 1, List.of("price:"))),
+        List.of());
+
+    assertThat(probeViews().getFirst().uncachedPrefixes()).containsExactly("price:");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"primary-2", "replica-1"})
+  void addsPrefixesThatAnotherMemberHasStartedWith(String nodeId) {
     for (List<String> prefixes : List.of(List.of("stock:"), List.<String>of())) {
-      cluster.network.findProcess("primary-2").kill();
+      cluster.network.findProcess(nodeId).kill();
       cluster.startOrigin(
-          cluster.view.members().get(1), cluster.view.addUncachedPrefixes(prefixes));
+          cluster.view.findMember(nodeId).orElseThrow(),
+          cluster.view.addUncachedPrefixes(prefixes));
       cluster.runMillis(5000);
 
       assertThat(probeViews().getFirst().uncachedPrefixes()).isEqualTo(prefixes);

@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotBlocks {
   private SnapshotBlocks() {}
 
+  public static int getFormatVersion(byte[] header) {
+    return header[0];
+  }
+
   /** Returns whether {@code block}, which must not be the header, ends its snapshot. */
   public static boolean isLastBlock(byte[] block) {
     int offset = 0;

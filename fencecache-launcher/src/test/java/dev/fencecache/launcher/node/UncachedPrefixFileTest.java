@@ -1,0 +1,29 @@
+package dev.fencecache.launcher.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.server.origin.RetainedPrefixes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UncachedPrefixFileTest {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "{\"version\": 1, \"pre", "{}"})
+  void replacesDamagedFileWithNextView(String contents, @TempDir Path directory)
+      throws IOException {
+    Files.writeString(directory.resolve("uncached-prefixes.json"), contents);
+
+    var file = new UncachedPrefixFile(directory);
+    file.savePrefixes(new ClusterView(1, List.of(), 1, List.of("stock:")));
+    file.getLastWrite().join();
+
+    assertThat(new UncachedPrefixFile(directory).getPrefixes())
+        .isEqualTo(new RetainedPrefixes(1, List.of("stock:")));
+  }
+}
