@@ -37,3 +37,7 @@ The runner now gives a restarted client the default warm-up, and so excludes it 
 ## Left
 
 A client with `connectTimeout(ZERO)`, such as a gateway, has no warm-up by default. Commits are not warmed up. The hot set ends 8 s after the cluster's last subscriber, so a deploy that stops every process for longer finds no hot keys. A deploy with 80 nodes was not part of these runs.
+
+## All clients at once
+
+The 0.17% of failed reads in the deploy of `daily_events.json` did not recur on one 32-vCPU machine. Three runs used `--scale 0.1 --client-count 16`, a preload of 12 s, a warm-up of 5 s and a deploy phase of 18 s in which all clients were killed together. In each, 0.000% of that phase's 365,000 to 380,000 reads failed, and no answer was wrong. The cause of the failures with 100 clients and 80 nodes is still unknown.

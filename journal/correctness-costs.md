@@ -1,4 +1,6 @@
-# Cost of the correctness fixes for commits
+# Cost of the correctness fixes
+
+## Commits
 
 The figures cover all fixes between 26d684c and cc8068d; none isolates one fix. Each is the median and range of three runs, with the commits alternating on one otherwise idle 32-vCPU AMD EPYC machine with PostgreSQL 15.18.
 
@@ -13,7 +15,7 @@ The figures cover all fixes between 26d684c and cc8068d; none isolates one fix. 
 
 The store's three medians are within the earlier ranges. A pipelining connection loses 31% of its rate on the built-in store and 96% on PostgreSQL, where it now [commits one command per round trip](bugs/pipelined-commits-share-transaction.md). A commit with a standby takes 20% longer.
 
-## Method
+### Method
 
 The store's figures are the second interval of `./fencecache bench store --replicas=1 --rows=20000 --intervals=2 --interval-s=4`, which offers 25,000 writes/s. No write failed.
 
@@ -30,3 +32,29 @@ redis-benchmark -p PORT -c 1 -P DEPTH -n COUNT -r 2000000000 --csv DB.PUT t:__ra
 | PostgreSQL with an asynchronous standby | `--postgres-url URL --replica-url URL` | 1 | 200 |
 
 On PostgreSQL the table is `t(id text primary key, v int)`, and `-a` passes the contents of `secrets/commit.credential`. Keys are random, so practically distinct. The runs last seconds or less and JIT warm-up is incomplete, so the figures compare the commits and are not peak rates.
+
+## List views
+
+One Java client reads 5,000 lists/s, uniformly from 200, and commits 200 edits/s to their 4,000 rows on PostgreSQL, through two cache nodes and one relay. The edited column is not in the view. Figures are the median and range of three runs of 3 s, on the same kind of machine.
+
+| Reads by the editing session | 26d684c | [View floors](bugs/list-view-missed-own-write.md) (2ec58b2) | View floors that wait for the stream |
+|---|---|---|---|
+| From the near cache | 100% | 9.9% (9.7-10.0) | 11.0% (10.8-11.6) |
+| From the database | 0 | 81% (79-81) | 0 |
+| Median latency, ms | 0.006 (0.005-0.006) | 1.9 (1.7-2.2) | 0.23 (0.20-0.24) |
+| p99 latency, ms | 0.02 (0.02-0.04) | 6.9 (6.4-7.3) | 3.5 (2.7-3.8) |
+
+If other sessions make the edits, 99% of the reads are near hits. Gateways were not measured; their callers share one session, so the table should apply to them.
+
+## Spring reads after a POST
+
+One user repeats a request with two cache reads for 1.5 s, on one Tomcat server with incomplete JIT warm-up. Figures are the median latency in ms, as the median and range of three runs.
+
+| User | Other SQL writes | 26d684c | 2ec58b2 |
+|---|---|---|---|
+| Only reads | None | 1.9 (1.2-2.9) | 1.9 (1.2-3.4) |
+| Only reads | One per 4 ms pause | 2.0 (1.3-2.3) | 1.9 (1.3-2.7) |
+| Sent a POST in the last 30 s | None | 2.0 (1.2-2.2) | 9.8 (8.1-14.7) |
+| Sent a POST in the last 30 s | One per 4 ms pause | 2.3 (1.3-2.6) | 15.9 (12.6-18.4) |
+
+Each read of such a user waits for a probe, which adds 4 to 7 ms.
