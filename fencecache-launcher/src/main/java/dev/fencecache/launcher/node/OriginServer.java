@@ -58,6 +58,9 @@ final class OriginServer implements RoleServer {
           origin.retainPrefixes(prefixFile.getPrefixes());
           origin.retainPrefixes(
               new RetainedPrefixes(config.publishedVersion(), config.uncachedPrefixes()));
+          if (config.postgres() == null) {
+            origin.requireSharedMajority();
+          }
           origin.start();
           if (environment.member().role() == Role.REPLICA) {
             startFreshnessMonitor();

@@ -105,6 +105,14 @@ public final class Origin implements ConnectionHandler {
     viewPublisher.retainPrefixes(retained);
   }
 
+  /**
+   * Ignores stored members that lack a majority of the primary group's current addresses. A group
+   * that adopted them could not commit their correction.
+   */
+  public void requireSharedMajority() {
+    viewPublisher.requireSharedMajority();
+  }
+
   public void start() {
     database.setStateListener(this::handleStateChange);
     handleStateChange();

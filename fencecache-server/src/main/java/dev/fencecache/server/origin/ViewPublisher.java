@@ -23,7 +23,6 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.server.control.ControlService;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +61,7 @@ final class ViewPublisher implements ConnectionHandler {
   private long duePosition;
   private boolean loading;
   private boolean loadRequired;
+  private int minSharedMemberCount = 1;
   private long commitCount;
   private long loadedCommitCount;
   // The row as first read after the latest commit of it through this origin.
@@ -94,6 +94,10 @@ final class ViewPublisher implements ConnectionHandler {
         .prefixes()
         .forEach(prefix -> retainedVersions.merge(prefix, retained.version(), Math::max));
     updateHashedView();
+  }
+
+  void requireSharedMajority() {
+    minSharedMemberCount = control.getView().getMembers(Role.PRIMARY_GROUP).size() / 2 + 1;
   }
 
   void start() {
@@ -294,14 +298,17 @@ final class ViewPublisher implements ConnectionHandler {
   }
 
   /**
-   * Copied or moved data comes with a row that has none of this primary group's addresses. Its
+   * Copied or moved data comes with a row that has too few of this primary group's addresses. Its
    * members would lead this cluster's clients to another cluster. The uncached prefixes of both
    * apply.
    */
   private ClusterView replaceForeignMembers(ClusterView stored) {
     ClusterView current = control.getView();
     if ((stored.equals(committedView) && !stored.members().isEmpty())
-        || !Collections.disjoint(stored.members(), current.getMembers(Role.PRIMARY_GROUP))) {
+        || current.getMembers(Role.PRIMARY_GROUP).stream()
+                .filter(stored.members()::contains)
+                .count()
+            >= minSharedMemberCount) {
       return stored;
     }
     return new ClusterView(

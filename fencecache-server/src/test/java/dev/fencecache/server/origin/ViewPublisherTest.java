@@ -78,6 +78,21 @@ class ViewPublisherTest {
   }
 
   @Test
+  void keepsConfiguredMembersIfMajorityOfGroupHasMoved() {
+    List<Member> earlierMembers =
+        List.of(
+            cluster.view.members().getFirst(),
+            new Member("primary-2", Role.PRIMARY_GROUP, "lost", 1),
+            new Member("primary-3", Role.PRIMARY_GROUP, "lost", 2));
+    restartPrimary(
+        ClusterViewCodec.encodeView(new ClusterView(1, earlierMembers, 1, List.of("price:"))),
+        List.of());
+    cluster.origins.get("primary-1").requireSharedMajority();
+
+    assertThat(probeViews()).containsExactly(published);
+  }
+
+  @Test
   void appliesPrefixesOfBackupFromEarlierRelease() {
     restartPrimary(
         ClusterViewCodec.encodeView(new ClusterView(0, List.of(), 1, List.of("price:"))),
