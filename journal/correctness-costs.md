@@ -15,6 +15,8 @@ The figures cover all fixes between 26d684c and cc8068d; none isolates one fix. 
 
 The store's three medians are within the earlier ranges. A pipelining connection loses 31% of its rate on the built-in store and 96% on PostgreSQL, where it now [commits one command per round trip](bugs/pipelined-commits-share-transaction.md). A commit with a standby takes 20% longer.
 
+The gateway's later checks for resent and abandoned writes, and the withdrawal of attempts, cost nothing measurable on that pipelining connection to the built-in store: 7,719 commits/s (6,086-8,450) at 7c2700e, and 8,084 (7,707-8,251) at 2db65d8.
+
 ### Method
 
 The store's figures are the second interval of `./fencecache bench store --replicas=1 --rows=20000 --intervals=2 --interval-s=4`, which offers 25,000 writes/s. No write failed.
