@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.LongConsumer;
 import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.IOUtils;
 import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
@@ -185,8 +186,10 @@ final class MemberRun implements Closeable {
     }
     tasks.close();
     DivisionInfo info = ratis.getInfo();
+    // Closing Ratis discards the entries that it has yet to write. An applied entry is synced.
+    TermIndex appliedEntry = ratis.getStateMachine().getLastAppliedTermIndex();
     if (info.isAlive()
-        && gate.isFloorReached(info.getCurrentTerm(), ratis.getLastEntry())
+        && (stopRecordClaimed || gate.isFloorReached(info.getCurrentTerm(), appliedEntry))
         && restartTracker.countRestartedPeers(info.getLastAppliedIndex()) == 0) {
       try {
         close();

@@ -9,6 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.util.CodeInjectionForTesting;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -22,6 +26,7 @@ class StopRecordIT {
   private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(2);
   private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
   private static final int MAX_ATTEMPT_COUNT = 4;
+  private static final String LOG_WORKER_INJECTION_POINT = "SegmentedRaftLogWorker.runWorker";
 
   @TempDir Path directory;
   private TestGroup group;
@@ -71,11 +76,57 @@ class StopRecordIT {
 
     group.startMember("primary-2");
 
-    assertThat(
-            TestGroup.pollCondition(() -> group.getRatis("primary-2") != null, OBSERVATION_PERIOD))
-        .isFalse();
+    assertMemberWaits("primary-2");
     group.startMember("primary-3");
     group.assertEveryMemberHas(receipt, "acknowledged");
+  }
+
+  @Test
+  void memberThatStopsBeforeWritingItsRefillWaitsForBothMembers() throws IOException {
+    group.startMember("primary-3");
+    group.moveLeadership("primary-1");
+    group.assertEveryMemberHas(group.commitValue("key", "old"), "old");
+    Path backup = directory.resolve("backup");
+    TestFiles.copyDirectory(group.getDirectory("primary-2"), backup);
+    group.isolateMember("primary-3");
+    Receipt receipt = group.commitValue("key", "acknowledged");
+    group.stopMember("primary-2");
+    FileUtils.deleteFully(group.getDirectory("primary-2"));
+    Files.move(backup, group.getDirectory("primary-2"));
+    group.blockPeers("primary-3", Set.of("primary-1"));
+    var workerBlocked = new AtomicBoolean();
+    var stalledMember = new CompletableFuture<RatisMember>();
+    CodeInjectionForTesting.put(
+        LOG_WORKER_INJECTION_POINT,
+        (_, _, _) -> {
+          workerBlocked.set(true);
+          group.waitUntil(() -> !stalledMember.join().getLog().isOpened());
+          return true;
+        });
+    try {
+      group.startMember("primary-2");
+      group.waitUntil(() -> workerBlocked.get() && group.getRatis("primary-2") != null);
+      RatisMember ratis = group.getRatis("primary-2");
+      stalledMember.complete(ratis);
+      group.waitUntil(() -> ratis.getLastEntry().getIndex() > ratis.getLog().getFlushIndex());
+    } finally {
+      CodeInjectionForTesting.remove(LOG_WORKER_INJECTION_POINT);
+    }
+    group.stopMember("primary-1");
+    group.waitUntil(() -> !group.isReachable("primary-2", "primary-1"));
+    group.stopMember("primary-2");
+    group.healNetwork();
+
+    group.startMember("primary-2");
+
+    assertMemberWaits("primary-2");
+    group.startMember("primary-1");
+    group.assertEveryMemberHas(receipt, "acknowledged");
+  }
+
+  private void assertMemberWaits(String id) {
+    assertThat(TestGroup.pollCondition(() -> group.getRatis(id) != null, OBSERVATION_PERIOD))
+        .isFalse();
   }
 
   /** Returns a copy of the stopped member's files, once it has started without primary-3. */
