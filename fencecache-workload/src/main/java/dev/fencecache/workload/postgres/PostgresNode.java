@@ -33,6 +33,9 @@ final class PostgresNode implements ManagedProcess {
   private static final String HISTORY_QUERY =
       "SELECT history_id FROM fencecache.batch ORDER BY position DESC LIMIT 1";
 
+  private static final String CHECKPOINT_QUERY =
+      "SELECT extract(epoch FROM checkpoint_time)::bigint AS seconds FROM pg_control_checkpoint()";
+
   /**
    * A commit takes its timestamp before it writes its WAL record, so every commit that was complete
    * at the last replayed timestamp has been replayed too. The same holds for a checkpoint.
@@ -40,7 +43,7 @@ final class PostgresNode implements ManagedProcess {
   private static final String REPLAY_AGE_QUERY =
       """
       SELECT ceil(1e6 * extract(epoch FROM clock_timestamp() - coalesce(
-        pg_last_xact_replay_timestamp(), (pg_control_checkpoint()).checkpoint_time)))::bigint
+        pg_last_xact_replay_timestamp(), to_timestamp(?))))::bigint
         AS age_micros
       """;
 
@@ -114,11 +117,10 @@ final class PostgresNode implements ManagedProcess {
   public List<EndedHistory> promoteReplica(RunClock clock) {
     try (Connection connection = server.openConnection()) {
       long historyId = Sql.queryRow(connection, HISTORY_QUERY).getLong("history_id");
-      Sql.runStatements(connection, "SELECT pg_promote()");
       JdbcUrl oldPrimaryUrl = new JdbcUrl(SqlWriter.readPrimaryUrl(deployment.secrets()));
-      SqlWriter.redirectWriters(deployment, server.getUrl());
       long lossStartMicros =
-          clock.readMicros() - Sql.queryRow(connection, REPLAY_AGE_QUERY).getLong("age_micros");
+          promoteServer(
+              connection, clock, () -> SqlWriter.redirectWriters(deployment, server.getUrl()));
       excludeOtherStandbys(oldPrimaryUrl);
       return Stream.concat(
               Stream.of(new EndedHistory(historyId, lossStartMicros)),
@@ -147,6 +149,17 @@ final class PostgresNode implements ManagedProcess {
   public void close() {
     setServerPaused(false);
     origin.close();
+  }
+
+  /** Returns the time on {@code clock} from which the promoted server may lack commits. */
+  static long promoteServer(Connection connection, RunClock clock, Runnable onPromotion)
+      throws SQLException {
+    // The promotion starts a checkpoint, whose time is no bound on the replayed commits.
+    long checkpointSeconds = Sql.queryRow(connection, CHECKPOINT_QUERY).getLong("seconds");
+    Sql.runStatements(connection, "SELECT pg_promote()");
+    onPromotion.run();
+    return clock.readMicros()
+        - Sql.queryRow(connection, REPLAY_AGE_QUERY, checkpointSeconds).getLong("age_micros");
   }
 
   /** They still follow the old primary, and commits would wait for them. */
