@@ -12,7 +12,8 @@
  * its connection has ended, it or a copy from any base backup can open another under the same name.
  * The primary cannot tell them apart, so the record stays disconnected until it is excluded.
  * Once it has flushed the triggers that refuse every change, it accepts a write only after an
- * operator has stopped the primary. Its record is then marked as guarded, and needs no evidence.
+ * operator has stopped the primary. Its record is then marked as guarded, and a new connection
+ * replaces it.
  *
  * A copy can also take over the URL of a listed standby once the origin has seen its promotion.
  */
@@ -127,6 +128,7 @@ inline check_unlisted_standby() {
   :: is_disconnected = true; is_copy_connected = false
   :: is_disconnected -> is_copy_connected = true
   :: STANDBY.excluded -> is_disconnected = false; is_copy_connected = false /* Its next connection has a new record. */
+  :: is_guarded && is_copy_connected -> is_disconnected = false
 #ifdef MUTANT_RECONNECTION_TRUSTED
   :: is_disconnected = false
 #endif
@@ -144,7 +146,7 @@ inline check_unlisted_standby() {
 inline finish_call() {
   for (i : 0 .. STANDBY_COUNT - 1) {
     if
-    :: !STANDBY.skipped && STANDBY.evidence != CONFIRMED && !(i == 0 && is_guarded) -> call = IDLE
+    :: !STANDBY.skipped && STANDBY.evidence != CONFIRMED -> call = IDLE
     :: else
     fi
   }

@@ -209,7 +209,7 @@ public final class DeploymentCheck {
       addFinding(
           Severity.ERROR,
           ("standby_count=%d standbys are streaming, but only %d of them are given as replica URLs;"
-                  + " commits would stop once another disconnects. Give each with --postgres-replica-url or"
+                  + " reads would stop once another disconnects. Give each with --postgres-replica-url or"
                   + " --unpromotable-replica-url")
               .formatted(
                   listedStandbyStartTimes.size() + unlistedCount, listedStandbyStartTimes.size()));
@@ -239,8 +239,10 @@ public final class DeploymentCheck {
               .formatted(
                   standby.id(),
                   standby.isConnected()
-                      ? "is an unlisted failover candidate: commits will stop when its connection ends"
-                      : "may have been promoted: commits are stopped, and reads can be"));
+                      ? "is an unlisted failover candidate: reads will stop when its connection ends"
+                      : "may have been promoted: "
+                          + (hasWriterEndpoint ? "commits" : "reads")
+                          + " are stopped"));
     }
   }
 

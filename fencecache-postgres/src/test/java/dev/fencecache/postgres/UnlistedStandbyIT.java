@@ -219,7 +219,7 @@ class UnlistedStandbyIT extends PostgresFixture {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void refusesOnlyCommitsWhileGuardedStandbyIsDisconnected(boolean hasSlot) throws Exception {
+  void refusesRequestsUntilGuardedStandbyReconnects(boolean hasSlot) throws Exception {
     guardAllChanges();
     TestOrigin origin = startShopOrigin(true);
     LocalServer standby = hasSlot ? startStandby() : startStandbyWithoutSlot(server);
@@ -227,14 +227,37 @@ class UnlistedStandbyIT extends PostgresFixture {
 
     standby.stop();
 
-    waitUntil(origin::canProbe);
+    waitUntil(() -> countRecords("sender_ids = '{}'") > 0);
+    assertThat(origin.canProbe()).isFalse();
     assertThat(canCommit(origin)).isFalse();
     standby.start();
+    waitUntil(origin::canProbe);
     waitUntil(() -> canCommit(origin));
     waitForGuardedStandbys(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsRecordOfStandbyThatMayLackTrigger(boolean installsTable) throws Exception {
+    guardAllChanges();
+    runSql("CREATE TABLE coupon (id bigint PRIMARY KEY)");
+    TestOrigin origin = startShopOrigin(true);
+    LocalServer standby = startStandby();
+    waitForGuardedStandbys(1);
     standby.stop();
-    runSql("ALTER EVENT TRIGGER fencecache_check_ddl DISABLE");
-    waitUntil(() -> !origin.canProbe());
+
+    if (installsTable) {
+      installTable("coupon");
+    } else {
+      runSql("ALTER EVENT TRIGGER fencecache_check_ddl DISABLE");
+    }
+
+    waitUntil(() -> countRecords("is_guarded") == 0);
+    runSql("ALTER EVENT TRIGGER fencecache_check_ddl ENABLE ALWAYS");
+    standby.start();
+    waitUntil(() -> countRecords("is_guarded") == 1);
+    assertThat(countRecords("sender_ids = '{}' AND NOT is_excluded")).isPositive();
+    assertThat(origin.canProbe()).isFalse();
   }
 
   @Test

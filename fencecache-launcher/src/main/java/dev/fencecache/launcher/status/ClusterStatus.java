@@ -95,7 +95,7 @@ public record ClusterStatus(
     for (String name : primary.listLabelValues("postgres_unlisted_standby", "name")) {
       if (!disconnectedNames.contains(name)) {
         warnings.add(
-            ("Unlisted PostgreSQL standby: %1$s. While it is disconnected, commits stop and reads can stop; add it with"
+            ("Unlisted PostgreSQL standby: %1$s. Reads will stop when its connection ends; add it with"
                     + " \"member add replica\", or if it is never promoted run \"postgres exclude --permanent %1$s\"")
                 .formatted(name));
       }

@@ -14,27 +14,32 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Marks an {@link UnlistedStandby} as guarded once it has flushed the triggers that refuse every
- * change after a promotion until it is confirmed. Probes need no evidence about a guarded standby,
- * and a new connection under its name replaces its record. Confined to the event loop.
+ * change after a promotion until it is confirmed. A new connection under its name then replaces its
+ * record. Confined to the event loop.
  */
 final class GuardedStandbyTracker {
   /**
    * The marks on the primary.
    *
    * @param position a standby is guarded once it has flushed this; null if none can be
+   * @param definitionId identifies the tables that have the triggers at {@code position}
    */
-  record State(Set<String> guardedIds, @Nullable WalPosition position) {
-    static final State NONE = new State(Set.of(), null);
+  record State(Set<String> guardedIds, @Nullable WalPosition position, String definitionId) {
+    static final State NONE = new State(Set.of(), null, "");
   }
 
-  // The parameters state that the primary is behind a writer endpoint.
+  // The boolean parameters state that the primary is behind a writer endpoint.
   private static final String STATE_SQL =
       Exclusion.wrapStatements(
           """
-          WITH primary_state AS (SELECT ?::boolean OR fencecache.guards_all_changes() AS has_guards),
+          WITH primary_state AS (SELECT has_endpoint, definition_id::text,
+                                        has_endpoint OR fencecache.guards_all_changes() AS has_guards
+                                   FROM fencecache.installation, (SELECT ?::boolean AS has_endpoint) p),
                cleared AS (UPDATE fencecache.unlisted_standby SET is_guarded = false FROM primary_state
-                            WHERE is_guarded AND NOT has_guards)
-          SELECT has_guards, ARRAY(SELECT id FROM fencecache.unlisted_standby WHERE is_guarded) AS ids, wal.*
+                            WHERE is_guarded AND NOT has_endpoint
+                              AND NOT (has_guards AND guarded_definition_id = definition_id) RETURNING id)
+          SELECT has_guards, definition_id, wal.*,
+                 ARRAY(SELECT id FROM fencecache.unlisted_standby WHERE is_guarded EXCEPT TABLE cleared) AS ids
             FROM primary_state, (%s) wal
           """
               .formatted(WalPosition.QUERY));
@@ -43,7 +48,8 @@ final class GuardedStandbyTracker {
           """
           LOCK fencecache.unlisted_standby IN EXCLUSIVE MODE;
           WITH marked AS (UPDATE fencecache.unlisted_standby
-                             SET is_guarded = true, has_slot = name IN (SELECT slot_name FROM pg_replication_slots)
+                             SET is_guarded = true, guarded_definition_id = ?,
+                                 has_slot = name IN (SELECT slot_name FROM pg_replication_slots)
                            WHERE id = ? AND sender_ids && ?::text[] AND NOT is_guarded RETURNING true)
           UPDATE fencecache.unlisted_standby SET is_excluded = true FROM marked
            WHERE id = ? AND (is_guarded OR ?::boolean)
@@ -53,7 +59,7 @@ final class GuardedStandbyTracker {
   private final AcknowledgementChecker checker;
   private final boolean hasWriterEndpoint;
   private final Set<String> namesInProgress = new HashSet<>();
-  private volatile Set<String> guardedIds = Set.of();
+  private Set<String> guardedIds = Set.of();
 
   GuardedStandbyTracker(
       SqlExecutor primary, AcknowledgementChecker checker, boolean hasWriterEndpoint) {
@@ -66,12 +72,15 @@ final class GuardedStandbyTracker {
   State fetchState(Connection connection) throws SQLException {
     Row row = Sql.queryRow(connection, STATE_SQL, hasWriterEndpoint);
     return row.isTrue("has_guards")
-        ? new State(Set.copyOf(row.getStrings("ids")), WalPosition.decodeRow(row))
+        ? new State(
+            Set.copyOf(row.getStrings("ids")),
+            WalPosition.decodeRow(row),
+            row.getString("definition_id"))
         : State.NONE;
   }
 
-  /** Thread-safe. The lease of a writer endpoint covers every standby behind it. */
-  boolean isGuarded(UnlistedStandby standby) {
+  /** The lease of a writer endpoint covers every standby behind it. */
+  private boolean isGuarded(UnlistedStandby standby) {
     return hasWriterEndpoint || guardedIds.contains(standby.id());
   }
 
@@ -95,7 +104,7 @@ final class GuardedStandbyTracker {
             position,
             problem -> {
               if (problem == null) {
-                replaceSilentRecord(standby, earlierRecords, position);
+                replaceSilentRecord(standby, earlierRecords, position, state.definitionId);
               } else {
                 namesInProgress.remove(standby.name());
               }
@@ -110,9 +119,12 @@ final class GuardedStandbyTracker {
 
   /** A WAL sender can outlive its connection, and two running standbys can have one name. */
   private void replaceSilentRecord(
-      UnlistedStandby standby, Iterator<UnlistedStandby> earlierRecords, WalPosition position) {
+      UnlistedStandby standby,
+      Iterator<UnlistedStandby> earlierRecords,
+      WalPosition position,
+      String definitionId) {
     if (!earlierRecords.hasNext()) {
-      storeMark(standby, "");
+      storeMark(standby, definitionId, "");
       return;
     }
     UnlistedStandby earlier = earlierRecords.next();
@@ -121,19 +133,25 @@ final class GuardedStandbyTracker {
         position,
         problem -> {
           if (problem == null) {
-            replaceSilentRecord(standby, earlierRecords, position);
+            replaceSilentRecord(standby, earlierRecords, position, definitionId);
           } else {
-            storeMark(standby, earlier.id());
+            storeMark(standby, definitionId, earlier.id());
           }
         });
   }
 
-  private void storeMark(UnlistedStandby standby, String replacedId) {
+  private void storeMark(UnlistedStandby standby, String definitionId, String replacedId) {
     String[] senderIds = standby.senderIds().toArray(String[]::new);
     primary.submitTask(
         connection ->
             Sql.runStatements(
-                connection, MARK_SQL, standby.id(), senderIds, replacedId, hasWriterEndpoint),
+                connection,
+                MARK_SQL,
+                definitionId,
+                standby.id(),
+                senderIds,
+                replacedId,
+                hasWriterEndpoint),
         _ -> namesInProgress.remove(standby.name()),
         _ -> namesInProgress.remove(standby.name()));
   }

@@ -77,7 +77,7 @@ final class UnlistedStandbyMonitor {
     this.streamingChecks =
         new CheckQueue(
             (position, handler) ->
-                checker.verifyStreaming(listUnguardedCandidates(), position, handler));
+                checker.verifyStreaming(listProbedCandidates(), position, handler));
     this.flushChecks = new CheckQueue(this::checkFlush);
     this.nextScanNanos = context.getClock().readNanos();
     this.recordsExpireAtNanos = nextScanNanos;
@@ -103,12 +103,10 @@ final class UnlistedStandbyMonitor {
     return !candidates.stream().allMatch(UnlistedStandby::isConnected);
   }
 
-  /**
-   * Describes the unguarded candidates about which there can be no more evidence, or returns null.
-   */
+  /** Describes the candidates about which there can be no more evidence, or returns null. */
   @Nullable String findDisconnectionProblem() {
     var ids = new TreeSet<>(unrecordedPromotionsByNodeId.keySet());
-    listUnguardedCandidates().stream()
+    listProbedCandidates().stream()
         .filter(standby -> !standby.isConnected())
         .forEach(standby -> ids.add(standby.id()));
     if (ids.isEmpty()) {
@@ -159,7 +157,7 @@ final class UnlistedStandbyMonitor {
   }
 
   /**
-   * Verifies that no unguarded candidate was promoted before this call.
+   * Verifies that no candidate was promoted before this call.
    *
    * @param handler receives null on success, and otherwise the reason
    */
@@ -167,7 +165,7 @@ final class UnlistedStandbyMonitor {
     awaitRecords(
         () -> {
           String problem = findDisconnectionProblem();
-          if (problem != null || listUnguardedCandidates().isEmpty()) {
+          if (problem != null || listProbedCandidates().isEmpty()) {
             handler.accept(problem);
           } else {
             streamingChecks.requestCheck(position, handler);
@@ -229,9 +227,12 @@ final class UnlistedStandbyMonitor {
             : guardTracker.fetchState(connection));
   }
 
-  /** Thread-safe. */
-  private List<UnlistedStandby> listUnguardedCandidates() {
-    return candidates.stream().filter(standby -> !guardTracker.isGuarded(standby)).toList();
+  /**
+   * Returns the candidates about which a probe needs evidence. That includes a guarded one, which
+   * accepts writes if it is restarted without {@code standby.signal}. Thread-safe.
+   */
+  private List<UnlistedStandby> listProbedCandidates() {
+    return hasWriterEndpoint ? List.of() : candidates;
   }
 
   private List<Waiter> takeWaiters() {
@@ -318,7 +319,7 @@ final class UnlistedStandbyMonitor {
 
   /** Thread-safe. */
   private boolean isDisconnected(String id) {
-    return listUnguardedCandidates().stream()
+    return listProbedCandidates().stream()
         .anyMatch(standby -> standby.id().equals(id) && !standby.isConnected());
   }
 }

@@ -17,6 +17,7 @@ CREATE UNIQUE INDEX history_single_row ON fencecache.history ((true));
 -- A guarded standby has flushed WAL after which it changes no cached value without a confirmation.
 ALTER TABLE fencecache.unlisted_standby
   ADD is_guarded boolean NOT NULL DEFAULT false,
+  ADD guarded_definition_id text NOT NULL DEFAULT '',  -- The installation's, as of that WAL.
   ADD has_slot boolean NOT NULL DEFAULT false,
   ADD timeline text;  -- Of the primary that recorded it; NULL in a record of an older format.
 ALTER TABLE fencecache.unlisted_standby ALTER timeline SET DEFAULT left(pg_walfile_name(pg_current_wal_lsn()), 8);
