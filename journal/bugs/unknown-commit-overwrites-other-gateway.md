@@ -3,7 +3,7 @@
 - **Found by:** an independent test of the gateway.
 - **Symptom:** A caller got `INDETERMINATE` during a partition, or gave up during a pause of the origin, and then committed the same key through another gateway. The first write took effect last.
 - **Cause:** A writer's epoch supersedes only the attempts of its own process. The attempt waited in the sender's kernel, which retransmitted it, or in the socket of the paused origin, which refused such commits only after a pause of 30 s.
-- **Fix:** When a commit ends without an outcome on a connection that has been silent for 200 ms, the client closes that connection. Every close of a connection that has carried a commit is a reset, also when the process dies. An origin refuses what it reads after a pause of 1 s; a caller that still waits resends it.
-- **Remains:** A proxy between the client and the origin, or PostgreSQL itself, can hold an attempt that no process can withdraw. A deadline in the attempt would need a clock that both sides share, and would not cover a caller that gives up early: its request can be delayed before it reaches any gateway, and then looks like a new one. Repeating the commit under its id settles it.
-- **Test:** `CommitWithdrawalTest`, `CommitResetTest`, `OriginTest.refusesCommitThatWaitedInSocketDuringLongPause`.
-- **Cost:** Commits wait for about 0.3 s after a pause of the origin.
+- **Fix:** An attempt states its call's deadline in the origin's monotonic clock, which the client samples with a ping, and the origin refuses it afterwards. The sample is older than its arrival, so the deadline can only be early. For callers that give up sooner, an origin refuses what it reads after a pause of 1 s, and every close of a connection that has carried a commit is a reset, also when the process dies. A first fix closed a silent connection when a commit timed out, which cannot withdraw an attempt from a proxy.
+- **Limit:** If a caller gives up before any reply, its request can be delayed before it reaches a gateway, and then has the same bytes as a new one. An attempt that the database has already received can also still commit. Repeating the commit under its id settles both.
+- **Test:** `CommitDeadlineTest`, `CommitResetTest`, `OriginTest.refusesCommitThatArrivesAfterItsDeadline` and `refusesCommitThatWaitedInSocketDuringLongPause`.
+- **Cost:** Eight bytes per commit, and a ping per client every 30 s. The first commit on a connection waits for one round trip, and commits wait for about 0.3 s after a pause of the origin.

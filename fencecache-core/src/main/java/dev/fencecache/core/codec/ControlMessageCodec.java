@@ -24,8 +24,8 @@ final class ControlMessageCodec {
     codec.registerType(
         5,
         ControlMessage.Pong.class,
-        (out, message) -> out.writeLong(message.callId()),
-        in -> new ControlMessage.Pong(in.readLong()));
+        (out, message) -> out.writeLong(message.callId()).writeLong(message.clockNanos()),
+        in -> new ControlMessage.Pong(in.readLong(), readClockNanos(in)));
     codec.registerType(
         6,
         ControlMessage.ProbeRequest.class,
@@ -80,6 +80,10 @@ final class ControlMessageCodec {
         in ->
             new ControlMessage.CacheStatus(
                 in.readLong(), in.readLong(), in.readNullable(DataCodec::readSlots)));
+  }
+
+  static long readClockNanos(WireReader in) {
+    return in.readAppended(WireReader::readLong, ControlMessage.Pong.NO_TIME);
   }
 
   static long readViewHash(WireReader in) {

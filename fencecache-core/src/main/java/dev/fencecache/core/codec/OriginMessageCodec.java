@@ -54,13 +54,15 @@ final class OriginMessageCodec {
         (out, message) ->
             out.writeLong(message.callId())
                 .writeObject(message.transaction(), DataCodec::writeTransaction)
-                .writeNullable(message.transaction().attempt(), OriginMessageCodec::writeAttempt),
+                .writeNullable(message.transaction().attempt(), OriginMessageCodec::writeAttempt)
+                .writeLong(message.deadlineNanos()),
         in ->
             new OriginMessage.CommitRequest(
                 in.readLong(),
                 DataCodec.readTransaction(in)
                     .withAttempt(
-                        in.readAppended(WireReader::readBoolean, false) ? readAttempt(in) : null)));
+                        in.readAppended(WireReader::readBoolean, false) ? readAttempt(in) : null),
+                ControlMessageCodec.readClockNanos(in)));
     codec.registerType(
         35,
         OriginMessage.CommitReply.class,

@@ -17,6 +17,10 @@ public final class CommitRefusals {
           ErrorCode.TRUNCATED,
           "the attempt is older than the request ids that the database retains");
 
+  /** The attempt arrived after the deadline of its call. */
+  public static final RequestError LATE_ATTEMPT =
+      RequestError.of(ErrorCode.UNAVAILABLE, "the attempt reached the primary after its deadline");
+
   /** The writer has committed with a higher {@link CommitAttempt#epoch}. */
   public static final RequestError SUPERSEDED_ATTEMPT =
       RequestError.of(ErrorCode.UNAVAILABLE, "an attempt with a higher epoch was applied first");

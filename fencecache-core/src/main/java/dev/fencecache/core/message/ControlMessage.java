@@ -18,7 +18,14 @@ public sealed interface ControlMessage extends Message {
   record Ping(long callId) implements ControlMessage, ReaderMessage {}
 
   /** The reply to a {@link Ping}. */
-  record Pong(long callId) implements ControlMessage {}
+  record Pong(long callId, long clockNanos) implements ControlMessage {
+    /** Replaces a reading of the node's monotonic clock, which earlier releases do not send. */
+    public static final long NO_TIME = 0;
+
+    public Pong(long callId) {
+      this(callId, NO_TIME);
+    }
+  }
 
   /**
    * A cache node's reply to a {@link Ping}. A starting node also sends its later progress, with a

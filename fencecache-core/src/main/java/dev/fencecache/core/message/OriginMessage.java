@@ -53,9 +53,22 @@ public sealed interface OriginMessage extends Message {
       long callId, List<@Nullable SignedAnswer> answers, @Nullable LogPosition probe, long viewHash)
       implements OriginMessage {}
 
-  /** Commits a transaction on the primary. */
-  record CommitRequest(long callId, Transaction transaction)
-      implements OriginMessage, WriterMessage {}
+  /**
+   * Commits a transaction on the primary.
+   *
+   * @param deadlineNanos a time that the primary's monotonic clock reaches before the call times
+   *     out, or {@link ControlMessage.Pong#NO_TIME}
+   */
+  record CommitRequest(long callId, Transaction transaction, long deadlineNanos)
+      implements OriginMessage, WriterMessage {
+    public CommitRequest(long callId, Transaction transaction) {
+      this(callId, transaction, ControlMessage.Pong.NO_TIME);
+    }
+
+    public boolean isLate(long nowNanos) {
+      return deadlineNanos != ControlMessage.Pong.NO_TIME && nowNanos - deadlineNanos >= 0;
+    }
+  }
 
   /**
    * Acknowledges a durable commit.

@@ -11,6 +11,7 @@ import dev.fencecache.core.link.ProbeSource;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.metrics.Counter;
+import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
 import java.util.LinkedHashMap;
@@ -27,6 +28,7 @@ public final class ControlService {
   private final ProbeSource probeSource;
   private final Supplier<Lineage> lineageSupplier;
   private final Supplier<HashedView> primaryViewSupplier;
+  private final Clock clock;
   private final Counter probeRequestCounter;
   private final StartAnnouncer announcer = new StartAnnouncer();
   // The view version that each watcher is known to have.
@@ -52,6 +54,7 @@ public final class ControlService {
     this.lineageSupplier = lineageSupplier;
     this.view = view;
     this.probeSource = probeSource;
+    this.clock = context.getClock();
     this.probeRequestCounter = context.getMetrics().getCounter("probe_requests_total");
   }
 
@@ -79,7 +82,8 @@ public final class ControlService {
   public void handleMessage(Connection connection, Message message) {
     long callId = message.callId();
     switch (message) {
-      case ControlMessage.Ping _ -> connection.send(new ControlMessage.Pong(callId));
+      case ControlMessage.Ping _ ->
+          connection.send(new ControlMessage.Pong(callId, clock.readNanos()));
       case ControlMessage.ProbeRequest request -> serveProbe(connection, request, probeSource);
       case ControlMessage.WatchView(long knownVersion) -> {
         if (watcherVersions.put(connection, knownVersion) == null) {

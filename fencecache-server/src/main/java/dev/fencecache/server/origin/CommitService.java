@@ -4,6 +4,7 @@ import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.GatewayRosterRow;
 import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.core.codec.MalformedMessageException;
+import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
@@ -17,6 +18,7 @@ import dev.fencecache.core.message.OriginMessage.CommitReply;
 import dev.fencecache.core.message.OriginMessage.CommitRequest;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
+import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.PauseDetector;
@@ -39,6 +41,7 @@ final class CommitService {
   /** A caller can have given up during such a pause, and committed through another process. */
   private static final Duration MIN_LONG_PAUSE = Duration.ofSeconds(1);
 
+  private final Clock clock;
   private final Database database;
   private final Signer signer;
   private final RequestGate gate;
@@ -56,6 +59,7 @@ final class CommitService {
       RequestGate gate,
       Runnable viewWriteListener,
       OriginSettings settings) {
+    this.clock = context.getClock();
     this.database = database;
     this.signer = signer;
     this.gate = gate;
@@ -74,6 +78,9 @@ final class CommitService {
     RequestError refusal = gate.checkPrimary();
     if (refusal == null && pauseDetector.hasJustResumed()) {
       refusal = gate.createError(ErrorCode.UNAVAILABLE, "has just resumed from a long pause");
+    }
+    if (refusal == null && request.isLate(clock.readNanos())) {
+      refusal = CommitRefusals.LATE_ATTEMPT;
     }
     long byteCount = 0;
     for (Write write : request.transaction().writes()) {

@@ -94,6 +94,23 @@ class OriginTest {
   }
 
   @Test
+  void refusesCommitThatArrivesAfterItsDeadline() {
+    primary.send(new ControlMessage.Ping(nextCallId++));
+    cluster.runMillis(10);
+    long deadlineNanos =
+        primary.getMessages(ControlMessage.Pong.class).getLast().clockNanos() + 500_000_000;
+
+    for (byte value = 0; value < 2; value++) {
+      CommitRequest request = createCommit(new Write(KEY, new byte[] {value}, Write.ANY_VERSION));
+      primary.send(new CommitRequest(request.callId(), request.transaction(), deadlineNanos));
+      cluster.runMillis(600);
+    }
+
+    assertThat(primary.getMessages(CommitReply.class)).hasSize(1);
+    assertThat(primary.getErrorCodes()).containsExactly(ErrorCode.UNAVAILABLE);
+  }
+
+  @Test
   void adoptsMemberListWhoseRecordNoRelayReceived() {
     cluster.runMillis(500);
     primary.send(new ControlMessage.WatchView(-1));

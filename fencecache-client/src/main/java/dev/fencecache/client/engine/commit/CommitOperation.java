@@ -27,6 +27,7 @@ import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
+import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.runtime.ClockReading;
@@ -81,7 +82,6 @@ public final class CommitOperation extends Operation {
   private String lossSuffix = "";
   private @Nullable LogPosition startPosition;
   private CommitOrder.@Nullable Entry orderEntry;
-  private @Nullable Call lastCall;
 
   // Set until the next retry if an attempt was refused only because its predecessor had not
   // committed. That shows no outage, so a caller that has half-closed is still waiting.
@@ -185,6 +185,10 @@ public final class CommitOperation extends Operation {
       resumeAfter(drawFailoverDelayNanos(), "the primary is unreachable" + lossSuffix);
       return;
     }
+    if (!primary.peerClock.hasRecentSample()) {
+      primary.sendCall(new ClockCall(primary));
+      return;
+    }
     CommitAttempt attempt =
         order.tryStartAttempt(
             Objects.requireNonNull(orderEntry), startPosition, () -> runInBackground(this::resume));
@@ -207,9 +211,6 @@ public final class CommitOperation extends Operation {
         error instanceof UnavailableException || error instanceof FreshnessUnprovenException;
     if (unresolvedAttemptCount > 0) {
       order.raiseEpoch();
-      if (lastCall != null) {
-        lastCall.peer.withdrawCall(lastCall);
-      }
     } else if (!unavailable || !transaction.callerChosenId()) {
       callback.onFailure(error);
       return;
@@ -226,11 +227,11 @@ public final class CommitOperation extends Operation {
     int callCount = primary.getCallCount();
     // By Little's law, this is the time in which BATCH_SIZE commits arrive, or half of the latency.
     long delayNanos = primary.getLatencyNanos() * BATCH_SIZE / Math.max(2 * BATCH_SIZE, callCount);
-    lastCall = new CommitCall(primary, attempt);
+    var call = new CommitCall(primary, attempt);
     if (callCount < 2 || delayNanos < MIN_BATCH_DELAY_NANOS || byteCount > MAX_BATCHED_BYTES) {
-      primary.sendCall(lastCall);
+      primary.sendCall(call);
     } else {
-      primary.deferCall(lastCall, Math.min(MAX_BATCH_DELAY_NANOS, delayNanos));
+      primary.deferCall(call, Math.min(MAX_BATCH_DELAY_NANOS, delayNanos));
     }
   }
 
@@ -325,13 +326,43 @@ public final class CommitOperation extends Operation {
       return;
     }
     if (!error.equals(CommitRefusals.MISSING_PREDECESSOR)
-        && !error.equals(CommitRefusals.SUPERSEDED_ATTEMPT)) {
+        && !error.equals(CommitRefusals.SUPERSEDED_ATTEMPT)
+        && !error.equals(CommitRefusals.LATE_ATTEMPT)) {
       router.reportPrimaryError(error);
     }
     counters.commitRetries.increment();
     resumeAfter(
         Math.max(retryDelayNanos, TimeUnit.MILLISECONDS.toNanos(error.retryAfterMillis())),
         error.detail());
+  }
+
+  /** Samples the primary's clock, in which an attempt states its deadline. */
+  private final class ClockCall extends Call {
+    ClockCall(Peer primary) {
+      super(primary);
+    }
+
+    @Override
+    protected Message createRequest() {
+      return new ControlMessage.Ping(callId);
+    }
+
+    @Override
+    protected void onReply(Message reply) {
+      runInBackground(CommitOperation.this::resume);
+    }
+
+    @Override
+    protected void onError(RequestError error) {
+      lossSuffix = "; " + error.detail();
+      resumeAfter(drawFailoverDelayNanos(), error.detail());
+    }
+
+    @Override
+    protected boolean onSlow() {
+      router.reportSlowPrimary();
+      return isFinished();
+    }
   }
 
   private final class CommitCall extends Call {
@@ -345,7 +376,8 @@ public final class CommitOperation extends Operation {
 
     @Override
     protected Message createRequest() {
-      return new OriginMessage.CommitRequest(callId, transaction.withAttempt(attempt));
+      return new OriginMessage.CommitRequest(
+          callId, transaction.withAttempt(attempt), peer.peerClock.convertTime(getDeadlineNanos()));
     }
 
     @Override
@@ -362,6 +394,8 @@ public final class CommitOperation extends Operation {
     protected void onError(RequestError error) {
       if (error.equals(CommitRefusals.SUPERSEDED_ATTEMPT)) {
         order.recordSupersededAttempt(attempt);
+      } else if (error.equals(CommitRefusals.LATE_ATTEMPT)) {
+        peer.peerClock.discardSample();
       } else if (error.equals(CommitRefusals.MISSING_PREDECESSOR)) {
         chainedAttemptSentAt = createdAt;
       }

@@ -21,7 +21,6 @@ import java.util.function.Predicate;
 public final class Peer implements ConnectionHandler {
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
   private static final long DEFERRAL_NANOS = Duration.ofMillis(40).toNanos();
-  private static final long MIN_WITHDRAWAL_SILENCE_NANOS = Duration.ofMillis(200).toNanos();
   private static final int MAX_CALL_COUNT = 131_072;
 
   /** A copying node publishes its progress. Asking at this interval only covers a lost message. */
@@ -35,6 +34,7 @@ public final class Peer implements ConnectionHandler {
   private static final double SUSPICION_COST = 3;
 
   public final Member member;
+  public final PeerClock peerClock;
   private final Clock clock;
   private final DeadlineQueue deadlines;
   private final HedgeDelay hedgeDelay;
@@ -64,6 +64,7 @@ public final class Peer implements ConnectionHandler {
     this.hedgeDelay = hedgeDelay;
     this.largeHedgeDelay = new HedgeDelay(Duration.ofNanos(hedgeDelay.getDelayNanos()));
     this.clock = context.getClock();
+    this.peerClock = new PeerClock(clock);
     this.deadlines = deadlines;
     this.repliedAtNanos = clock.readNanos();
     this.backoffEndNanos = repliedAtNanos;
@@ -173,18 +174,6 @@ public final class Peer implements ConnectionHandler {
     deferMessage(call.createRequest(), maxDelayNanos);
   }
 
-  /** Drops a silent connection that may not have delivered {@code call}, so that it never does. */
-  public void withdrawCall(Call call) {
-    long nowNanos = clock.readNanos();
-    long silenceNanos = Math.min(nowNanos - repliedAtNanos, nowNanos - call.sentAtNanos);
-    if (connected
-        && calls.containsKey(call.callId)
-        && silenceNanos >= MIN_WITHDRAWAL_SILENCE_NANOS) {
-      connected = false;
-      link.reconnect();
-    }
-  }
-
   public long getLatencyNanos() {
     return health.getLatencyNanos();
   }
@@ -200,6 +189,10 @@ public final class Peer implements ConnectionHandler {
     call.large = true;
     registerCall(call, largeHedgeDelay.getDelayNanos());
     largeLink.sendMessage(call.createRequest());
+  }
+
+  void requestStatus() {
+    health.requestStatus();
   }
 
   long getHedgeDelayNanos() {
@@ -278,6 +271,8 @@ public final class Peer implements ConnectionHandler {
     health.recordReply();
     if (message instanceof ControlMessage.CacheStatus status) {
       warmUp.recordStatus(status);
+    } else if (message instanceof ControlMessage.Pong pong) {
+      peerClock.recordSample(pong);
     }
     handleReply(message, repliedAtNanos);
   }
@@ -315,6 +310,7 @@ public final class Peer implements ConnectionHandler {
   @Override
   public void onClose(Connection connection) {
     connected = false;
+    peerClock.discardSample();
     health.recordDisconnection();
     reconnector.recordClose(link);
     largeLink.close();

@@ -9,6 +9,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.link.PrimaryLocator;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.Timer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -39,6 +40,7 @@ public final class Router {
   private final HedgeDelay replicaHedgeDelay;
   private final Reconnector reconnector;
   private final PrimaryLocator locator;
+  private final Timer clockSampleTimer;
   private final HedgeBudget hedgeBudget;
   private final ReadBatcher batcher;
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
@@ -61,6 +63,8 @@ public final class Router {
     this.batcher = new ReadBatcher(context, deadlines);
     this.reconnector = new Reconnector(context);
     this.locator = new PrimaryLocator(context, ClusterView.EMPTY, this::changePrimary);
+    this.clockSampleTimer =
+        context.scheduleRepeating(PeerClock.SAMPLE_INTERVAL.toNanos(), this::samplePrimaryClock);
   }
 
   public ClusterView getView() {
@@ -101,6 +105,7 @@ public final class Router {
   }
 
   public void close() {
+    clockSampleTimer.cancel();
     locator.close();
     updateView(ClusterView.EMPTY);
   }
@@ -233,6 +238,12 @@ public final class Router {
     }
     return (rank < view.getTrackingCount() ? FENCES_ONLY_COST : UNTRACKED_COST)
         + (rank - copyCount) * OTHER_COPY_COST / 2;
+  }
+
+  private void samplePrimaryClock() {
+    if (primary != null && primary.isConnected()) {
+      primary.requestStatus();
+    }
   }
 
   private void changePrimary(Member member) {
