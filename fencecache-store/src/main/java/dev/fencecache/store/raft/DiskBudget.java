@@ -12,6 +12,9 @@ final class DiskBudget {
   /** Covers barriers, deletes, and the commits that are admitted on an outdated measurement. */
   private static final long HEADROOM_BYTES = 16 * 1024 * 1024;
 
+  /** Sets the minimum of the reserve for deletes, which each start would otherwise halve. */
+  private static final int DATA_BYTES_PER_DELETE_RESERVE_BYTE = 32;
+
   private final LongSupplier freeBytesSupplier;
   private final long logReserveBytes;
   private volatile long dataBytes;
@@ -83,7 +86,10 @@ final class DiskBudget {
       spareBytes = usableBytes;
     } else if (isSizeComplete && !snapshotHasFitted) {
       // The member has started without room for a snapshot, so a refusal would preserve none.
-      deleteReserveBytes = Math.max(deleteReserveBytes, usableBytes / 2);
+      deleteReserveBytes =
+          Math.max(
+              deleteReserveBytes,
+              Math.max(usableBytes / 2, dataBytes / DATA_BYTES_PER_DELETE_RESERVE_BYTE));
       spareBytes =
           Math.clamp(usableBytes - deleteReserveBytes, 0, GroupMember.OVERWRITE_RESERVE_BYTES);
     } else {

@@ -21,6 +21,21 @@ class DiskBudgetTest {
   }
 
   @Test
+  void keepsSpaceForDeletesAcrossRestarts() {
+    var freeBytes = new AtomicLong(416 * MIB);
+
+    for (int startCount = 0; startCount < 30; startCount++) {
+      var budget = new DiskBudget(freeBytes::get, 32 * MIB);
+      budget.setDataBytes(1024 * MIB);
+      budget.markCaughtUp();
+      budget.updateSpareBytes();
+      freeBytes.addAndGet(-budget.getSpareBytes());
+    }
+
+    assertThat(freeBytes).hasValue(48 * MIB);
+  }
+
+  @Test
   void givesHalfOfFreeSpaceToOverwritesOnlyIfNoSnapshotHasFitted() {
     var freeMebibytes = new AtomicLong();
     var budget = new DiskBudget(() -> freeMebibytes.get() * MIB, 32 * MIB);
