@@ -3,12 +3,14 @@ package dev.fencecache.gateway;
 import static dev.fencecache.gateway.EmbeddedGateway.joinLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.gateway.EmbeddedGateway.Caller;
 import dev.fencecache.gateway.resp.RedisWriteMode;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -167,6 +169,122 @@ class ResentWriteTest {
 
     assertThat(editor.receiveText().lines().map(reply -> reply.split(" ", 2)[0]))
         .containsExactly("-INDETERMINATE", "-INDETERMINATE", ":1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"redis-py", "ioredis", "Lettuce", "other"})
+  void acceptsEarlierValuesFromOneConnectionPerWrite(String library) {
+    for (String command :
+        "SET a on;SET a off;SET a on;SET a on;DEL a;SET a off;DEL a".split(";", -1)) {
+      assertThat(sendAndClose(library, command)).isIn(joinLines("+OK"), joinLines(":1"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DEL a;SET a 1", "MSET a 1 b 1;DEL a", "DB.PUT c 1 IFVERSION 0;DEL c"})
+  void acceptsRerunOfProgramThatWritesKeyTwice(String commands) {
+    editor.sendCommands("DB.PUT a 0");
+    for (int runIndex = 0; runIndex < 3; runIndex++) {
+      assertThat(sendAndClose("ioredis", commands.split(";")))
+          .doesNotContain("-")
+          .contains(joinLines(":1"));
+    }
+  }
+
+  @Test
+  void countsRowsOfRepeatedDeleteAfterWriteOfOneKey() {
+    sendAndClose("redis-py", "DEL a b");
+    sendAndClose("redis-py", "SET a 1");
+
+    assertThat(sendAndClose("redis-py", "DEL a b")).isEqualTo(joinLines(":1"));
+  }
+
+  @Test
+  void keepsEditOfOneKeyWhenResendOfAnotherKeyCommits() {
+    sendAndClose("ioredis", "SET a 1", "MSET a 2 b 2");
+    editor.sendCommands("DB.PUT b final");
+
+    assertThat(sendAndClose("ioredis", "SET a 1", "MSET a 2 b 2")).contains("-INDETERMINATE");
+  }
+
+  @Test
+  void refusesRepeatAfterOrderlyCloseOnlyUntilLibraryHasReconnected() {
+    sendAndClose("redis-py", "DB.PUT a 1");
+    editor.sendCommands("DB.PUT a 2");
+    assertThat(sendAndClose("redis-py", "DB.PUT a 1")).startsWith("-INDETERMINATE");
+    gateway.registry.getResendIndex().expireEntries(0);
+    gateway.registry.getResendIndex().expireEntries(Duration.ofSeconds(6).toNanos());
+
+    assertThat(sendAndClose("redis-py", "DB.PUT a 1")).isEqualTo(joinLines(":3"));
+  }
+
+  @Test
+  void takesQuitAsConfirmation() {
+    openConnection("ioredis").sendCommands("DB.PUT a 1", "QUIT");
+    editor.sendCommands("DB.PUT a 2");
+
+    assertThat(sendAndClose("ioredis", "DB.PUT a 1")).isEqualTo(joinLines(":3"));
+  }
+
+  @Test
+  void acceptsRepeatOfHalfClosedInlineCommand() {
+    Caller caller = gateway.openResp(RedisWriteMode.COMMIT);
+    gateway.client.paused = true;
+    caller.exchange("DB.PUT a 1\n");
+    caller.channel().pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    gateway.client.resume();
+    editor.sendCommands("DB.PUT a 2");
+
+    assertThat(editor.sendCommands("DB.PUT a 1")).isEqualTo(joinLines(":3"));
+  }
+
+  @Test
+  void acceptsRepeatIfRowHasSameValueInLaterVersion() {
+    sendAndReset("DB.PUT a 1");
+    editor.sendCommands("DB.PUT a 1 ID edit-1");
+
+    assertThat(editor.sendCommands("DB.PUT a 1")).isEqualTo(joinLines(":3"));
+  }
+
+  @Test
+  void withdrawsReportOfSupersededWrite() {
+    var other = new EmbeddedGateway(EmbeddedGateway.ANONYMOUS);
+    gateway
+        .registry
+        .getResendIndex()
+        .setLostReplyListener(other.registry.getResendIndex()::addLostReply);
+    sendAndClose("ioredis", "SET a on");
+    sendAndClose("ioredis", "SET a off");
+
+    assertThat(
+            other
+                .openResp(RedisWriteMode.COMMIT)
+                .sendCommands("CLIENT SETINFO LIB-NAME ioredis", "SET a on"))
+        .isEqualTo(joinLines("+OK", "+OK"));
+  }
+
+  @Test
+  void namesNoRequestIdThatCannotBeRepeated() {
+    sendAndReset("DB.PUT a 1");
+    editor.sendCommands("DB.PUT a 2");
+    assertThat(editor.sendCommands("DB.PUT a 1"))
+        .startsWith("-INDETERMINATE")
+        .doesNotContain("request_id");
+
+    gateway.client.errorForKey =
+        key -> new CommitOutcomeUnknownException("no reply", new UUID(1, 1));
+    assertThat(editor.sendCommands("DEL a"))
+        .startsWith("-INDETERMINATE")
+        .doesNotContain("request_id");
+  }
+
+  private String sendAndClose(String library, String... commands) {
+    Caller caller = openConnection(library);
+    String replies = caller.sendCommands(commands);
+    caller.channel().advanceTimeBy(1, TimeUnit.SECONDS);
+    replies += caller.receiveText();
+    caller.channel().pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    return replies;
   }
 
   private Caller openConnection(String library) {

@@ -40,7 +40,7 @@ public interface ClusterClient {
   }
 
   /** Exchanges the lost replies of {@code index} with the gateways that share the session. */
-  default void shareResendIndex(ResendDetector.Index index) {}
+  default void shareResendIndex(ResendIndex index) {}
 
   /** {@code listener} receives the hash of each key whose floor another gateway raises. */
   default void setPeerWriteListener(LongConsumer listener) {}

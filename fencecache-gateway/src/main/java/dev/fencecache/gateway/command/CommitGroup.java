@@ -37,7 +37,7 @@ final class CommitGroup {
   private @Nullable LogPosition tokenFloor;
 
   // The commit of which the group's only command may be a resend.
-  private ResendDetector.@Nullable Entry original;
+  private @Nullable UnconfirmedCommit original;
 
   CommitGroup(CommandQueue queue) {
     this.queue = queue;
@@ -45,7 +45,7 @@ final class CommitGroup {
 
   boolean tryAdd(CommitCommand command) {
     List<Write> newWrites = command.getTransaction().writes();
-    ResendDetector.Entry newOriginal =
+    UnconfirmedCommit newOriginal =
         queue.getResendDetector().findOriginal(command.getFingerprint());
     if (!commands.isEmpty()
         && (original != null
@@ -102,26 +102,29 @@ final class CommitGroup {
       sendNewCommand(command, options);
       return;
     }
-    queue.getResendDetector().recordResend(original);
+    UnconfirmedCommit resent = original;
+    queue.getResendDetector().recordResend(resent);
     new ResentCommit(
-            queue.getClient(),
-            command.getTransaction(),
-            original,
+            queue,
+            command,
+            resent,
             (transaction, callback) -> commitTransaction(transaction, options, callback),
             Callbacks.of(
-                receipt -> recordResult(command, new CountingCommit.Result(receipt, Set.of())),
+                result -> {
+                  queue.getResendDetector().recordResendReceipt(resent, command, result.receipt());
+                  recordResult(command, result);
+                },
                 error -> recordError(command, error)))
-        .startCommit(/* countsRows= */ !command.getCountedKeys().isEmpty());
+        .startCommit();
   }
 
   private void sendNewCommand(CommitCommand command, CommitOptions options) {
-    ResendDetector.Entry entry =
-        queue.getResendDetector().recordCommit(command.getFingerprint(), command.getTransaction());
+    UnconfirmedCommit entry = queue.getResendDetector().recordCommit(command);
     ResultCallback<CountingCommit.Result> callback =
         Callbacks.of(
             result -> {
               if (entry != null) {
-                entry.versions = result.receipt().versions();
+                queue.getResendDetector().recordReceipt(entry, command, result.receipt());
               }
               recordResult(command, result);
             },
@@ -225,15 +228,14 @@ final class CommitGroup {
       queue.markSuccessors(keys);
     }
     // UNAVAILABLE would deny the effect of an earlier copy of the request.
-    boolean mayHaveCommitted =
-        ErrorKind.of(error) == ErrorKind.UNAVAILABLE
-            && (transaction.callerChosenId() || original != null);
-    RequestId requestId = original == null ? transaction.requestId() : original.requestId;
-    command.setError(
-        mayHaveCommitted
-            ? new CommitOutcomeUnknownException(
-                String.valueOf(error.getMessage()), requestId.toUuid())
-            : error);
+    boolean unavailable = ErrorKind.of(error) == ErrorKind.UNAVAILABLE;
+    String reason = String.valueOf(error.getMessage());
+    if (unavailable && transaction.callerChosenId()) {
+      command.setError(new CommitOutcomeUnknownException(reason, transaction.requestId().toUuid()));
+    } else {
+      command.setError(
+          unavailable && original != null ? ResentCommit.createUnknownOutcome(reason) : error);
+    }
     queue.advance();
   }
 

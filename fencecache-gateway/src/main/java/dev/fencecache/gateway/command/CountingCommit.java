@@ -104,12 +104,11 @@ final class CountingCommit {
     } else if (readError instanceof HistoryChangedException) {
       // This is the shared session's report. The connection gets its own from the commit.
       retryCommit();
-    } else if (error instanceof CommitOutcomeUnknownException unknown) {
+    } else if (error instanceof CommitOutcomeUnknownException) {
       // The id belongs to writes with conditions that the caller does not know.
       callback.onFailure(
-          new CommitOutcomeUnknownException(
-              "a DEL or UNLINK cannot be repeated under this id; read the rows with DB.GET PRIMARY",
-              unknown.getRequestId()));
+          ErrorKind.createUnknownOutcomeWithoutId(
+              "the DEL or UNLINK may have taken effect, or still may; read the rows with DB.GET PRIMARY"));
     } else {
       callback.onFailure(error);
     }

@@ -6,7 +6,22 @@ import java.util.List;
 /**
  * A commit without a caller's request id, whose connection ended before its reply was confirmed.
  *
- * @param versions the version of each write, or empty if the outcome is unknown
+ * @param versions the version condition of each write, or empty if the outcome is unknown
  */
 public record LostReply(
-    long fingerprint, ResendPolicy policy, RequestId requestId, List<Long> versions) {}
+    long fingerprint,
+    ResendPolicy policy,
+    RequestId requestId,
+    List<Long> versions,
+    List<Long> keyHashes,
+    Status status) {
+  /** The ordinals are part of the wire format. */
+  public enum Status {
+    /** The connection was reset, or ended with unanswered requests. */
+    INTERRUPTED,
+    /** The connection was closed after all replies, so only a proxy can have dropped this one. */
+    CLOSED,
+    /** An earlier report is withdrawn. */
+    CONFIRMED
+  }
+}

@@ -1,18 +1,14 @@
 package dev.fencecache.gateway.command;
 
 import dev.fencecache.core.data.Answer;
-import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
-import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.SequencedSet;
-import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -25,119 +21,38 @@ public final class ResendDetector {
   static final long NO_FINGERPRINT = 0;
 
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
-  private static final int MAX_WRITE_COUNT = 16_384;
-  private static final Duration RETENTION = Duration.ofMinutes(10);
 
-  /** A commit whose reply may not reach its caller. */
-  static final class Entry {
-    private final ResendDetector owner;
-    private final long fingerprint;
-    private long connectionCountAtStart;
-    private @Nullable Long firstSampledAtNanos;
-    private boolean replyInterrupted;
-    RequestId requestId;
-
-    /** The version of each write, or null while the outcome is unknown. */
-    long @Nullable [] versions;
-
-    private final int writeCount;
-
-    private Entry(ResendDetector owner, long fingerprint, RequestId requestId, int writeCount) {
-      this.owner = owner;
-      this.fingerprint = fingerprint;
-      this.connectionCountAtStart = owner.index.connectionCount;
-      this.requestId = requestId;
-      this.writeCount = writeCount;
-    }
-  }
-
-  /** The entries of all connections of a gateway. */
-  public static final class Index {
-    private final Map<Long, Map<ResendDetector, Entry>> entriesByFingerprint = new HashMap<>();
-    private final SequencedSet<Entry> entries = new LinkedHashSet<>();
-    private long connectionCount;
-    private int writeCount;
-    private Consumer<LostReply> lostReplyListener = reply -> {};
-
-    public void setLostReplyListener(Consumer<LostReply> listener) {
-      lostReplyListener = listener;
-    }
-
-    /** Adds an entry of another gateway. */
-    public void addLostReply(LostReply reply) {
-      var owner = new ResendDetector(this);
-      owner.policy = reply.policy();
-      var entry =
-          new Entry(
-              owner, reply.fingerprint(), reply.requestId(), Math.max(1, reply.versions().size()));
-      // The caller can have connected before the other gateway noticed the loss.
-      entry.connectionCountAtStart = 0;
-      entry.replyInterrupted = true;
-      if (!reply.versions().isEmpty()) {
-        entry.versions = reply.versions().stream().mapToLong(Long::longValue).toArray();
-      }
-      addEntry(entry);
-    }
-
-    /** Removes the entries that are older than the retention, as sampled by successive calls. */
-    public void expireEntries(long nowNanos) {
-      for (Entry entry : entries.toArray(Entry[]::new)) {
-        if (entry.firstSampledAtNanos == null) {
-          entry.firstSampledAtNanos = nowNanos;
-        } else if (nowNanos - entry.firstSampledAtNanos >= RETENTION.toNanos()) {
-          removeEntry(entry);
-        }
-      }
-    }
-
-    private void addEntry(Entry entry) {
-      Entry previous =
-          entriesByFingerprint.getOrDefault(entry.fingerprint, Map.of()).get(entry.owner);
-      if (previous != null) {
-        removeEntry(previous);
-      }
-      entriesByFingerprint
-          .computeIfAbsent(entry.fingerprint, fingerprint -> new LinkedHashMap<>(2))
-          .put(entry.owner, entry);
-      entries.add(entry);
-      entry.owner.ownEntries.add(entry);
-      writeCount += entry.writeCount;
-      while (writeCount > MAX_WRITE_COUNT) {
-        removeEntry(entries.getFirst());
-      }
-    }
-
-    private void removeEntry(Entry entry) {
-      if (entries.remove(entry)) {
-        writeCount -= entry.writeCount;
-        entry.owner.ownEntries.remove(entry);
-        entriesByFingerprint.computeIfPresent(
-            entry.fingerprint,
-            (fingerprint, owners) ->
-                owners.remove(entry.owner, entry) && owners.isEmpty() ? null : owners);
-      }
-    }
-  }
-
-  private final Index index;
+  private final ResendIndex index;
   private final long connectionNumber;
-  private final SequencedSet<Entry> ownEntries = new LinkedHashSet<>();
+  final SequencedSet<UnconfirmedCommit> ownEntries = new LinkedHashSet<>();
 
   // Entries of other connections whose resends this one has received.
-  private final SequencedSet<Entry> resentEntries = new LinkedHashSet<>();
+  private final SequencedSet<UnconfirmedCommit> resentEntries = new LinkedHashSet<>();
   private ResendPolicy policy = ResendPolicy.UNKNOWN;
   private boolean commitStarted;
   private boolean resendsEnded;
   private boolean idle;
   private boolean inputEnded;
 
-  public ResendDetector(Index index) {
+  // Whether an orderly end of input is known to precede no resend.
+  private boolean expectsClose;
+
+  public ResendDetector(ResendIndex index) {
     this.index = index;
-    this.connectionNumber = ++index.connectionCount;
+    this.connectionNumber = index.allocateConnectionNumber();
   }
 
   public void setPolicy(ResendPolicy newPolicy) {
     policy = newPolicy;
+  }
+
+  /** No library sends inline commands, and tools such as netcat half-close before the reply. */
+  public void recordInlineCommand() {
+    expectsClose |= policy == ResendPolicy.UNKNOWN;
+  }
+
+  public void recordQuit() {
+    expectsClose = true;
   }
 
   /** Sets whether all input so far has been answered, and all replies have been sent. */
@@ -166,12 +81,17 @@ public final class ResendDetector {
       return;
     }
     inputEnded = true;
-    // A proxy can end a connection in this way after it has dropped a reply, but so does every run
-    // of a command-line client.
-    if (orderly && idle && policy == ResendPolicy.UNKNOWN) {
+    // A proxy can close an idle connection after it has dropped a reply, but so does every program
+    // that exits.
+    if (orderly && (expectsClose || (idle && policy == ResendPolicy.UNKNOWN))) {
       confirmReplies();
+      policy = ResendPolicy.NEVER;
+    } else if (orderly && idle) {
+      expectFinalVersions();
+      ownEntries.forEach(index::markClosed);
+      resentEntries.forEach(index::markClosed);
     }
-    ownEntries.forEach(this::reportLostReply);
+    ownEntries.forEach(index::reportEntry);
     resentEntries.clear();
   }
 
@@ -196,19 +116,36 @@ public final class ResendDetector {
     return hash;
   }
 
+  /** Returns the version that each row of {@code writes} has after their commit. */
+  static long[] computeRowVersions(List<Write> writes, Receipt receipt) {
+    var versions = new long[writes.size()];
+    Arrays.setAll(
+        versions,
+        index -> writes.get(index).value() == null ? Answer.NO_VERSION : receipt.versions()[index]);
+    return versions;
+  }
+
+  ResendPolicy getPolicy() {
+    return policy;
+  }
+
+  boolean canSupersede(UnconfirmedCommit entry) {
+    return entry.owner.policy == policy && connectionNumber >= entry.minSuccessorNumber;
+  }
+
   /** Returns the latest commit of which a commit with {@code fingerprint} may be a resend. */
-  @Nullable Entry findOriginal(long fingerprint) {
+  @Nullable UnconfirmedCommit findOriginal(long fingerprint) {
     if (resendsEnded && policy != ResendPolicy.UNKNOWN) {
       return null;
     }
-    Entry original = null;
-    for (Entry entry : index.entriesByFingerprint.getOrDefault(fingerprint, Map.of()).values()) {
+    UnconfirmedCommit original = null;
+    for (UnconfirmedCommit entry : index.findEntries(fingerprint)) {
       // A library can reconnect while its earlier connection is still open at the gateway.
       if (entry.owner.policy == policy
           && entry.owner.connectionNumber != connectionNumber
           && (policy == ResendPolicy.UNKNOWN
-              ? entry.replyInterrupted
-              : connectionNumber > entry.connectionCountAtStart)) {
+              ? entry.status != null
+              : connectionNumber >= entry.minResenderNumber)) {
         original = entry;
       }
     }
@@ -216,43 +153,72 @@ public final class ResendDetector {
   }
 
   /** Returns the entry of a commit that starts, or null if it needs none. */
-  @Nullable Entry recordCommit(long fingerprint, Transaction transaction) {
+  @Nullable UnconfirmedCommit recordCommit(CommitCommand command) {
     commitStarted = true;
-    if (fingerprint == NO_FINGERPRINT || policy == ResendPolicy.NEVER) {
+    if (command.getFingerprint() == NO_FINGERPRINT || policy == ResendPolicy.NEVER) {
       return null;
     }
-    var entry = new Entry(this, fingerprint, transaction.requestId(), transaction.writes().size());
-    index.addEntry(entry);
+    UnconfirmedCommit entry = addEntry(command);
     if (inputEnded) {
-      reportLostReply(entry);
+      index.reportEntry(entry);
     }
     return entry;
   }
 
-  void recordResend(Entry original) {
+  void recordReceipt(UnconfirmedCommit entry, CommitCommand command, Receipt receipt) {
+    entry.expectedVersions = computeRowVersions(command.getTransaction().writes(), receipt);
+    index.supersedeEntries(entry);
+  }
+
+  void recordResend(UnconfirmedCommit original) {
     commitStarted = true;
     resentEntries.add(original);
   }
 
-  /** Removes the entry of a commit that has changed nothing. */
-  void recordRefusal(Entry entry) {
-    index.removeEntry(entry);
+  /** Records the commit of a possible resend, whose own reply can be lost too. */
+  void recordResendReceipt(UnconfirmedCommit original, CommitCommand command, Receipt receipt) {
+    original.expectedVersions = computeRowVersions(command.getTransaction().writes(), receipt);
+    if (!inputEnded) {
+      recordReceipt(addEntry(command), command, receipt);
+    }
   }
 
-  private void reportLostReply(Entry entry) {
-    entry.replyInterrupted = true;
-    List<Long> versions =
-        entry.versions == null ? List.of() : LongStream.of(entry.versions).boxed().toList();
-    index.lostReplyListener.accept(
-        new LostReply(entry.fingerprint, policy, entry.requestId, versions));
+  /** Removes the entry of a commit that has changed nothing. */
+  void recordRefusal(UnconfirmedCommit entry) {
+    index.confirmEntry(entry);
+  }
+
+  private UnconfirmedCommit addEntry(CommitCommand command) {
+    Transaction transaction = command.getTransaction();
+    var keyHashes = new long[transaction.writes().size()];
+    Arrays.setAll(keyHashes, writeIndex -> transaction.writes().get(writeIndex).key().getHash());
+    var entry =
+        new UnconfirmedCommit(this, command.getFingerprint(), keyHashes, transaction.requestId());
+    index.addLocalEntry(entry);
+    return entry;
+  }
+
+  /** A library that resends a write also resends the later ones, so it reverts none of those. */
+  private void expectFinalVersions() {
+    var finalVersions = new HashMap<Long, Long>();
+    for (UnconfirmedCommit entry : ownEntries.reversed()) {
+      long[] versions = entry.expectedVersions;
+      if (versions != null) {
+        Arrays.setAll(
+            versions,
+            writeIndex ->
+                finalVersions.computeIfAbsent(
+                    entry.keyHashes[writeIndex], _ -> versions[writeIndex]));
+      }
+    }
   }
 
   private void confirmReplies() {
     while (!ownEntries.isEmpty()) {
-      index.removeEntry(ownEntries.removeFirst());
+      index.confirmEntry(ownEntries.removeFirst());
     }
     while (!resentEntries.isEmpty()) {
-      index.removeEntry(resentEntries.removeFirst());
+      index.confirmEntry(resentEntries.removeFirst());
     }
   }
 }

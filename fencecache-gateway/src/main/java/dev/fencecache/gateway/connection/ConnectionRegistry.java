@@ -6,7 +6,7 @@ import dev.fencecache.gateway.command.ClusterClient;
 import dev.fencecache.gateway.command.CommitGate;
 import dev.fencecache.gateway.command.PauseMonitor;
 import dev.fencecache.gateway.command.ReadWindow;
-import dev.fencecache.gateway.command.ResendDetector;
+import dev.fencecache.gateway.command.ResendIndex;
 import dev.fencecache.gateway.command.WriteLog;
 import dev.fencecache.transport.AccessPolicy;
 import java.util.Collections;
@@ -31,7 +31,7 @@ public final class ConnectionRegistry {
   // Oldest first. A connection that has authenticated is removed when tryAccept reaches it.
   private final SequencedSet<GatewayConnection> evictionCandidates = new LinkedHashSet<>();
   private final ReadWindow.Total readTotal = new ReadWindow.Total();
-  private final ResendDetector.Index resendIndex = new ResendDetector.Index();
+  private final ResendIndex resendIndex = new ResendIndex();
   private final WriteLog writeLog = new WriteLog();
   private final YieldQueue yieldQueue = new YieldQueue();
   private final Counter requestCounter;
@@ -71,7 +71,7 @@ public final class ConnectionRegistry {
     return metrics;
   }
 
-  public ResendDetector.Index getResendIndex() {
+  public ResendIndex getResendIndex() {
     return resendIndex;
   }
 

@@ -52,7 +52,7 @@ final class HttpResponses {
           case HISTORYCHANGED -> HttpResponseStatus.CONFLICT;
           case BADTOKEN, REJECTED -> HttpResponseStatus.BAD_REQUEST;
         };
-    FullHttpResponse response = createError(status, kind.name(), error.getMessage());
+    FullHttpResponse response = createError(status, kind.name(), ErrorKind.formatMessage(error));
     if (status.equals(HttpResponseStatus.SERVICE_UNAVAILABLE)) {
       long retryAfterMillis =
           error instanceof OverloadedException overload ? overload.getRetryAfter().toMillis() : 0;

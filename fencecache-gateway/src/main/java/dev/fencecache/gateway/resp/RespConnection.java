@@ -82,6 +82,9 @@ public final class RespConnection extends GatewayConnection {
       if (arguments == null) {
         return false;
       }
+      if (parser.hasParsedInlineCommand()) {
+        resendDetector.recordInlineCommand();
+      }
       dispatcher.dispatchRequest(new RespRequest(arguments));
     } catch (IllegalArgumentException e) {
       dispatcher.refuseRequest("ERR " + e.getMessage());

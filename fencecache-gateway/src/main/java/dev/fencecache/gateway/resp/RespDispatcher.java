@@ -69,6 +69,7 @@ final class RespDispatcher {
     MultiBlock block = multiBlock;
     if (request.getName().equals("QUIT")) {
       enqueueOperation(Operation.OK);
+      resendDetector.recordQuit();
       quitHandler.run();
     } else if (block == null) {
       enqueueOperation(translateRequest(request));

@@ -45,6 +45,11 @@ final class RespParser {
   private long commandBytes;
   private long remainingSkipBytes;
   private @Nullable String limitError;
+  private boolean parsedInlineCommand;
+
+  boolean hasParsedInlineCommand() {
+    return parsedInlineCommand;
+  }
 
   /**
    * Consumes input, and returns the next command or null if it is incomplete.
@@ -64,6 +69,7 @@ final class RespParser {
       } else {
         List<byte[]> command = parseInlineCommand(input);
         if (command == null || !command.isEmpty()) {
+          parsedInlineCommand = true;
           return command;
         }
       }

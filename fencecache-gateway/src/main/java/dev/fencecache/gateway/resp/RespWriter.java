@@ -59,7 +59,7 @@ final class RespWriter {
         error instanceof OverloadedException overload
             ? " retry_after_ms=" + overload.getRetryAfter().toMillis()
             : "";
-    writeError(ErrorKind.of(error) + retryHint + " " + error.getMessage());
+    writeError(ErrorKind.of(error) + retryHint + " " + ErrorKind.formatMessage(error));
   }
 
   void writeInteger(long value) {

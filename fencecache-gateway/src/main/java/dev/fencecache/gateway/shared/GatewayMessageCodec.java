@@ -72,14 +72,18 @@ public final class GatewayMessageCodec {
                 .writeEnum(report.reply().policy())
                 .writeLong(report.reply().requestId().high())
                 .writeLong(report.reply().requestId().low())
-                .writeList(report.reply().versions(), WireWriter::writeLong),
+                .writeList(report.reply().versions(), WireWriter::writeLong)
+                .writeList(report.reply().keyHashes(), WireWriter::writeLong)
+                .writeEnum(report.reply().status()),
         in ->
             new LostReplyReport(
                 new LostReply(
                     in.readLong(),
                     in.readEnum(ResendPolicy.values()),
                     new RequestId(in.readLong(), in.readLong()),
-                    in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, WireReader::readLong))));
+                    in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, WireReader::readLong),
+                    in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, WireReader::readLong),
+                    in.readEnum(LostReply.Status.values()))));
   }
 
   static void writeGateway(WireWriter out, Member gateway) {

@@ -11,7 +11,7 @@ import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.gateway.command.ClusterClient;
-import dev.fencecache.gateway.command.ResendDetector;
+import dev.fencecache.gateway.command.ResendIndex;
 import dev.fencecache.gateway.shared.GatewayMessage.KeyFloor;
 import dev.fencecache.gateway.shared.GatewayMessage.LostReplyReport;
 import java.time.Duration;
@@ -46,7 +46,7 @@ public final class SharedSession implements ConnectionHandler {
   private final RosterMembership membership;
   private List<PendingReply> pendingReplies = new ArrayList<>();
   private @Nullable Term term;
-  private ResendDetector.@Nullable Index resendIndex;
+  private @Nullable ResendIndex resendIndex;
   private boolean releaseScheduled;
 
   // For gauges, which other threads read.
@@ -117,7 +117,7 @@ public final class SharedSession implements ConnectionHandler {
     }
   }
 
-  void shareResendIndex(ResendDetector.Index index) {
+  void shareResendIndex(ResendIndex index) {
     resendIndex = index;
     index.setLostReplyListener(
         reply -> {

@@ -15,7 +15,7 @@ import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.Callbacks;
 import dev.fencecache.gateway.command.ClusterClient;
-import dev.fencecache.gateway.command.ResendDetector;
+import dev.fencecache.gateway.command.ResendIndex;
 import dev.fencecache.gateway.command.SessionPosition;
 import java.util.Iterator;
 import java.util.List;
@@ -79,7 +79,7 @@ public final class SharedSessionClient implements ClusterClient {
   }
 
   @Override
-  public void shareResendIndex(ResendDetector.Index index) {
+  public void shareResendIndex(ResendIndex index) {
     session.shareResendIndex(index);
   }
 

@@ -1,0 +1,196 @@
+package dev.fencecache.gateway.command;
+
+import dev.fencecache.core.data.Write;
+import dev.fencecache.gateway.command.LostReply.Status;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+
+/** The unconfirmed commits of all connections of a gateway. Confined to the event loop. */
+public final class ResendIndex {
+  private static final int MAX_WRITE_COUNT = 16_384;
+  private static final Duration RETENTION = Duration.ofMinutes(10);
+
+  /** Covers a library's reconnect after a proxy has closed its connection. */
+  private static final Duration RETENTION_AFTER_CLOSE = Duration.ofSeconds(5);
+
+  private final Map<Long, Map<ResendDetector, UnconfirmedCommit>> entriesByFingerprint =
+      new HashMap<>();
+  private final Map<Long, Set<UnconfirmedCommit>> closedEntriesByKeyHash = new HashMap<>();
+  private final SequencedSet<UnconfirmedCommit> entries = new LinkedHashSet<>();
+  private long nextConnectionNumber = 1;
+
+  // The values of nextConnectionNumber at the last two calls of expireEntries.
+  private long lastSampledConnectionNumber;
+  private long minRecentConnectionNumber;
+
+  private int writeCount;
+  private Consumer<LostReply> lostReplyListener = reply -> {};
+
+  public void setLostReplyListener(Consumer<LostReply> listener) {
+    lostReplyListener = listener;
+  }
+
+  /** Applies the report of another gateway. */
+  public void addLostReply(LostReply reply) {
+    if (reply.status() == Status.CONFIRMED) {
+      findEntries(reply.fingerprint()).stream()
+          .filter(entry -> entry.requestId.equals(reply.requestId()))
+          .toList()
+          .forEach(this::removeEntry);
+      return;
+    }
+    var owner = new ResendDetector(this);
+    owner.setPolicy(reply.policy());
+    var entry =
+        new UnconfirmedCommit(
+            owner, reply.fingerprint(), toArray(reply.keyHashes()), reply.requestId());
+    // Callers can have connected before the report arrived, so minResenderNumber stays 0.
+    entry.minSuccessorNumber = minRecentConnectionNumber;
+    entry.expectedVersions = reply.versions().isEmpty() ? null : toArray(reply.versions());
+    entry.status = Status.INTERRUPTED;
+    addEntry(entry);
+    if (reply.status() == Status.CLOSED) {
+      markClosed(entry);
+    }
+  }
+
+  /** Removes the entries that are older than their retention, as sampled by successive calls. */
+  public void expireEntries(long nowNanos) {
+    minRecentConnectionNumber = lastSampledConnectionNumber;
+    lastSampledConnectionNumber = nextConnectionNumber;
+    for (UnconfirmedCommit entry : List.copyOf(entries)) {
+      Duration retention = entry.status == Status.CLOSED ? RETENTION_AFTER_CLOSE : RETENTION;
+      if (entry.firstSampledAtNanos == null) {
+        entry.firstSampledAtNanos = nowNanos;
+      } else if (nowNanos - entry.firstSampledAtNanos >= retention.toNanos()) {
+        removeEntry(entry);
+      }
+    }
+  }
+
+  long allocateConnectionNumber() {
+    return nextConnectionNumber++;
+  }
+
+  Collection<UnconfirmedCommit> findEntries(long fingerprint) {
+    return entriesByFingerprint.getOrDefault(fingerprint, Map.of()).values();
+  }
+
+  void addLocalEntry(UnconfirmedCommit entry) {
+    entry.minResenderNumber = nextConnectionNumber;
+    entry.minSuccessorNumber = nextConnectionNumber;
+    addEntry(entry);
+  }
+
+  void markClosed(UnconfirmedCommit entry) {
+    if (entry.status != Status.CLOSED && entries.contains(entry)) {
+      entry.status = Status.CLOSED;
+      entry.firstSampledAtNanos = null;
+      for (long keyHash : entry.keyHashes) {
+        closedEntriesByKeyHash.computeIfAbsent(keyHash, _ -> new LinkedHashSet<>(2)).add(entry);
+      }
+    }
+  }
+
+  /** Tells the other gateways that the connection of {@code entry} has ended. */
+  void reportEntry(UnconfirmedCommit entry) {
+    if (entry.status == null) {
+      entry.status = Status.INTERRUPTED;
+    }
+    lostReplyListener.accept(entry.createReport(entry.status));
+  }
+
+  /** Removes {@code entry} from every gateway. */
+  void confirmEntry(UnconfirmedCommit entry) {
+    if (removeEntry(entry) && entry.status != null) {
+      lostReplyListener.accept(entry.createReport(Status.CONFIRMED));
+    }
+  }
+
+  /**
+   * Ends the checks of the keys of {@code successor} in the closed entries of its library. A
+   * library that writes a key on a newer connection is not about to resend an earlier write of it.
+   */
+  void supersedeEntries(UnconfirmedCommit successor) {
+    if (closedEntriesByKeyHash.isEmpty()) {
+      return;
+    }
+    var keyHashes = new LinkedHashSet<Long>();
+    var candidates = new LinkedHashSet<UnconfirmedCommit>();
+    for (long keyHash : successor.keyHashes) {
+      keyHashes.add(keyHash);
+      candidates.addAll(closedEntriesByKeyHash.getOrDefault(keyHash, Set.of()));
+    }
+    for (UnconfirmedCommit entry : candidates) {
+      if (successor.owner.canSupersede(entry)) {
+        removeConditions(entry, keyHashes);
+      }
+    }
+  }
+
+  private void removeConditions(UnconfirmedCommit entry, Set<Long> keyHashes) {
+    long[] versions = entry.expectedVersions;
+    for (int index = 0; versions != null && index < versions.length; index++) {
+      if (keyHashes.contains(entry.keyHashes[index])) {
+        versions[index] = Write.ANY_VERSION;
+        removeClosedKey(entry, entry.keyHashes[index]);
+      }
+    }
+    if (versions == null
+        || LongStream.of(versions).allMatch(version -> version == Write.ANY_VERSION)) {
+      confirmEntry(entry);
+    }
+  }
+
+  private void addEntry(UnconfirmedCommit entry) {
+    UnconfirmedCommit previous =
+        entriesByFingerprint.getOrDefault(entry.fingerprint, Map.of()).get(entry.owner);
+    if (previous != null) {
+      removeEntry(previous);
+    }
+    entriesByFingerprint
+        .computeIfAbsent(entry.fingerprint, fingerprint -> new LinkedHashMap<>(2))
+        .put(entry.owner, entry);
+    entries.add(entry);
+    entry.owner.ownEntries.add(entry);
+    writeCount += entry.keyHashes.length;
+    while (writeCount > MAX_WRITE_COUNT) {
+      removeEntry(entries.getFirst());
+    }
+  }
+
+  private boolean removeEntry(UnconfirmedCommit entry) {
+    if (!entries.remove(entry)) {
+      return false;
+    }
+    writeCount -= entry.keyHashes.length;
+    entry.owner.ownEntries.remove(entry);
+    entriesByFingerprint.computeIfPresent(
+        entry.fingerprint,
+        (_, owners) -> owners.remove(entry.owner, entry) && owners.isEmpty() ? null : owners);
+    if (entry.status == Status.CLOSED) {
+      for (long keyHash : entry.keyHashes) {
+        removeClosedKey(entry, keyHash);
+      }
+    }
+    return true;
+  }
+
+  private void removeClosedKey(UnconfirmedCommit entry, long keyHash) {
+    closedEntriesByKeyHash.computeIfPresent(
+        keyHash, (_, closed) -> closed.remove(entry) && closed.isEmpty() ? null : closed);
+  }
+
+  private static long[] toArray(List<Long> values) {
+    return values.stream().mapToLong(Long::longValue).toArray();
+  }
+}
