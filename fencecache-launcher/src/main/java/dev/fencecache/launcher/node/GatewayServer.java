@@ -7,6 +7,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.gateway.EngineClient;
 import dev.fencecache.gateway.Gateway;
 import dev.fencecache.gateway.GatewaySettings;
+import dev.fencecache.gateway.command.ClusterClient;
 import dev.fencecache.gateway.shared.GatewayIdentity;
 import dev.fencecache.gateway.shared.SharedSession;
 import dev.fencecache.gateway.shared.SharedSessionClient;
@@ -29,7 +30,10 @@ final class GatewayServer implements RoleServer {
   private final NodeEnvironment environment;
   private final FenceCacheClient client;
   private final @Nullable SharedSession sharedSession;
-  private final Gateway gateway;
+  private final ClusterClient clusterClient;
+  private final GatewaySettings settings;
+  private volatile @Nullable Gateway gateway;
+  private boolean stopped;
 
   GatewayServer(NodeEnvironment environment) {
     this.environment = environment;
@@ -57,41 +61,58 @@ final class GatewayServer implements RoleServer {
     } else {
       sharedSession = null;
     }
+    clusterClient = sharedSession == null ? local : new SharedSessionClient(local, sharedSession);
+    settings =
+        new GatewaySettings(
+            member.resolveBindAddress(requireNonNull(member.respPort())),
+            member.resolveBindAddress(requireNonNull(member.httpPort())),
+            config.findRedisWriteMode(member.id()),
+            transport.accessPolicy(),
+            transport.tls(),
+            config.toLimits());
+  }
+
+  @Override
+  public void openDelayedPorts() {
     waitUntilReady();
-    gateway =
-        new Gateway(
-            environment.runtime(),
-            sharedSession == null ? local : new SharedSessionClient(local, sharedSession),
-            new GatewaySettings(
-                member.resolveBindAddress(requireNonNull(member.respPort())),
-                member.resolveBindAddress(requireNonNull(member.httpPort())),
-                config.findRedisWriteMode(member.id()),
-                transport.accessPolicy(),
-                transport.tls(),
-                config.toLimits()));
+    synchronized (this) {
+      if (!stopped) {
+        gateway = new Gateway(environment.runtime(), clusterClient, settings);
+      }
+    }
   }
 
   @Override
   public boolean isReady() {
+    return gateway != null && isClientReady();
+  }
+
+  private boolean isClientReady() {
     return sharedSession == null
         ? client.getEngine().getHistoryId() != LogPosition.NO_HISTORY
         : sharedSession.isReady();
   }
 
   @Override
-  public void stop() {
-    environment.waitUntilDrained(gateway::drain);
+  public synchronized void stop() {
+    stopped = true;
+    if (gateway != null) {
+      environment.waitUntilDrained(gateway::drain);
+    }
     if (sharedSession != null) {
       environment.waitUntilDrained(sharedSession::leaveRoster);
     }
     client.close();
   }
 
+  private synchronized boolean isWaitingForClient() {
+    return !stopped && !environment.runtime().call(this::isClientReady);
+  }
+
   /** Until the gateway listens, its callers are refused at once and can use another gateway. */
   private void waitUntilReady() {
     long deadlineNanos = environment.runtime().readNanos() + MAX_LISTEN_DELAY.toNanos();
-    while (!environment.runtime().call(this::isReady)
-        && environment.runtime().readNanos() - deadlineNanos < 0) {
+    while (isWaitingForClient() && environment.runtime().readNanos() - deadlineNanos < 0) {
       LockSupport.parkNanos(READINESS_POLL_INTERVAL.toNanos());
     }
   }

@@ -78,6 +78,10 @@ final class Node implements AutoCloseable {
     adminServer = deployment.startAdminServer(member, member.adminPort(), createRoutes());
   }
 
+  void openDelayedPorts() {
+    server.openDelayedPorts();
+  }
+
   NodeState getState() {
     return Objects.requireNonNull(state.get());
   }

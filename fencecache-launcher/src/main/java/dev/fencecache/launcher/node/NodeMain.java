@@ -60,6 +60,7 @@ public final class NodeMain {
                   },
                   "shutdown"));
       node.startAdminServer();
+      node.openDelayedPorts();
     } catch (IllegalArgumentException | UncheckedIOException e) {
       getLogger().error("The node cannot start: {}", e.getMessage());
       Runtime.getRuntime().halt(e instanceof IllegalArgumentException ? 2 : 1);

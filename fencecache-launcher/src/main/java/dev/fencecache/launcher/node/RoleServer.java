@@ -8,6 +8,9 @@ interface RoleServer {
   /** Returns whether the server has caught up and can take traffic. Called on the event loop. */
   boolean isReady();
 
+  /** Opens the ports that must wait until the server has caught up. Blocks the caller. */
+  default void openDelayedPorts() {}
+
   /** Refuses new requests, completes those in flight and releases resources. Blocks the caller. */
   void stop();
 
