@@ -91,6 +91,19 @@ class InterruptedBlockTest {
     assertThat(gateway.client.transactions).isEmpty();
   }
 
+  @Test
+  void delaysFirstCommitOnlyBrieflyLongAfterInterruption() {
+    caller.sendCommands("MULTI", "DB.PUT a 1");
+    caller.channel().pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    Caller pooled = gateway.openResp(RedisWriteMode.REJECT);
+    pooled.channel().advanceTimeBy(31, TimeUnit.SECONDS);
+    pooled.channel().runPendingTasks();
+    String replies = pooled.sendCommands("CLIENT SETINFO lib-name Lettuce", "DB.PUT b 1");
+    pooled.channel().advanceTimeBy(1, TimeUnit.SECONDS);
+
+    assertThat(replies + pooled.receiveText()).isEqualTo(joinLines("+OK", ":1"));
+  }
+
   private void advanceTime(long durationMillis) {
     caller.channel().advanceTimeBy(durationMillis, TimeUnit.MILLISECONDS);
     caller.channel().runPendingTasks();

@@ -21,7 +21,7 @@ final class LeadingCommits {
   private final CommandQueue queue;
   private final ScheduledExecutorService eventLoop;
   private final ArrayDeque<Command> commits = new ArrayDeque<>(0);
-  private final boolean followsInterruption;
+  private boolean followsInterruption;
   private long byteCount;
   private boolean resolved;
 
@@ -31,6 +31,14 @@ final class LeadingCommits {
     this.followsInterruption = followsInterruption;
     this.queue = queue;
     this.eventLoop = eventLoop;
+    if (followsInterruption) {
+      // A pooled connection can send its first commit much later.
+      var _ =
+          eventLoop.schedule(
+              () -> this.followsInterruption &= !commits.isEmpty(),
+              DELAY_AFTER_INTERRUPTION_MILLIS,
+              TimeUnit.MILLISECONDS);
+    }
   }
 
   /** Returns whether later commands are known not to belong to an earlier connection's block. */
