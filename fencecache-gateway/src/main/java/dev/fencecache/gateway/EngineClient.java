@@ -91,8 +91,12 @@ public final class EngineClient implements ClusterClient, SessionFloors {
   @Override
   public void raiseKeyFloor(long keyHash, LogPosition floor) {
     sessionPosition.observePosition(floor);
-    peerWriteListener.accept(keyHash);
     engine.raiseKeyFloor(session, keyHash, floor);
+  }
+
+  @Override
+  public void recordPeerWrite(long keyHash) {
+    peerWriteListener.accept(keyHash);
   }
 
   @Override

@@ -60,6 +60,8 @@ final class GatewaySimulation {
     int pendingCallCount;
     boolean ready;
     boolean draining;
+    boolean readOnly;
+    long peerWriteCount;
   }
 
   GatewaySimulation(long seed, boolean shared) {
@@ -93,6 +95,7 @@ final class GatewaySimulation {
             instance.process, local, local, new Member(memberId, Role.GATEWAY, memberId, 1), id);
     instance.client = shared ? new SharedSessionClient(local, instance.session) : local;
     instance.process.listen(instance.session);
+    local.setPeerWriteListener(_ -> instance.peerWriteCount++);
     engine.start();
     instance.session.start();
     instances.put(id, instance);
@@ -105,6 +108,14 @@ final class GatewaySimulation {
 
   SimulatedProcess getProcess(String id) {
     return instances.get(id).process;
+  }
+
+  void disableWrites(String id) {
+    instances.get(id).readOnly = true;
+  }
+
+  long getPeerWriteCount(String id) {
+    return instances.get(id).peerWriteCount;
   }
 
   boolean isReady(String id) {
@@ -151,7 +162,7 @@ final class GatewaySimulation {
   private void startCall(Instance instance) {
     Key key = Key.of("product:" + choices.chooseBetween(1, KEY_COUNT));
     List<Write> writes = List.of(new Write(key, new byte[1], Write.ANY_VERSION));
-    if (!choices.drawChance(WRITE_PERCENT)) {
+    if (instance.readOnly || !choices.drawChance(WRITE_PERCENT)) {
       readKey(new PendingCall(instance), key);
     } else if (choices.drawChance(30)) {
       cluster.getBackend().commitWrites(writes);

@@ -42,7 +42,7 @@ public interface ClusterClient {
   /** Exchanges the lost replies of {@code index} with the gateways that share the session. */
   default void shareResendIndex(ResendIndex index) {}
 
-  /** {@code listener} receives the hash of each key whose floor another gateway raises. */
+  /** {@code listener} receives the hash of each key that another gateway has committed. */
   default void setPeerWriteListener(LongConsumer listener) {}
 
   /** Yields the result of a probe that is sent after this call. */

@@ -18,7 +18,7 @@ public final class WriteLog {
   private long sequence;
   private long evictedSequence;
 
-  /** Records a key of which another gateway is about to return a new version. */
+  /** Records a key that another gateway has committed. */
   public void recordPeerWrite(long keyHash) {
     recordWrite(keyHash, null);
   }

@@ -116,6 +116,9 @@ final class FloorSubscription implements ConnectionHandler {
       for (KeyFloor floor : update.keyFloors()) {
         floors.raiseKeyFloor(
             floor.keyHash(), new LogPosition(roster.historyId(), floor.position()));
+        if (floor.written()) {
+          floors.recordPeerWrite(floor.keyHash());
+        }
       }
       appliedSequence = update.sequence();
       source.send(new FloorAcknowledgement(appliedSequence));

@@ -9,8 +9,10 @@ import java.util.List;
 sealed interface GatewayMessage extends Message {
   int MAX_KEY_FLOOR_COUNT = 65_536;
 
-  /** The floor of the keys with one hash. */
-  record KeyFloor(long keyHash, long position) {}
+  /**
+   * The floor of the keys with one hash. {@code written} is true for a commit and false for a read.
+   */
+  record KeyFloor(long keyHash, long position, boolean written) {}
 
   /**
    * Asks for a lease. {@code holder} has adopted the roster of {@code rosterVersion}. The address

@@ -15,6 +15,8 @@ import dev.fencecache.gateway.shared.GatewayMessage.KeyFloor;
 import dev.fencecache.gateway.shared.GatewayMessage.LeaseGrant;
 import dev.fencecache.gateway.shared.GatewayMessage.LeaseRequest;
 import dev.fencecache.gateway.shared.GatewayMessage.LostReplyReport;
+import java.util.Iterator;
+import java.util.List;
 
 /** The encodings of {@link GatewayMessage}, with type ids 112 to 115 and 150. */
 public final class GatewayMessageCodec {
@@ -50,15 +52,9 @@ public final class GatewayMessageCodec {
                 .writeVarLong(update.baseFloor())
                 .writeList(
                     update.keyFloors(),
-                    (item, floor) ->
-                        item.writeLong(floor.keyHash()).writeVarLong(floor.position())),
-        in ->
-            new FloorUpdate(
-                in.readVarLong(),
-                in.readVarLong(),
-                in.readList(
-                    GatewayMessage.MAX_KEY_FLOOR_COUNT,
-                    item -> new KeyFloor(item.readLong(), item.readVarLong()))));
+                    (item, floor) -> item.writeLong(floor.keyHash()).writeVarLong(floor.position()))
+                .writeList(update.keyFloors(), (item, floor) -> item.writeBoolean(floor.written())),
+        in -> new FloorUpdate(in.readVarLong(), in.readVarLong(), readKeyFloors(in)));
     codec.registerType(
         115,
         FloorAcknowledgement.class,
@@ -84,6 +80,25 @@ public final class GatewayMessageCodec {
                     in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, WireReader::readLong),
                     in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, WireReader::readLong),
                     in.readEnum(LostReply.Status.values()))));
+  }
+
+  private static List<KeyFloor> readKeyFloors(WireReader in) {
+    List<KeyFloor> floors =
+        in.readList(
+            GatewayMessage.MAX_KEY_FLOOR_COUNT,
+            item -> new KeyFloor(item.readLong(), item.readVarLong(), /* written= */ false));
+    Iterator<Boolean> writtenFlags =
+        in.readAppended(
+                list -> list.readList(floors.size(), WireReader::readBoolean), List.<Boolean>of())
+            .iterator();
+    return floors.stream()
+        .map(
+            floor ->
+                new KeyFloor(
+                    floor.keyHash(),
+                    floor.position(),
+                    writtenFlags.hasNext() && writtenFlags.next()))
+        .toList();
   }
 
   static void writeGateway(WireWriter out, Member gateway) {

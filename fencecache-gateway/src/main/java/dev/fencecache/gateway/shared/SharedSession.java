@@ -35,6 +35,7 @@ public final class SharedSession implements ConnectionHandler {
   private record PendingReply(
       long @Nullable [] keyHashes,
       LogPosition position,
+      boolean written,
       long createdAtNanos,
       Runnable sender,
       Consumer<FenceCacheException> failureHandler) {}
@@ -148,11 +149,12 @@ public final class SharedSession implements ConnectionHandler {
   void settleStates(
       long @Nullable [] keyHashes,
       LogPosition position,
+      boolean written,
       Runnable sender,
       Consumer<FenceCacheException> failureHandler) {
     pendingReplies.add(
         new PendingReply(
-            keyHashes, position, context.getClock().readNanos(), sender, failureHandler));
+            keyHashes, position, written, context.getClock().readNanos(), sender, failureHandler));
     if (term != null && term.publisher.canPublish() && !releaseScheduled) {
       releaseScheduled = true;
       context.execute(
@@ -201,7 +203,7 @@ public final class SharedSession implements ConnectionHandler {
           baseFloor = Math.max(baseFloor, position);
         } else if (keyFloors.size() + keyHashes.length <= GatewayMessage.MAX_KEY_FLOOR_COUNT) {
           for (long keyHash : keyHashes) {
-            keyFloors.add(new KeyFloor(keyHash, position));
+            keyFloors.add(new KeyFloor(keyHash, position, reply.written()));
           }
         }
       }

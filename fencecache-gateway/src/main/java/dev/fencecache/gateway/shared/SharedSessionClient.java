@@ -147,6 +147,7 @@ public final class SharedSessionClient implements ClusterClient {
       session.settleStates(
           new long[] {key.getHash()},
           new LogPosition(answer.historyId(), answer.validFrom()),
+          /* written= */ false,
           () -> callback.onAnswer(fresh),
           callback::onFailure);
     }
@@ -162,6 +163,7 @@ public final class SharedSessionClient implements ClusterClient {
             ? null
             : LongStream.concat(keyHashes, LongStream.of(indirectKeyHashes)).toArray(),
         new LogPosition(receipt.historyId(), receipt.position()),
+        /* written= */ true,
         () -> callback.onResult(receipt),
         error ->
             callback.onFailure(
