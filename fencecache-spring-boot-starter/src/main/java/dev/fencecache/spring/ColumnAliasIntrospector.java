@@ -1,14 +1,21 @@
 package dev.fencecache.spring;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import java.io.IOException;
 import java.lang.reflect.Executable;
+import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.StringUtils;
@@ -18,6 +25,47 @@ import org.springframework.util.StringUtils;
  * unless an annotation names the property's columns. Jackson expects only {@code address_line1}.
  */
 final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
+  private static final Pattern DIGIT_SEPARATOR = Pattern.compile("(?<=[a-z])_(?=[0-9])");
+
+  private final Set<String> shadowedAliases;
+
+  ColumnAliasIntrospector(Set<String> shadowedAliases) {
+    this.shadowedAliases = shadowedAliases;
+  }
+
+  /**
+   * Returns the aliases that share an object with their property's own column. Jackson would use
+   * whichever comes last, or fail.
+   */
+  static Set<String> findShadowedAliases(JsonParser parser) throws IOException {
+    var aliases = new HashSet<String>();
+    var openObjects = new ArrayDeque<Set<String>>();
+    for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+      if (token == JsonToken.START_OBJECT) {
+        openObjects.push(new HashSet<>());
+      } else if (token == JsonToken.FIELD_NAME) {
+        openObjects.element().add(parser.currentName());
+      } else if (token == JsonToken.END_OBJECT) {
+        Set<String> names = openObjects.pop();
+        for (String name : names) {
+          String columnName = toColumnName(name);
+          if (!columnName.equals(name) && names.contains(columnName)) {
+            aliases.add(name);
+          }
+        }
+      }
+      if (parser.getParsingContext().inRoot()) {
+        break;
+      }
+    }
+    return aliases;
+  }
+
+  private static String toColumnName(String alias) {
+    String name = PropertyNamingStrategies.SnakeCaseStrategy.INSTANCE.translate(alias);
+    return name.equals(alias) ? DIGIT_SEPARATOR.matcher(alias).replaceAll("") : name;
+  }
+
   @Override
   public @Nullable List<PropertyName> findPropertyAliases(Annotated member) {
     PropertyName explicitName = findNameForDeserialization(member);
@@ -28,7 +76,7 @@ final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
     String javaName = getPropertyName(member);
     String columnName = PropertyNamingStrategies.SnakeCaseStrategy.INSTANCE.translate(javaName);
     return Stream.of(javaName, columnName.replaceAll("(?<=[a-z])(?=[0-9])", "_"))
-        .filter(alias -> !alias.equals(columnName))
+        .filter(alias -> !alias.equals(columnName) && !shadowedAliases.contains(alias))
         .map(PropertyName::construct)
         .toList();
   }

@@ -16,6 +16,7 @@ import org.springframework.http.HttpHeaders;
 final class CommitBarrier {
   private final LongSupplier clock;
   private volatile @Nullable HttpServletResponse handlerResponse;
+  private volatile @Nullable Thread filterThread;
   private volatile long cookieExpiryNanos;
   private volatile long deadlineNanos;
 
@@ -32,6 +33,12 @@ final class CommitBarrier {
 
   void recordHandlerStart(HttpServletResponse response) {
     handlerResponse = response;
+    filterThread = null;
+  }
+
+  /** The handler continues on other threads, and the calling thread returns to the filters. */
+  void recordAsyncStart() {
+    filterThread = Thread.currentThread();
   }
 
   /** Later commits, such as those of an access log, are not the user's edits. */
@@ -64,6 +71,7 @@ final class CommitBarrier {
     HttpServletResponse response = handlerResponse;
     try {
       return response != null
+          && !Thread.currentThread().equals(filterThread)
           && response.isCommitted()
           && !response.containsHeader(HttpHeaders.CONTENT_LENGTH);
     } catch (RuntimeException e) {

@@ -1,10 +1,5 @@
 package dev.fencecache.spring;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.MapperFeature;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.micrometer.FenceCacheMetrics;
@@ -102,23 +97,7 @@ public final class FenceCacheAutoConfiguration {
       throw new IllegalStateException(
           "the fencecache starter cannot show a WebFlux user their own edits; depend on fencecache-client instead, and pass session tokens");
     }
-    ObjectMapper mapper =
-        JsonMapper.builder()
-            .annotationIntrospector(new ColumnAliasIntrospector())
-            // The last registration wins, also for a bean of a discovered module's class.
-            .disable(MapperFeature.IGNORE_DUPLICATE_MODULE_REGISTRATIONS)
-            .findAndAddModules()
-            .addModule(new JdbcTimeModule())
-            .addModules(modules.orderedStream().toList())
-            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .disable(
-                DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
-                DeserializationFeature.ACCEPT_FLOAT_AS_INT)
-            .enable(
-                DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS,
-                DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-            .build();
-    return new FenceCacheTemplate(sessions, mapper);
+    return new FenceCacheTemplate(sessions, new RowDecoder(modules.orderedStream().toList()));
   }
 
   @Configuration(proxyBeanMethods = false)

@@ -1,7 +1,7 @@
 package dev.fencecache.spring;
 
 import com.fasterxml.jackson.databind.JavaType;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.fencecache.client.KeyResult;
 import dev.fencecache.client.ReadOptions;
 import dev.fencecache.client.ReadResult;
@@ -28,11 +28,11 @@ import org.springframework.dao.TypeMismatchDataAccessException;
  */
 public final class FenceCacheTemplate {
   private final SessionLocator sessions;
-  private final ObjectMapper mapper;
+  private final RowDecoder decoder;
 
-  FenceCacheTemplate(SessionLocator sessions, ObjectMapper mapper) {
+  FenceCacheTemplate(SessionLocator sessions, RowDecoder decoder) {
     this.sessions = sessions;
-    this.mapper = mapper;
+    this.decoder = decoder;
   }
 
   /** Reads one row or view, at most five seconds stale. */
@@ -42,12 +42,12 @@ public final class FenceCacheTemplate {
 
   /** Reads one row or view, as {@code options} require. */
   public <T> Optional<T> get(String key, Class<T> type, ReadOptions options) {
-    return decodeValue(key, readRow(key, options), mapper.constructType(type));
+    return decodeValue(key, readRow(key, options), decoder.getTypeFactory().constructType(type));
   }
 
   /** Reads a list view. */
   public <T> List<T> getList(String key, Class<T> elementType) {
-    JavaType type = mapper.getTypeFactory().constructCollectionType(List.class, elementType);
+    JavaType type = decoder.getTypeFactory().constructCollectionType(List.class, elementType);
     return this.<List<T>>decodeValue(key, readRow(key, ReadOptions.defaults()), type)
         .orElse(List.of());
   }
@@ -63,7 +63,7 @@ public final class FenceCacheTemplate {
             .iterator();
     var values = new LinkedHashMap<String, T>();
     for (String key : keyList) {
-      this.<T>decodeValue(key, results.next(), mapper.constructType(type))
+      this.<T>decodeValue(key, results.next(), decoder.getTypeFactory().constructType(type))
           .ifPresent(value -> values.put(key, value));
     }
     return values;
@@ -103,12 +103,12 @@ public final class FenceCacheTemplate {
     if (value == null) {
       return Optional.empty();
     }
-    try (var parser = new SignedByteParser(mapper.createParser(value))) {
-      return Optional.ofNullable(mapper.readValue(parser, type));
+    try {
+      return decoder.decodeValue(value, type);
     } catch (IOException e) {
       throw new TypeMismatchDataAccessException(
           "the value of key="
-              + mapper.getNodeFactory().textNode(key)
+              + TextNode.valueOf(key)
               + " is not JSON of type="
               + type.toCanonical(),
           e);

@@ -39,6 +39,8 @@ final class SessionCookies {
   private static final Pattern MARKER_SYNTAX = Pattern.compile("[0-9a-f]{" + MARKER_LENGTH + "}");
   private static final Set<String> SAFE_METHODS = Set.of("GET", "HEAD", "OPTIONS", "TRACE");
   private static final Duration WRITING_MAX_AGE = Duration.ofSeconds(30);
+  private static final Pattern SHARED_CACHE_CONTROL =
+      Pattern.compile("(?i)(?!.*private).*(public|(max-age|s-maxage)=[1-9]).*");
 
   // Bounds the size of the response's headers. The other markers expire.
   private static final int MAX_DELETED_MARKER_COUNT = 8;
@@ -57,6 +59,7 @@ final class SessionCookies {
   private final UserSession session;
   private final CommitBarrier barrier = new CommitBarrier(System::nanoTime);
   private final SingletonSupplier<Boolean> mayAddMarker;
+  private volatile boolean streamingHandler;
   private List<String> commitHeaders = List.of();
   private List<String> sessionHeaders = List.of();
   private String encodedSessionValue = "";
@@ -114,12 +117,18 @@ final class SessionCookies {
     return barrier;
   }
 
+  /** Sets whether a handler is running that can still read or write after the headers. */
+  void setStreamingHandler(boolean streamingHandler) {
+    this.streamingHandler = streamingHandler;
+  }
+
   /** Sets the cookies that have changed since the request, in place of those of an earlier call. */
   synchronized void writeCookies(HttpServletResponse response) {
     if (response.isCommitted()) {
       return;
     }
-    if (session.hasRecordedCommits() && commitHeaders.isEmpty()) {
+    if (commitHeaders.isEmpty()
+        && (session.hasRecordedCommits() || (streamingHandler && !isPubliclyCacheable(response)))) {
       commitHeaders =
           formatHeaders(
               List.of(
@@ -153,6 +162,13 @@ final class SessionCookies {
   /** Returns whether {@link #writeCookies} set the cookie in a {@code Set-Cookie} header. */
   synchronized boolean isOwnHeader(String header) {
     return writtenPairs.contains(stripAttributes(header));
+  }
+
+  /** A cookie would keep such a response out of most shared HTTP caches. */
+  private static boolean isPubliclyCacheable(HttpServletResponse response) {
+    return SHARED_CACHE_CONTROL
+        .matcher(String.join(",", response.getHeaders(HttpHeaders.CACHE_CONTROL)))
+        .matches();
   }
 
   /** Returns NAME=VALUE. The application's filters can change the attributes. */

@@ -3,6 +3,7 @@ package dev.fencecache.spring;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,18 @@ class CommitBarrierTest {
   void ignoresCommitAfterHandler() {
     barrier.recordHandlerEnd();
     assertThat(computeDelayAfterCommit()).isZero();
+  }
+
+  @Test
+  void ignoresCommitOfFilterWhileAsynchronousHandlerRuns() {
+    barrier.recordAsyncStart();
+
+    assertThat(computeDelayAfterCommit()).isZero();
+    assertThat(
+            CompletableFuture.supplyAsync(
+                    this::computeDelayAfterCommit, task -> new Thread(task).start())
+                .join())
+        .hasSeconds(5);
   }
 
   @Test

@@ -70,6 +70,7 @@ import org.springframework.core.Ordered;
 import org.springframework.core.task.TaskDecorator;
 import org.springframework.dao.TypeMismatchDataAccessException;
 import org.springframework.http.HttpMethod;
+import org.springframework.http.ResponseEntity;
 import org.springframework.mock.web.MockHttpServletRequest;
 import org.springframework.mock.web.MockHttpServletResponse;
 import org.springframework.scheduling.annotation.Async;
@@ -86,6 +87,8 @@ import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.context.request.RequestContextHolder;
 import org.springframework.web.context.request.ServletRequestAttributes;
+import org.springframework.web.servlet.mvc.method.annotation.SseEmitter;
+import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
 
 /** A second client stands in for SQL: the application's own client learns of its writes late. */
 class StarterIT {
@@ -198,6 +201,43 @@ class StarterIT {
           browser.sendRequest("/edit-after-headers?closesBody=" + closesBody);
 
           assertStalenessBoundHasPassed(startNanos);
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "/export?cacheControl=no-store, true",
+    "'/export?cacheControl=private,max-age=60', true",
+    "/export?cacheControl=max-age=0, true",
+    "/export?cacheControl=max-age=60, false",
+    "/download?cacheControl=no-store, true",
+    "/download?cacheControl=public, false",
+    "/events, true",
+    "/redirect, true",
+    "/count, false"
+  })
+  void setsWritingCookieForStreamingHandlerUnlessResponseIsShared(String path, boolean expected) {
+    webRunner.run(
+        context -> {
+          var browser = new Browser(context);
+
+          assertThat(browser.sendRequest(path).getStatus()).isIn(200, 302);
+          assertThat(browser.cookies.containsKey("fencecache_writing")).isEqualTo(expected);
+        });
+  }
+
+  @Test
+  void showsEditThatFollowsHeadersOfSafeRequest() {
+    webRunner.run(
+        context -> {
+          for (int count = 1; count <= EDIT_COUNT; count++) {
+            var browser = new Browser(context);
+            browser.sendRequest("/export?cacheControl=no-store");
+            browser.readCount();
+            context.getBean(CountingTransactionManager.class).incrementCount();
+
+            assertThat(browser.readCount()).isEqualTo(count);
+          }
         });
   }
 
@@ -606,6 +646,22 @@ class StarterIT {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "[{'line1':'a','line_1':'x','line_2':'b','post_code':'c','postCode':'x'}]",
+        "[{'postCode':'x','line_2':'b','line_1':'x','other':{'line2':1},'line1':'a','post_code':'c'}]"
+      })
+  void prefersSnakeCaseColumnToItsAlias(String json) {
+    record Address(String line1, String line2, String postCode) {}
+    writer.commitValue("addresses", json.replace('\'', '"'), Codec.UTF_8);
+    webRunner.run(
+        context ->
+            assertThat(
+                    context.getBean(FenceCacheTemplate.class).getList("addresses", Address.class))
+                .containsExactly(new Address("a", "b", "c")));
+  }
+
   static final class AddressBean {
     public String addressLine1;
     String postCode;
@@ -961,6 +1017,7 @@ class StarterIT {
     @GetMapping("/edit-after-headers")
     void commitEditAfterHeaders(boolean closesBody, HttpServletResponse response)
         throws IOException {
+      response.setHeader("Cache-Control", "public");
       response.flushBuffer();
       long startNanos = System.nanoTime();
       response.getWriter().print(commitEdit());
@@ -968,6 +1025,29 @@ class StarterIT {
         response.getWriter().close();
         assertStalenessBoundHasPassed(startNanos);
       }
+    }
+
+    @GetMapping("/export")
+    void exportRows(String cacheControl, HttpServletResponse response) throws IOException {
+      response.setHeader("Cache-Control", cacheControl);
+      response.flushBuffer();
+    }
+
+    @GetMapping("/download")
+    ResponseEntity<StreamingResponseBody> downloadFile(String cacheControl) {
+      return ResponseEntity.ok().header("Cache-Control", cacheControl).body(body -> body.write(1));
+    }
+
+    @GetMapping("/events")
+    SseEmitter sendEvents() {
+      var emitter = new SseEmitter();
+      emitter.complete();
+      return emitter;
+    }
+
+    @GetMapping("/redirect")
+    void sendRedirect(HttpServletResponse response) throws IOException {
+      response.sendRedirect("/count");
     }
 
     @GetMapping("/token")

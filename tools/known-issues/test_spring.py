@@ -1,0 +1,60 @@
+import subprocess
+import urllib.request
+import zipfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from deployment import FENCECACHE, Cluster, Database, expect_failure
+
+SELECT_JAVA = "set -e; project_directory=$PWD; source scripts/lib/java.sh; select_java; "
+BUILD_SCRIPT = SELECT_JAVA + "run_maven --quiet -Dmaven.test.skip=true --projects examples/catalog --also-make package"
+LAUNCH_SCRIPT = SELECT_JAVA + """
+"$JAVA_HOME/bin/javac" -cp "$0/BOOT-INF/lib/*" -d "$0/classes" tools/known-issues/StreamingShop.java
+exec "$JAVA_HOME/bin/java" -Xmx512m -cp "$0/classes:$0/BOOT-INF/lib/*" StreamingShop "$@"
+"""
+PORT_MESSAGE = "Tomcat started on port "
+
+
+@pytest.fixture(name="shop_url")
+def start_shop(directory: Path, database: Database, cluster: Cluster) -> Iterator[str]:
+    """Runs StreamingShop.java on the libraries of the example shop."""
+    subprocess.run(["bash", "-c", BUILD_SCRIPT], cwd=FENCECACHE.parent, check=True)
+    with zipfile.ZipFile(FENCECACHE.parent / "examples/catalog/target/catalog.jar") as archive:
+        archive.extractall(directory / "shop")
+    database.run_sql("CREATE TABLE product (id int PRIMARY KEY, edit_count int); INSERT INTO product VALUES (1, 0)")
+    database.serve_table("product", cluster)
+    command = [
+        "bash", "-c", LAUNCH_SCRIPT, str(directory / "shop"), "--server.address=127.0.0.1", "--server.port=0",
+        f"--spring.datasource.url={database.url}", f"--fencecache.seeds=127.0.0.1:{cluster.list_nodes('cache')[0]['port']}",
+        f"--fencecache.credential={cluster.read_credential('read')}", "--fencecache.timeout=60s",
+        "--fencecache.connect-timeout=60s"]
+    with subprocess.Popen(command, cwd=FENCECACHE.parent, stdout=subprocess.PIPE, text=True) as server:
+        try:
+            yield f"http://127.0.0.1:{read_port(server)}"
+        finally:
+            server.kill()
+
+
+def read_port(server: subprocess.Popen[str]) -> int:
+    for line in server.stdout or ():
+        print(line, end="")
+        if PORT_MESSAGE in line:
+            return int(line.split(PORT_MESSAGE)[1].split()[0])
+    raise RuntimeError("the shop exited before it opened its port")
+
+
+@expect_failure("the response has no cookie, and its last byte is not delayed", is_race=True)
+def test_user_sees_edit_after_headers_of_cacheable_response(shop_url: str, cluster: Cluster) -> None:
+    browser = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPCookieProcessor())
+
+    def fetch_number(path: str) -> int:
+        with browser.open(shop_url + path, timeout=120) as response:
+            return int(response.read())
+
+    cluster.run_command("stop", "relay-1")
+    for edit_count in range(1, 21):
+        for path in ("/count", "/count", "/count", "/edit"):
+            fetch_number(path)
+
+        assert fetch_number("/count") == edit_count
