@@ -39,7 +39,7 @@ public final class PostgresAdapter implements AutoCloseable {
     return database;
   }
 
-  /** Returns whether this node's instance is down, and excluded or unpromotable. */
+  /** Returns whether this node's instance is down or lags, and is excluded or unpromotable. */
   public boolean isDispensable() {
     return guard.isOwnInstanceDispensable();
   }

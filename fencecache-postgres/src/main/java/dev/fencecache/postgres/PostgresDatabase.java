@@ -88,6 +88,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   private boolean hasReplicationFailed;
   private long verifiedUntilNanos;
   private boolean isPolling;
+  private boolean hasLoggedReplayWait;
   private @Nullable String loggedProblem;
 
   /**
@@ -365,6 +366,12 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     if (timeline == 0) {
       loggedProblem = null;
       head = status.head();
+      if (head.historyId() == LogPosition.NO_HISTORY && !hasLoggedReplayWait) {
+        hasLoggedReplayWait = true;
+        LOGGER.info(
+            "PostgreSQL instance={} serves once it has replayed the primary origin's first round",
+            url);
+      }
       publishState(Mode.REPLICA, guard.findSuccessorId(instanceId, timeline));
     }
   }

@@ -55,6 +55,18 @@ class CandidateFlushIT extends PostgresFixture {
   }
 
   @Test
+  void requiresFirstRoundOnlyOnCandidate() {
+    var unpromotable = new Instance(STANDBY_ID, instances.getLast().url(), false);
+    TestOrigin candidate = startOrigin(STANDBY_ID, Mode.UNAVAILABLE, instances);
+    TestOrigin reader =
+        startOrigin(STANDBY_ID, Mode.UNAVAILABLE, List.of(instances.getFirst(), unpromotable));
+
+    waitUntil(reader::isDispensable);
+
+    assertThat(candidate.isDispensable()).isFalse();
+  }
+
+  @Test
   void acknowledgesCommitThatCandidateHasNotReplayed() throws Exception {
     TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
     waitForReplay(standby, server);

@@ -251,6 +251,10 @@ final class TestOrigin implements AutoCloseable {
     return keys;
   }
 
+  boolean isDispensable() {
+    return runtime.call(adapter::isDispensable);
+  }
+
   @Override
   public void close() {
     adapter.close();

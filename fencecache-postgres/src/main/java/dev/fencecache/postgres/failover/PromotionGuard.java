@@ -29,8 +29,10 @@ public final class PromotionGuard implements AutoCloseable {
   private static final Duration QUERY_INTERVAL = Duration.ofMillis(250);
   static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MIN_FLUSH_POLL_DELAY = Duration.ofMillis(1);
+  private static final Duration FIRST_REPLAY_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeContext context;
+  private final long createdAtNanos;
   private final Map<String, InstanceMonitor> monitors = new LinkedHashMap<>();
 
   /** Each is used only while its instance is the primary that this origin serves. */
@@ -52,6 +54,7 @@ public final class PromotionGuard implements AutoCloseable {
   public PromotionGuard(
       NodeContext context, List<Instance> instances, Function<String, Member> originsByNodeId) {
     this.context = context;
+    this.createdAtNanos = context.getClock().readNanos();
     for (Instance instance : instances) {
       monitors.put(
           instance.nodeId(),
@@ -114,10 +117,19 @@ public final class PromotionGuard implements AutoCloseable {
     return getMonitor(nodeId).getQueryFailure() == null;
   }
 
-  /** Returns whether this node's own instance is down, and the cluster can run without it. */
+  /**
+   * Returns whether the cluster can start without this node's own instance, which is no candidate
+   * and is down or has had {@link #FIRST_REPLAY_TIMEOUT} to replay a round.
+   */
   public boolean isOwnInstanceDispensable() {
     InstanceMonitor monitor = monitors.get(context.getNodeId());
-    return monitor != null && monitor.getQueryFailure() != null && !monitor.isCandidate();
+    if (monitor == null || monitor.isCandidate()) {
+      return false;
+    }
+    return monitor.getQueryFailure() != null
+        || (monitor.getInstance().kind() != Instance.Kind.WRITER_ENDPOINT
+            && monitor.getRepliedStandbyTimeline() != 0
+            && context.getClock().readNanos() - createdAtNanos > FIRST_REPLAY_TIMEOUT.toNanos());
   }
 
   /**
