@@ -2,6 +2,9 @@ package dev.fencecache.gateway.command;
 
 /** One request of a connection, from its parsing until its reply is written. */
 public abstract class Command {
+  /** The approximate heap size of a reply's command and callbacks. */
+  private static final int REPLY_OVERHEAD_BYTES = 128;
+
   Command() {}
 
   /** Creates a command that calls no other node and holds {@code byteCount} bytes for its reply. */
@@ -15,7 +18,7 @@ public abstract class Command {
 
       @Override
       long getByteCount() {
-        return byteCount;
+        return (long) REPLY_OVERHEAD_BYTES + byteCount;
       }
     };
   }

@@ -30,13 +30,14 @@ public final class ReadCommand extends Command {
   private static final int COMMAND_OVERHEAD_BYTES = 256;
 
   private static final int MAX_ATTEMPT_COUNT = 8;
+  private static final KeyRead[] NO_READS = {};
 
   private final CommandQueue queue;
-  private final KeyRead[] reads;
   private final ReadParameters parameters;
   private final long maxValueBytes;
-  private final Consumer<ReadCommand> replyWriter;
   private final long keyBytes;
+  private KeyRead[] reads;
+  private Consumer<ReadCommand> replyWriter;
   private ReadRequirement requirement = ReadRequirement.DEFAULT;
   private @Nullable FenceCacheException failure;
   private @Nullable CompositeCommand composite;
@@ -152,8 +153,8 @@ public final class ReadCommand extends Command {
       recordPositions();
     }
     replyWriter.accept(this);
-    // A hedged call that is still pending keeps this command reachable.
     discardAnswers();
+    releaseRequest();
   }
 
   void setComposite(CompositeCommand parent) {
@@ -177,6 +178,7 @@ public final class ReadCommand extends Command {
   @Override
   void cancel() {
     failRequest(new UnavailableException("the connection is closed"));
+    releaseRequest();
   }
 
   /** Returns whether a key may keep an answer whose value has {@code byteCount} bytes. */
@@ -313,6 +315,16 @@ public final class ReadCommand extends Command {
   private void failRequest(FenceCacheException error) {
     failure = error;
     discardAnswers();
+  }
+
+  /**
+   * Releases the keys once the buffer limit no longer counts them. One pending call, such as a
+   * hedge, keeps this command reachable for seconds.
+   */
+  private void releaseRequest() {
+    reads = NO_READS;
+    replyWriter = command -> {};
+    composite = null;
   }
 
   private void discardAnswers() {

@@ -29,7 +29,8 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
-import java.util.ArrayDeque;
+import java.util.LinkedList;
+import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,11 @@ public final class HttpConnection extends GatewayConnection {
 
   private final MeasuredRequestDecoder decoder = new MeasuredRequestDecoder();
   private final HttpRouter router;
-  private final ArrayDeque<HttpObject> input = new ArrayDeque<>();
+
+  // An ArrayDeque would keep the capacity for the thousands of chunks that one read can contain.
+  @SuppressWarnings("JdkObsolete")
+  private final Queue<HttpObject> input = new LinkedList<>();
+
   private long inputBytes;
   private boolean authenticated;
   private @Nullable HttpRequest currentRequest;

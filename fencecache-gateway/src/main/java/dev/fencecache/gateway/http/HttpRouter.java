@@ -89,13 +89,15 @@ final class HttpRouter {
       Consumer<FullHttpResponse> responder) {
     Key key = Key.wrap(uri.path().substring(KEY_PATH_PREFIX.length()).getBytes(ISO_8859_1));
     return switch (request.method().name()) {
-      case "GET", "HEAD" ->
-          new ReadCommand(
-              queue,
-              List.of(key),
-              parseReadParameters(request, uri),
-              maxReplyBytes,
-              read -> responder.accept(createRowResponse(read, request.headers())));
+      case "GET", "HEAD" -> {
+        HttpHeaders conditions = Preconditions.copyReadConditions(request.headers());
+        yield new ReadCommand(
+            queue,
+            List.of(key),
+            parseReadParameters(request, uri),
+            maxReplyBytes,
+            read -> responder.accept(createRowResponse(read, conditions)));
+      }
       case "PUT", "DELETE" -> {
         // An unescaped '?' or '#' in a key would otherwise write another row.
         if (uri.rawPath().length() != request.uri().length()) {

@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.Arguments;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -51,6 +52,13 @@ final class Preconditions {
               + " of a write must be one version in double quotes");
     }
     return Arguments.parseNumber("If-Match", tag.group(2), Long.MAX_VALUE);
+  }
+
+  /** Returns only the headers that {@link #evaluateRead} uses, for a pending read to retain. */
+  static HttpHeaders copyReadConditions(HttpHeaders headers) {
+    return new DefaultHttpHeaders()
+        .add(HttpHeaderNames.IF_MATCH, headers.getAll(HttpHeaderNames.IF_MATCH))
+        .add(HttpHeaderNames.IF_NONE_MATCH, headers.getAll(HttpHeaderNames.IF_NONE_MATCH));
   }
 
   /** Returns the status of a read that found {@code entityTag}: 200, 304 or 412. */

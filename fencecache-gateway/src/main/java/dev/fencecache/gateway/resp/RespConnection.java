@@ -117,6 +117,7 @@ public final class RespConnection extends GatewayConnection {
     if (dispatcher.hasOpenLettuceBlock() && !channel.eventLoop().isShuttingDown()) {
       registry.recordInterruptedBlock(channel.eventLoop());
     }
+    dispatcher.abortBlock();
     leadingCommits.discardCommits();
   }
 

@@ -95,10 +95,15 @@ final class RespDispatcher {
 
   /** Queues an error reply, and aborts any open {@code MULTI}. */
   void refuseRequest(String message) {
+    abortBlock();
+    enqueueOperation(new Operation.Refusal(message));
+  }
+
+  /** Releases the commands of any open {@code MULTI}, whose {@code EXEC} then runs nothing. */
+  void abortBlock() {
     if (multiBlock != null) {
       multiBlock.abort();
     }
-    enqueueOperation(new Operation.Refusal(message));
   }
 
   private void dispatchInBlock(RespRequest request, MultiBlock block) {
