@@ -20,6 +20,7 @@ import java.net.InetSocketAddress;
 public final class Gateway {
   private static final int STALL_CHECKS_PER_TIMEOUT = 10;
 
+  private final NettyRuntime runtime;
   private final GatewaySettings settings;
   private final ConnectionRegistry registry;
   private final Channel respListener;
@@ -29,6 +30,7 @@ public final class Gateway {
    * Starts to listen. Blocks, so call it off the event loop. Closing the runtime stops the gateway.
    */
   public Gateway(NettyRuntime runtime, ClusterClient client, GatewaySettings settings) {
+    this.runtime = runtime;
     this.settings = settings;
     registry =
         new ConnectionRegistry(
@@ -95,9 +97,14 @@ public final class Gateway {
       var _ = channel.close();
       return false;
     }
-    if (!registry.tryAccept()) {
+    // One descriptor stays free, so that the next connection also reaches this method.
+    boolean atDescriptorLimit = !runtime.hasClientDescriptor();
+    if (!registry.tryAccept(atDescriptorLimit)) {
       String reason =
-          "the gateway is at max_connection_count=" + settings.limits().maxConnectionCount();
+          atDescriptorLimit
+              ? "the gateway's file descriptor limit (ulimit -n) allows connection_count="
+                  + registry.getConnectionCount()
+              : "the gateway is at max_connection_count=" + settings.limits().maxConnectionCount();
       channel
           .writeAndFlush(Unpooled.copiedBuffer(refusalFormat.formatted(reason), UTF_8))
           .addListener(ChannelFutureListener.CLOSE);

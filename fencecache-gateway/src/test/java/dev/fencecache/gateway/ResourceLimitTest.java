@@ -240,10 +240,24 @@ class ResourceLimitTest {
     Caller oldest = secured.openHttp();
     Caller newest = secured.openResp(RedisWriteMode.REJECT);
 
-    assertThat(secured.registry.tryAccept()).isTrue();
+    assertThat(secured.registry.tryAccept(/* atDescriptorLimit= */ false)).isTrue();
 
     assertThat(oldest.isOpen()).isFalse();
     assertThat(authenticated.isOpen()).isTrue();
     assertThat(newest.isOpen()).isTrue();
+  }
+
+  @Test
+  void replacesOnlyUnauthenticatedConnectionAtDescriptorLimit() {
+    var secured = new EmbeddedGateway(EmbeddedGateway.AUTHENTICATED);
+    Caller authenticated = secured.openResp(RedisWriteMode.REJECT);
+    authenticated.sendCommands("AUTH reader");
+    Caller unauthenticated = secured.openHttp();
+
+    assertThat(secured.registry.tryAccept(/* atDescriptorLimit= */ true)).isTrue();
+    assertThat(unauthenticated.isOpen()).isFalse();
+
+    assertThat(secured.registry.tryAccept(/* atDescriptorLimit= */ true)).isFalse();
+    assertThat(authenticated.isOpen()).isTrue();
   }
 }

@@ -64,12 +64,16 @@ final class ConnectionQuota {
     unauthenticated.remove(channel);
   }
 
+  synchronized boolean hasClientDescriptor() {
+    return clients.size() < maxOpenCount - maxOpenCount / 4;
+  }
+
   /** Admits a client and returns null, or returns the limit that refuses it. */
   synchronized @Nullable String admitClient(Channel channel, int maxConnectionCount) {
     if (clients.size() >= maxConnectionCount) {
       return "max_connection_count=" + maxConnectionCount + " is reached";
     }
-    if (clients.size() >= maxOpenCount - maxOpenCount / 4) {
+    if (!hasClientDescriptor()) {
       return "the node's file descriptor limit (ulimit -n) allows client_count=" + clients.size();
     }
     if (unauthenticated.remove(channel)) {

@@ -155,6 +155,7 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
         channel -> {
           String limit = quota.admitClient(channel, Integer.MAX_VALUE);
           if (limit == null) {
+            Sockets.enableKeepalive(channel);
             initializer.accept(channel);
           } else {
             errors.reportDroppedConnection("connection_limit", channel.remoteAddress(), limit);
@@ -163,6 +164,14 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
         };
     return opener.bindListener(
         address, channel -> opener.acceptChannel(channel, tls, eventLoop, admission));
+  }
+
+  /**
+   * Returns whether the file descriptor limit admits another client. Otherwise {@link #bindServer}
+   * closes the next channel without running its initializer. Thread-safe.
+   */
+  public boolean hasClientDescriptor() {
+    return quota.hasClientDescriptor();
   }
 
   @Override

@@ -69,7 +69,7 @@ final class Sockets {
    * otherwise keep it silent long after a partition has healed.
    */
   static void enableDeadPeerDetection(Channel channel) {
-    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    enableKeepalive(channel);
     if (USES_EPOLL) {
       channel
           .pipeline()
@@ -79,6 +79,13 @@ final class Sockets {
                       channel
                           .config()
                           .setOption(EpollChannelOption.TCP_USER_TIMEOUT, timeoutMillis)));
+    }
+  }
+
+  /** Makes the kernel close an idle connection to a lost host, which by default takes over 2 h. */
+  static void enableKeepalive(Channel channel) {
+    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+    if (USES_EPOLL) {
       channel.config().setOption(EpollChannelOption.TCP_KEEPIDLE, 60);
       channel.config().setOption(EpollChannelOption.TCP_KEEPINTVL, 5);
     }

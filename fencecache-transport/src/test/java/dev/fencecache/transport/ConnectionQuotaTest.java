@@ -14,7 +14,10 @@ import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.Permission;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollChannelOption;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,8 +26,12 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -64,6 +71,72 @@ class ConnectionQuotaTest extends TransportFixture {
         throw new UncheckedIOException(e);
       }
       connection.send(new Pong(ping.callId()));
+    }
+  }
+
+  /** Prints its port, and sends each caller whether a descriptor remains for another. */
+  static final class DescriptorReportingServer {
+    private DescriptorReportingServer() {}
+
+    public static void main(String[] arguments) throws IOException {
+      try (var runtime = new NettyRuntime("gateway-1", TransportSettings.createDefault())) {
+        Channel listener =
+            runtime.bindServer(
+                ANY_PORT,
+                null,
+                channel -> {
+                  var unused =
+                      channel.writeAndFlush(Unpooled.copyBoolean(runtime.hasClientDescriptor()));
+                });
+        System.out.println(((InetSocketAddress) listener.localAddress()).getPort());
+        System.in.transferTo(System.out);
+      }
+    }
+  }
+
+  @Test
+  void reportsLastClientDescriptorToInitializer() throws Exception {
+    Process process = startJvm(DESCRIPTOR_LIMIT, "-Xmx128m", DescriptorReportingServer.class);
+    var sockets = new ArrayList<Socket>();
+    var replies = new ArrayList<Integer>();
+    try {
+      port = Integer.parseInt(process.inputReader().readLine());
+      while (!replies.contains(-1)) {
+        var socket = new Socket(ANY_PORT.getAddress(), port);
+        sockets.add(socket);
+        replies.add(socket.getInputStream().read());
+      }
+
+      assertThat(replies).endsWith(1, 0, -1);
+    } finally {
+      process.destroyForcibly();
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  /** The connections of a lost host count towards the limits until keepalive closes them. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void probesIdleConnectionOfAnotherProtocolAfterOneMinute() throws Exception {
+    startServer(settings);
+    var options = new CompletableFuture<List<Object>>();
+    Channel listener =
+        server.bindServer(
+            ANY_PORT,
+            null,
+            channel ->
+                options.complete(
+                    List.of(
+                        channel.config().getOption(ChannelOption.SO_KEEPALIVE),
+                        channel.config().getOption(EpollChannelOption.TCP_KEEPIDLE),
+                        channel.config().getOption(EpollChannelOption.TCP_KEEPINTVL))));
+
+    try (var socket = new Socket()) {
+      socket.connect(listener.localAddress());
+
+      assertThat(options.get()).containsExactly(true, 60, 5);
     }
   }
 

@@ -90,19 +90,22 @@ public final class ConnectionRegistry {
   /**
    * Returns whether another connection may open, and counts a refusal. At the limit, it closes the
    * oldest unauthenticated connection.
+   *
+   * @param atDescriptorLimit whether the new connection has taken the last file descriptor
    */
-  public boolean tryAccept() {
-    while (connections.size() >= limits.maxConnectionCount() && !evictionCandidates.isEmpty()) {
+  public boolean tryAccept(boolean atDescriptorLimit) {
+    if (!atDescriptorLimit && connections.size() < limits.maxConnectionCount()) {
+      return true;
+    }
+    while (!evictionCandidates.isEmpty()) {
       GatewayConnection oldest = evictionCandidates.removeFirst();
       if (!oldest.isAuthenticated()) {
         oldest.abort("connection_limit");
+        return true;
       }
     }
-    if (connections.size() >= limits.maxConnectionCount()) {
-      countDisconnect("connection_limit");
-      return false;
-    }
-    return true;
+    countDisconnect("connection_limit");
+    return false;
   }
 
   /** Records that a library which resends partial blocks has lost a connection within a block. */

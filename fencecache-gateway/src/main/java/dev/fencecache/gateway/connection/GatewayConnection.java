@@ -110,7 +110,6 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
   @Override
   public final void handlerAdded(ChannelHandlerContext context) {
     HalfClosure.configureChannel(channel);
-    channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
     // One read per turn, so that flow control applies before a decoder expands much input.
     channel
         .config()
