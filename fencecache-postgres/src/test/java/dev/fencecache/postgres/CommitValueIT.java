@@ -127,6 +127,8 @@ class CommitValueIT extends PostgresFixture {
           label    | {"code":"too long"}
           label    | ["a"]
           label[]  | {}
+          money[]  | [[[1]],[2]]
+          money[]  | [[1],[[2]]]
           """)
   void rejectsMalformedValue(String type, String json) throws SQLException {
     runSql(
@@ -141,6 +143,34 @@ class CommitValueIT extends PostgresFixture {
 
     assertThatThrownBy(() -> origin.commit(createWrite("item:1", "{\"value\":" + json + "}")))
         .hasMessageContaining("INVALID_REQUEST");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          float8    | 0.30000000000000004 | 0.3                           | 0.3
+          box[]     | {}                  | ["(1,1),(0,0)","(3,3),(2,2)"] | ["(1,1),(0,0)","(3,3),(2,2)"]
+          integer[] | {1}                 | [[],[]]                       | []
+          """)
+  void updatesFieldOfComposite(String type, String oldLiteral, String json, String expectedJson)
+      throws SQLException {
+    runSql(
+        """
+        ALTER DATABASE postgres SET extra_float_digits = 0;
+        CREATE TYPE shape AS (field %s);
+        CREATE TABLE item (id integer PRIMARY KEY, value shape);
+        INSERT INTO item VALUES (1, ROW('%s'))
+        """
+            .formatted(type, oldLiteral));
+    installTable("item");
+    TestOrigin origin = startPrimaryOrigin();
+
+    origin.commit(createWrite("item:1", "{\"value\":{\"field\":" + json + "}}"));
+
+    assertThat(origin.readText("item:1")).endsWith(":" + expectedJson + "}}");
   }
 
   /** No locale's notation for money has an exponent. */

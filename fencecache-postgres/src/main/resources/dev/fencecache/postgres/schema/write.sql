@@ -55,6 +55,10 @@ BEGIN
   RETURN new_value;
 END $$;
 
+-- Returns value as a read prints it, without rounding floating-point numbers.
+CREATE OR REPLACE FUNCTION fencecache.format_json(value anyelement) RETURNS json
+LANGUAGE sql STABLE SET extra_float_digits = 1 AS 'SELECT to_json(value)';
+
 -- Returns the type beneath any domains, and with skips_arrays beneath any arrays too.
 CREATE OR REPLACE FUNCTION fencecache.get_base_type(type_id oid, skips_arrays boolean) RETURNS oid
 LANGUAGE plpgsql STABLE STRICT AS $$
@@ -84,6 +88,7 @@ DECLARE
   base record;
   element_id oid;
   has_dimensions boolean;
+  elements text[];
   unknown_field text;
   literal text;
 BEGIN
@@ -94,17 +99,25 @@ BEGIN
   ELSIF kind NOT IN ('array', 'object') THEN
     RETURN document #>> '{}';
   END IF;
-  SELECT typname, typcategory, typelem, typrelid INTO base FROM pg_type WHERE oid = type_id;
+  SELECT typname, typcategory, typelem, typdelim, typrelid INTO base FROM pg_type WHERE oid = type_id;
   IF base.typcategory = 'A' THEN
     element_id := fencecache.get_base_type(base.typelem, false);
     has_dimensions := element_id <> ALL ('{json,jsonb}'::regtype[])
                       AND element_id = fencecache.get_base_type(element_id, true);
-    SELECT concat('{', string_agg(
-             CASE WHEN has_dimensions AND json_typeof(element) = 'array'
+    elements := ARRAY(
+      SELECT CASE WHEN has_dimensions AND json_typeof(element) = 'array'
                   THEN fencecache.format_literal(element, type_id)
                   ELSE coalesce(fencecache.quote_element(fencecache.format_literal(element, element_id)), 'NULL')
-             END, ','), '}')
-      INTO literal FROM json_array_elements(document) element;
+             END FROM json_array_elements(document) element);
+    -- PostgreSQL 15 misreads sub-arrays of unequal depth and rejects empty ones.
+    IF elements[1] LIKE '{%' THEN
+      IF (SELECT count(DISTINCT substring(element FROM '^[{]*')) > 1 FROM unnest(elements) element) THEN
+        RAISE invalid_text_representation USING MESSAGE = 'the sub-arrays of an array must have matching dimensions';
+      ELSIF '{}' = ALL (elements) THEN
+        RETURN '{}';
+      END IF;
+    END IF;
+    literal := '{' || array_to_string(elements, base.typdelim::text) || '}';
   ELSIF base.typrelid <> 0 THEN
     SELECT concat('(', string_agg(coalesce(fencecache.quote_element(fencecache.format_literal(
              document -> attname::text, fencecache.get_base_type(atttypid, false))), ''), ',' ORDER BY attnum), ')'),
@@ -145,7 +158,7 @@ BEGIN
       insert_value, fencecache.get_base_type(type_id, false), field_type);
     -- A string is a literal, which can have what a read omits.
     update_value := format(
-      $sql$CASE WHEN to_%3$s(t.%1$I)::text = f.%1$I::%3$s::text THEN t.%1$I
+      $sql$CASE WHEN fencecache.format_json(t.%1$I)::%3$s::text = f.%1$I::%3$s::text THEN t.%1$I
                 WHEN json_typeof(f.%1$I) = 'string' THEN %2$s
                 ELSE fencecache.choose_value(t.%1$I, %2$s) END$sql$,
       column_name, insert_value, CASE leaf_id WHEN 'jsonb'::regtype THEN 'jsonb' ELSE 'json' END);
