@@ -26,7 +26,8 @@ import org.postgresql.core.TransactionState;
  * Finds the writes that PostgreSQL would refuse, by applying them in transactions that never
  * commit. Not thread-safe.
  *
- * <p>Successive calls share a transaction. A large one ends once it blocks another session.
+ * <p>Successive calls share a transaction. A large one ends once it blocks another session, and any
+ * ends before its triggers' advisory locks fill the server's lock table.
  */
 public final class WriteValidator implements AutoCloseable {
   private static final Duration SOCKET_TIMEOUT = Duration.ofMinutes(1);
@@ -52,6 +53,13 @@ public final class WriteValidator implements AutoCloseable {
 
   private static final String BLOCKED_SESSION_QUERY =
       "SELECT pid FROM pg_locks WHERE NOT granted AND pg_backend_pid() = ANY (pg_blocking_pids(pid))";
+
+  private static final String ADVISORY_LOCK_QUERY =
+      """
+      SELECT 2 * count(*) > current_setting('max_locks_per_transaction')::bigint
+                            * current_setting('max_connections')::bigint AS fills_half
+        FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory'
+      """;
 
   private static final String COLUMN_QUERY =
       """
@@ -143,6 +151,9 @@ public final class WriteValidator implements AutoCloseable {
         firstCallNanos = lastCallNanos;
       }
       lockedRowCount += writes.size();
+      if (Sql.queryRow(connection, ADVISORY_LOCK_QUERY).isTrue("fills_half")) {
+        releaseLocks();
+      }
       return null;
     }
     if (!seesAllEarlierWrites && !isIndependentOfEarlierWrites(failure, addresses)) {

@@ -13,6 +13,8 @@ final class RepeatedHeaderCheck {
   /** After a byte order mark, the parser takes the quotes of a cell for text. */
   private static final Pattern MARKED_QUOTES = Pattern.compile("^\uFEFF\"(.*)\"$");
 
+  private static final Pattern NUMBER = Pattern.compile("-?[0-9][0-9.,]*");
+
   private final CsvHeader header;
   private final int keyIndex;
 
@@ -70,7 +72,7 @@ final class RepeatedHeaderCheck {
           "another export starts here, whose first line differs from the header on line %d; import each export separately"
               .formatted(header.lineNumber()));
     }
-    if (!hasNumericKey && hasUnexpectedKeyName(cells)) {
+    if (!hasNumericKey && hasUnexpectedKeyName(cells) && !hasKeyAndNumber(cells)) {
       throw new InputException(
           lineNumber,
           "this line may be the header of another export, since it has the cell \"%s\"; import each export separately, or if it is a row, rename the key's column on line %d and pass --key-column"
@@ -95,6 +97,13 @@ final class RepeatedHeaderCheck {
     String keyName = header.names().get(keyIndex);
     return IntStream.range(0, Math.min(cells.size(), sameLengthMargins.length))
         .anyMatch(index -> sameLengthMargins[index] <= 0 && isName(cells.get(index), keyName));
+  }
+
+  /** Returns whether a cell is a number and the key's cell is not the name of its column. */
+  private boolean hasKeyAndNumber(List<String> cells) {
+    return keyIndex < cells.size()
+        && !isName(cells.get(keyIndex), header.names().get(keyIndex))
+        && cells.stream().anyMatch(cell -> NUMBER.matcher(cell.strip()).matches());
   }
 
   private boolean hasOtherPadding(List<String> cells) {

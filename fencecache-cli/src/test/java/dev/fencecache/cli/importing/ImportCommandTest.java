@@ -90,6 +90,7 @@ class ImportCommandTest {
             "id,title\nlamp,Lamp\nid,price\ndesk,3\n", "line 3: this line may be the header"),
         Arguments.of(
             "id,title\nlamp,Lamp\nprice,ID\n3,desk\n", "line 3: this line may be the header"),
+        Arguments.of("id,title\nlamp,Lamp\nid,2026\n", "line 3: this line may be the header"),
         Arguments.of("id,title\nid,price\ndesk,3\n", "line 2: this line may be the header"),
         Arguments.of("May,\nid,name\n1,Pan\nJune,\nid,name\n2,Pot\n", "line 5: the line above"),
         Arguments.of("key,value\n4.01e+012,1\n", "line 2: key=4.01e+012 is a number"),
@@ -190,6 +191,14 @@ class ImportCommandTest {
   void keepsCountryCodeIdAmongTextKeysOfWhichSomeHaveDigits() throws IOException {
     assertThat(parseRows(importText("id,value\nalice,US\nbob7,DE\nputri,ID\n", UTF_8)))
         .isEqualTo(Map.of("alice", "US", "bob7", "DE", "putri", "ID"));
+  }
+
+  @Test
+  void keepsRowWithKeyNameAndNumber() throws IOException {
+    assertThat(parseRows(importText("id,country,price\nputri,ID,3.50\nalice,US,4\n", UTF_8)))
+        .containsOnlyKeys("putri", "alice");
+    assertThat(parseRows(importText("key,title,stock\nlamp,Lamp,2\nspare,Key,7\n", UTF_8)))
+        .containsOnlyKeys("lamp", "spare");
   }
 
   @Test

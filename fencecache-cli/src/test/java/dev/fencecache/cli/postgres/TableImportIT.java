@@ -133,6 +133,21 @@ class TableImportIT extends DatabaseFixture {
   }
 
   @Test
+  void endsValidationTransactionBeforeAdvisoryLocksFillLockTable() throws SQLException {
+    server.runSql(
+        """
+        CREATE FUNCTION lock_id() RETURNS trigger LANGUAGE plpgsql AS
+        'BEGIN PERFORM pg_advisory_xact_lock(NEW.id::integer, generate_series(1, 100)); RETURN NEW; END';
+        CREATE TRIGGER lock_id BEFORE INSERT ON product FOR EACH ROW EXECUTE FUNCTION lock_id()
+        """);
+    try (var validator = new WriteValidator(new JdbcUrl(server.getUrl()), Duration.ofMinutes(1))) {
+      for (int firstId = 1; firstId <= 1000; firstId += 10) {
+        assertThat(validator.validateWrites(createWrites(firstId, 10))).isNull();
+      }
+    }
+  }
+
+  @Test
   void keepsInitialModeOfConstraintsInLaterBatches() throws IOException {
     server.runSql(
         """
