@@ -12,6 +12,9 @@ import org.postgresql.util.PSQLException;
 final class CommitFailure {
   static final String LOCK_TIMEOUT_STATE = "55P03";
 
+  /** A transaction of the group was superseded while it ran. The next attempt refuses only that. */
+  static final String SUPERSEDED_STATE = "40F01";
+
   /**
    * Data exceptions, constraints, generated columns, size limits, and the syntax errors with which
    * types such as tsvector reject input.

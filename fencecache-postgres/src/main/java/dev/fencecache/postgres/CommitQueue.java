@@ -328,7 +328,8 @@ final class CommitQueue {
   }
 
   private void handleFailure(Entry entry, Pool pool, SQLException exception) {
-    if (CommitFailure.isIsolationConflict(exception)) {
+    if (CommitFailure.isIsolationConflict(exception)
+        || Sql.hasState(exception, CommitFailure.SUPERSEDED_STATE)) {
       // Only MAX_QUEUE_TIME limits these attempts.
       entry.mustRunAlone |= ++entry.conflictCount >= MAX_GROUP_CONFLICT_COUNT;
       releaseEntry(entry);

@@ -41,6 +41,7 @@ final class CommitStatement {
     REUSED_ID,
     FORGOTTEN_ID,
     EXPIRED,
+    SUPERSEDED,
     NOT_SHAREABLE
   }
 

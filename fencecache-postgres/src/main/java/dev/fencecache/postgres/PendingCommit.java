@@ -125,6 +125,7 @@ final class PendingCommit {
                   ? ErrorCode.UNAVAILABLE
                   : CommitRefusals.EXPIRED_ATTEMPT.code(),
               CommitRefusals.EXPIRED_ATTEMPT.detail());
+      case SUPERSEDED -> fail(CommitRefusals.SUPERSEDED_ATTEMPT);
       case REUSED_ID -> fail(ErrorCode.INVALID_REQUEST, "request_id was used for other writes");
       case NOT_SHAREABLE -> {}
     }

@@ -8,6 +8,7 @@ import dev.fencecache.core.data.CommitAttempt;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -82,14 +83,34 @@ class CommitAttemptIT extends PostgresFixture {
   }
 
   @Test
-  void refusesAttemptAfterItsWriterHasCommittedKeyWithHigherEpoch() {
+  void refusesAttemptAfterItsWriterHasCommittedWithHigherEpoch() {
     Transaction abandoned = createAttempt(WRITER_ID, 0, createPriceWrite(1, 11));
     assertThat(runCommit(createAttempt(WRITER_ID, 1, createPriceWrite(1, 12)))).isEqualTo("OK");
 
     assertThat(runCommit(abandoned)).isEqualTo("UNAVAILABLE");
     assertThat(readPrice(1)).isEqualTo(12);
-    assertThat(runCommit(createAttempt(WRITER_ID, 0, createPriceWrite(2, 21)))).isEqualTo("OK");
+    assertThat(runCommit(createAttempt(WRITER_ID, 0, createPriceWrite(2, 21))))
+        .isEqualTo("UNAVAILABLE");
+    assertThat(
+            runCommit(abandoned.withAttempt(new CommitAttempt(WRITER_ID, 1, origin.probe(), null))))
+        .isEqualTo("OK");
     assertThat(runCommit(createAttempt(WRITER_ID + 1, 0, createPriceWrite(1, 13)))).isEqualTo("OK");
+  }
+
+  @Test
+  void rollsBackRunningAttemptAfterHigherEpochHasCommittedOtherKey() throws SQLException {
+    runSql("CREATE TABLE seller (id integer PRIMARY KEY)");
+    Connection lockHolder = blockWrites("seller");
+    installTable("seller");
+    var abandoned = origin.startCommit(createAttempt(WRITER_ID, 0, createWrite("seller:1", "{}")));
+    waitForBlockedSession();
+    assertThat(runCommit(createAttempt(WRITER_ID, 1, createPriceWrite(1, 12)))).isEqualTo("OK");
+
+    lockHolder.commit();
+
+    // On a stalled machine the commit can exceed its queue time.
+    assertThat(TestOrigin.getOutcome(abandoned)).isIn("UNAVAILABLE", "OVERLOADED");
+    assertThat(queryLong(connection, "SELECT count(*) FROM seller")).isZero();
   }
 
   private static Write createPriceWrite(int id, int price) {

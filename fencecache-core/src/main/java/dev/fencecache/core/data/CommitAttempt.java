@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
  * What lets a database refuse an attempt to commit that arrives late or out of order.
  *
  * @param writerId a random id of the sending client
- * @param epoch rises whenever a commit of the writer ends with an unknown outcome. No attempt
- *     commits after one of the same writer that has a higher epoch and shares a key
+ * @param epoch exceeds that of each commit of the writer that has ended with an unknown outcome. No
+ *     attempt commits after one of the same writer that has a higher epoch
  * @param start a position that was probed before any attempt of the call that may have been applied
  * @param predecessorId a request that must have an outcome before this one is applied
  */

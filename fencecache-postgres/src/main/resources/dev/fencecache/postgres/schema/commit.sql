@@ -287,7 +287,10 @@ BEGIN
       SELECT (SELECT write_number FROM fencecache.key_version WHERE key = key_prefix || primary_key)
         FROM unnest(applied_writes));
   END IF;
-  PERFORM fencecache.require_current_epochs(applied_writes);
+  -- After the last trigger, so that it sees each commit that a write has seen.
+  IF fencecache.list_superseded_transactions(applied_writes) <> '{}' THEN
+    RAISE SQLSTATE '40F01' USING MESSAGE = 'an attempt with a higher epoch was applied first';
+  END IF;
   inexact_indexes := fencecache.list_inexact_transactions(applied_writes);
 
   FOR index, outcome, write_numbers, versions, detail IN
@@ -298,9 +301,7 @@ BEGIN
                       FILTER (WHERE ordinality <= cardinality(applied_writes)), '{}') AS write_numbers,
              coalesce(array_agg(fencecache.compute_version(t, applied_numbers[ordinality])
                                 ORDER BY ordinality)
-                      FILTER (WHERE ordinality <= cardinality(applied_writes)), '{}') AS versions,
-             array_agg(fencecache.hash_key(key_prefix, w.primary_key))
-               FILTER (WHERE w.writer_epoch > 0) AS key_hashes
+                      FILTER (WHERE ordinality <= cardinality(applied_writes)), '{}') AS versions
         FROM unnest(applied_writes || refused_writes) WITH ORDINALITY w
         LEFT JOIN fencecache.cached_table t USING (key_prefix)
        GROUP BY 1, 2, 3, 4, 5, 6, 7),
@@ -308,7 +309,7 @@ BEGIN
       INSERT INTO fencecache.request
       SELECT d.request_id, clock_timestamp() + d.request_retention, d.request_digest,
              d.write_numbers, d.versions, d.rejection, (SELECT fencecache.get_head_position() + 1),
-             d.writer_id, d.writer_epoch, d.key_hashes FROM decided d
+             d.writer_id, d.writer_epoch FROM decided d
       ON CONFLICT DO NOTHING RETURNING id)
     SELECT d.transaction_index,
            CASE WHEN (SELECT count(*) FROM inserted) < count(*) OVER () THEN NULL

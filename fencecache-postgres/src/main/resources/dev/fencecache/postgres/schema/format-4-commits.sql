@@ -19,7 +19,7 @@ ALTER TYPE fencecache.api_write
 ALTER TABLE fencecache.request
   ADD rejection text,
   ADD position bigint,  -- Follows the head of the log as of the outcome. NULL in rows of older formats.
-  ADD writer_id bigint, ADD writer_epoch bigint, ADD key_hashes bigint[];
+  ADD writer_id bigint, ADD writer_epoch bigint;
 CREATE INDEX request_writer ON fencecache.request (writer_id, writer_epoch) WHERE writer_epoch > 0;
 
 -- One row, which summarizes the deleted rows of request.

@@ -5,39 +5,36 @@ BEGIN
   RETURN (SELECT position FROM fencecache.batch ORDER BY position DESC LIMIT 1);
 END $$;
 
--- Returns the transactions that can have had an outcome although their request ids were not found.
+-- Returns the transactions that are superseded, or can have had an outcome although their request ids
+-- were not found.
 -- It must run after that search, so that it sees a deletion that the search has seen.
 CREATE OR REPLACE FUNCTION fencecache.list_late_transactions(writes fencecache.api_write[])
 RETURNS TABLE (index integer, outcome text) LANGUAGE plpgsql AS $$
 DECLARE
+  superseded_indexes CONSTANT integer[] := fencecache.list_superseded_transactions(writes);
   forgotten fencecache.forgotten_request;
 BEGIN
   SELECT least(max_position, fencecache.get_head_position()), generated_seconds
     INTO STRICT forgotten FROM fencecache.forgotten_request;
   RETURN QUERY
     SELECT DISTINCT transaction_index,
-           CASE WHEN generated_second <@ forgotten.generated_seconds THEN 'FORGOTTEN_ID' ELSE 'EXPIRED' END
+           CASE WHEN generated_second <@ forgotten.generated_seconds THEN 'FORGOTTEN_ID'
+                WHEN start_position < forgotten.max_position THEN 'EXPIRED' ELSE 'SUPERSEDED' END
       FROM unnest(writes)
-     WHERE generated_second <@ forgotten.generated_seconds OR start_position < forgotten.max_position;
+     WHERE generated_second <@ forgotten.generated_seconds OR start_position < forgotten.max_position
+        OR transaction_index = ANY (superseded_indexes);
 END $$;
 
-CREATE OR REPLACE FUNCTION fencecache.hash_key(key_prefix text, primary_key text) RETURNS bigint
-LANGUAGE sql IMMUTABLE AS $$ SELECT hashtextextended(key_prefix || primary_key, 0) $$;
-
--- Aborts the transaction if a writer has abandoned one of these writes and then written its key. The
--- caller holds the locks of the keys.
-CREATE OR REPLACE FUNCTION fencecache.require_current_epochs(writes fencecache.api_write[]) RETURNS void
-LANGUAGE plpgsql AS $$
+-- Returns the transactions whose writers have an outcome with a higher epoch, whatever its keys.
+CREATE OR REPLACE FUNCTION fencecache.list_superseded_transactions(writes fencecache.api_write[])
+RETURNS integer[] LANGUAGE plpgsql AS $$
 BEGIN
-  PERFORM FROM (SELECT writer_id, writer_epoch,
-                       array_agg(fencecache.hash_key(key_prefix, primary_key)) AS key_hashes
-                  FROM unnest(writes) GROUP BY 1, 2) w
-    WHERE EXISTS (SELECT FROM fencecache.request r
-                   WHERE r.writer_id = w.writer_id AND r.writer_epoch > w.writer_epoch
-                     AND r.writer_epoch > 0 AND r.key_hashes && w.key_hashes OFFSET 0);
-  IF FOUND THEN
-    RAISE serialization_failure USING MESSAGE = 'an attempt with a higher epoch was applied first';
-  END IF;
+  RETURN ARRAY(
+    SELECT transaction_index
+      FROM (SELECT DISTINCT transaction_index, writer_id, writer_epoch FROM unnest(writes)) w
+     WHERE EXISTS (SELECT FROM fencecache.request r
+                    WHERE r.writer_id = w.writer_id AND r.writer_epoch > w.writer_epoch
+                      AND r.writer_epoch > 0 OFFSET 0));
 END $$;
 
 -- Returns the epoch second in a request id that a client generated, or NULL. See RequestId.
