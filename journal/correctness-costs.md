@@ -35,6 +35,22 @@ redis-benchmark -p PORT -c 1 -P DEPTH -n COUNT -r 2000000000 --csv DB.PUT t:__ra
 
 On PostgreSQL the table is `t(id text primary key, v int)`, and `-a` passes the contents of `secrets/commit.credential`. Keys are random, so practically distinct. The runs last seconds or less and JIT warm-up is incomplete, so the figures compare the commits and are not peak rates.
 
+## Isolation, value conversion and epochs on PostgreSQL
+
+The figures cover all changes between the two commits, and are the median and range of three runs on the same kind of machine.
+
+| Inserts | Connections | `COUNT` | 7c2700e | c4d6aab, before a rebase |
+|---|---|---|---|---|
+| Median latency, ms | 1 | 200 | 9.2 (8.4-9.8) | 9.9 (9.8-10.3) |
+| Commits/s | 256 | 30,000 | 7,726 (7,698-8,021) | 8,378 (7,913-8,618) |
+| One composite column, commits/s | 256 | 20,000 | 8,042 (7,949-8,100) | 7,334 (6,866-7,770) |
+| An empty deferred trigger, commits/s | 64 | 4,000 | 2,569 (2,296-2,651) | 2,540 (2,472-2,599) |
+| Default level `serializable`, commits/s | 256 | 15,000 | 7,837 (6,815-7,862) | 5,183 (5,158-5,248) |
+
+A single commit takes 0.8 ms longer, composite values lose 9% of their rate, and `serializable`, which 7c2700e ignored, costs 34%. The other two rates did not fall.
+
+The [method](#method) is the same, without pipelining. The rows run in this order on one cluster, after 20,000 commits of warm-up. The tables have four `int` and four `text` columns, or a composite of one of each.
+
 ## List views
 
 One Java client reads 5,000 lists/s, uniformly from 200, and commits 200 edits/s to their 4,000 rows on PostgreSQL, through two cache nodes and one relay. The edited column is not in the view. Figures are the median and range of three runs of 3 s, on the same kind of machine.
