@@ -37,9 +37,9 @@ On PostgreSQL the table is `t(id text primary key, v int)`, and `-a` passes the 
 
 ## Isolation, value conversion and epochs on PostgreSQL
 
-The figures cover all changes between the two commits, and are the median and range of three runs on the same kind of machine.
+The later build is edd5911 with the changes of e4ff2d3, 862e553 and c4d6aab, and a discarded one that affected only unknown outcomes. Figures are the median and range of three runs on the same kind of machine.
 
-| Inserts | Connections | `COUNT` | 7c2700e | c4d6aab, before a rebase |
+| Inserts | Connections | `COUNT` | 7c2700e | Later build |
 |---|---|---|---|---|
 | Median latency, ms | 1 | 200 | 9.2 (8.4-9.8) | 9.9 (9.8-10.3) |
 | Commits/s | 256 | 30,000 | 7,726 (7,698-8,021) | 8,378 (7,913-8,618) |
