@@ -58,13 +58,26 @@ public final class ClusterViewCodec {
         in -> {
           readView(in);
           List<String> prefixes = in.readAppended(ClusterViewCodec::readPrefixes, List.of());
-          long publisher = in.readAppended(WireReader::readLong, ANY_CLUSTER);
-          return publisher == clusterFingerprint
-                  || publisher == ANY_CLUSTER
-                  || clusterFingerprint == ANY_CLUSTER
-              ? prefixes
-              : List.of();
+          return readClusterMatch(in, clusterFingerprint) ? prefixes : List.of();
         });
+  }
+
+  /** Returns whether a cluster without {@code clusterFingerprint} published {@code row}. */
+  public static boolean isForeignRow(byte[] row, long clusterFingerprint) {
+    return WireReader.decodeKnownFields(
+        Unpooled.wrappedBuffer(row),
+        in -> {
+          readView(in);
+          in.readAppended(ClusterViewCodec::readPrefixes, List.of());
+          return !readClusterMatch(in, clusterFingerprint);
+        });
+  }
+
+  private static boolean readClusterMatch(WireReader in, long clusterFingerprint) {
+    long publisher = in.readAppended(WireReader::readLong, ANY_CLUSTER);
+    return publisher == clusterFingerprint
+        || publisher == ANY_CLUSTER
+        || clusterFingerprint == ANY_CLUSTER;
   }
 
   /** Decodes a view, or throws {@link MalformedMessageException}. */

@@ -289,6 +289,9 @@ final class ViewPublisher implements ConnectionHandler {
               .toList();
       var prefixes = new ArrayList<>(configuredPrefixes);
       prefixes.removeAll(removedPrefixes);
+      if (ClusterViewCodec.isForeignRow(row, clusterFingerprint) && !stored.equals(committedView)) {
+        prefixes.addAll(control.getView().uncachedPrefixes());
+      }
       adoptView(replaceForeignMembers(stored).addUncachedPrefixes(prefixes));
       updateHashedView();
     } catch (MalformedMessageException | IllegalArgumentException e) {

@@ -77,6 +77,25 @@ class ViewPublisherTest {
         .containsExactly(new ClusterView(2, published.members(), 1, published.uncachedPrefixes()));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsPublishedPrefixOnlyIfLaterRowIsOfAnotherCluster(boolean isForeign) {
+    restartPrimary(ClusterViewCodec.encodeView(published), List.of());
+    assertThat(probeViews()).containsExactly(published);
+    byte[] row =
+        ClusterViewCodec.encodeRow(
+            new ClusterView(2, published.members(), 1, List.of()),
+            List.of("price:"),
+            cluster.signer.computeFingerprint() + (isForeign ? 2 : 0));
+
+    cluster.group.commitWrites(List.of(new Write(ClusterView.ROW_KEY, row, Write.ANY_VERSION)));
+    cluster.runMillis(5000);
+
+    assertThat(probeViews())
+        .containsExactly(
+            new ClusterView(2, published.members(), 1, isForeign ? List.of("price:") : List.of()));
+  }
+
   @Test
   void keepsConfiguredMembersIfMajorityOfGroupHasMoved() {
     List<Member> earlierMembers =
