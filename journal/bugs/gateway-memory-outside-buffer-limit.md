@@ -1,7 +1,7 @@
 # A gateway held memory that `buffer_memory` did not count
 
 - **Found by:** a review of the gateway's buffers, after one heap exhaustion in `scripts/check-limits`. That run left no heap dump and did not repeat, so which cause it had is unknown.
-- **Symptom:** 9,900 HTTP callers that each sent 3,000 one-byte chunks kept a heap of 256 MiB full, with a `buffer_memory` of 64 MiB, and the gateway stopped answering. Open `MULTI` blocks, queued replies and large headers each brought it to over 250 MiB.
+- **Symptom:** 9,900 HTTP callers that each sent 3,000 one-byte chunks kept a heap of 256 MiB full, with a `buffer_memory` of 64 MiB, and the gateway stopped answering. Open `MULTI` blocks, queued replies and large headers each caused allocation stalls.
 - **Cause and fix:**
 
   | Uncounted memory | Bytes per connection in the test | Fix |
@@ -13,5 +13,5 @@
   | A pending HTTP read kept all request headers | 24,000 | It keeps only the preconditions. |
 
   Netty's decoder still keeps a buffer for an HTTP connection's longest line, which has at most 8 KiB. The fixed 512 MiB of a gateway's heap cover that at 10,000 connections.
-- **Test:** `RetainedMemoryTest`.
+- **Test:** `RetainedMemoryTest`. Under the same flood of chunks, a class histogram now shows 125 MB live, but the event loop is so busy that another caller's read times out.
 - **Cost:** A few small allocations per HTTP request; not measured.
