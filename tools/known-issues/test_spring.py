@@ -7,9 +7,8 @@ from pathlib import Path
 import pytest
 from deployment import FENCECACHE, Cluster, Database, expect_failure
 
-SELECT_JAVA = "set -e; project_directory=$PWD; source scripts/lib/java.sh; select_java; "
-BUILD_SCRIPT = SELECT_JAVA + "run_maven --quiet -Dmaven.test.skip=true --projects examples/catalog --also-make package"
-LAUNCH_SCRIPT = SELECT_JAVA + """
+LAUNCH_SCRIPT = """
+set -e; project_directory=$PWD; source scripts/lib/java.sh; select_java
 "$JAVA_HOME/bin/javac" -cp "$0/BOOT-INF/lib/*" -d "$0/classes" tools/known-issues/StreamingShop.java
 exec "$JAVA_HOME/bin/java" -Xmx512m -cp "$0/classes:$0/BOOT-INF/lib/*" StreamingShop "$@"
 """
@@ -19,7 +18,6 @@ PORT_MESSAGE = "Tomcat started on port "
 @pytest.fixture(name="shop_url")
 def start_shop(directory: Path, database: Database, cluster: Cluster) -> Iterator[str]:
     """Runs StreamingShop.java on the libraries of the example shop."""
-    subprocess.run(["bash", "-c", BUILD_SCRIPT], cwd=FENCECACHE.parent, check=True)
     with zipfile.ZipFile(FENCECACHE.parent / "examples/catalog/target/catalog.jar") as archive:
         archive.extractall(directory / "shop")
     database.run_sql("CREATE TABLE product (id int PRIMARY KEY, edit_count int); INSERT INTO product VALUES (1, 0)")

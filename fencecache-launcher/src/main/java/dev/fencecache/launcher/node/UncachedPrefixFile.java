@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +29,9 @@ final class UncachedPrefixFile {
     file = nodeDirectory.resolve("uncached-prefixes.json");
     try {
       if (Files.exists(file)) {
-        prefixes = Json.parse(Files.readAllBytes(file), RetainedPrefixes.class);
+        prefixes =
+            Objects.requireNonNullElse(
+                Json.parse(Files.readAllBytes(file), RetainedPrefixes.class), prefixes);
       }
     } catch (IOException e) {
       LOGGER.warn(

@@ -14,7 +14,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class UncachedPrefixFileTest {
   @ParameterizedTest
-  @ValueSource(strings = {"", "{\"version\": 1, \"pre", "{}"})
+  @ValueSource(strings = {"", "{\"version\": 1, \"pre", "{}", "null"})
   void replacesDamagedFileWithNextView(String contents, @TempDir Path directory)
       throws IOException {
     Files.writeString(directory.resolve("uncached-prefixes.json"), contents);
