@@ -189,8 +189,7 @@ class Checker:
                     timelines[promise, session, key, derived_key].add_floor(end, floor)
             self.check_view_snapshots(history, call)
 
-    @staticmethod
-    def list_commit_floors(history: History, call: Call) -> list[tuple[str, str, Floor]]:
+    def list_commit_floors(self, history: History, call: Call) -> list[tuple[str, str, Floor]]:
         """Returns a floor for each row that `call` wrote, and for each key that shows it."""
         states = {
             write.key: history.states[call.transaction_id, write.key] for write in call.writes
@@ -198,8 +197,20 @@ class Checker:
         return [
             (key, derived_key, state.get_floor())
             for key, state in states.items()
-            for derived_key in ["", *list_derived_keys(key)]
+            for derived_key in ["", *self.list_covered_keys(history, call, key, state)]
         ]
+
+    def list_covered_keys(self, history: History, call: Call, key: str, state: State) -> list[str]:
+        """Returns the derived keys in which the session must see its write of the row `key`.
+
+        In earlier releases, a receipt covers only the derived keys that the write changed. Each put
+        has a new body, a page's own key has only the ids of its rows, and a delete of an absent row
+        changes nothing.
+        """
+        derived_keys = list_derived_keys(key)
+        if call.start < self.record.upgraded_at and history.could_keep_presence(key, state):
+            return [name for name in derived_keys if state.body and not name.startswith("page:")]
+        return derived_keys
 
     def check_view_snapshots(self, history: History, call: Call) -> None:
         """A view's key that shows one write of a transaction must reflect its other writes."""

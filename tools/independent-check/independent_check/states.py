@@ -126,6 +126,17 @@ class History:
                     state.transaction.committed_by, state.get_floor()
                 )
 
+    def could_keep_presence(self, key: str, state: State) -> bool:
+        """Returns whether a put can have replaced a row, or a delete can have found none."""
+        floor = self.commit_timelines[key].get_floor_before(state.transaction.start)
+        return any(
+            other is not state
+            and (other.body is None) == (state.body is None)
+            and other.transaction.start < state.transaction.committed_by
+            and other.meets_floor(floor)
+            for other in [self.initial_state, *self.states_by_key[key]]
+        )
+
     def find_states(self, key: str, body: str | None, before: float) -> list[State]:
         """Returns the states with `body` whose commit began before the time `before`."""
         states = [

@@ -266,6 +266,17 @@ class CheckerTest(unittest.TestCase):
         self.add_commit(13, "updated", 5, actor="updater")
         self.add_call(14, answers=[Answer(KEY, None, derived_key="page:0")], actor="updater")
         self.assert_violations("read_your_writes")
+        self.record.upgraded_at = 12.5
+        self.assert_violations("read_your_writes")
+        self.record.upgraded_at = 15
+        self.assert_violations()
+
+    def test_page_misses_own_insert_before_upgrade(self) -> None:
+        self.record.upgraded_at = 15
+        self.add_commit(11, None, 3)
+        self.add_commit(12, "inserted", 4, actor="inserter")
+        self.add_call(13, answers=[Answer(KEY, None, derived_key="page:0")], actor="inserter")
+        self.assert_violations("read_your_writes")
 
     def test_view_misses_own_delete(self) -> None:
         self.add_commit(11, None, 3, actor="deleter")

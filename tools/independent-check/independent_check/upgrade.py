@@ -30,6 +30,10 @@ LATER_FAULTS = {
 }
 
 
+def read_schema_format(postgres: Postgres) -> str:
+    return postgres.run_sql(postgres.primary, "SELECT format_version FROM fencecache.installation")
+
+
 class UpgradedCluster(Cluster):
     """A cluster whose processes start from the checkout that was selected last."""
 
@@ -55,21 +59,24 @@ class UpgradedCluster(Cluster):
     def upgrade_all_at_once(self, record: Record, postgres: Postgres | None) -> None:
         """Writers in plain SQL keep running. The new nodes can refuse the earlier clients."""
         self.run_command("down")
-        if postgres and self.is_early_release:
-            # A new schema format changes every table's fingerprint.
-            record.versions_raised_at = time.monotonic()
+        install_start = time.monotonic()
+        earlier_format = postgres and read_schema_format(postgres)
         self.install_release(postgres)
+        if postgres and read_schema_format(postgres) != earlier_format:
+            # A new schema format changes every table's fingerprint.
+            record.versions_raised_at = install_start
         self.run_command("up")
         if postgres and self.is_early_release:
             postgres.run_install(self, *VIEW_OPTIONS)
         time.sleep(FAULT_DURATION_S)
-        self.upgrade_clients()
+        self.upgrade_clients(record)
 
-    def upgrade_clients(self) -> None:
+    def upgrade_clients(self, record: Record) -> None:
         for name in DRIVERS:
             self.drivers[name].kill()
             self.drivers[name].wait()
             self.start_driver(name)
+        record.upgraded_at = time.monotonic()
         self.detect_features()
 
     def list_phases(self, record: Record, postgres: Postgres | None) -> Phases:
@@ -77,7 +84,7 @@ class UpgradedCluster(Cluster):
             "before": lambda: time.sleep(FAULT_DURATION_S),
             "rolling_restart": lambda: self.restart_nodes_in_turn(postgres),
             "earlier_clients": lambda: time.sleep(FAULT_DURATION_S),
-            "upgrade_clients": self.upgrade_clients,
+            "upgrade_clients": lambda: self.upgrade_clients(record),
             "upgrade_all_at_once": lambda: self.upgrade_all_at_once(record, postgres),
         }
 
