@@ -1,6 +1,7 @@
 package dev.fencecache.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
@@ -165,6 +166,22 @@ class UpgradeIT extends PostgresFixture {
     TestOrigin origin = startOrigin("replica-1", Mode.PRIMARY, instances);
     TestOrigin.waitUntil(origin::canProbe);
     assertThat(origin.readText("product:1")).contains("10");
+  }
+
+  @Test
+  void namesRemedyAfterOlderDumpIsRestoredOverCurrentFormat() throws Exception {
+    installOldFormat(3);
+    server.runProgram("pg_dump", "--clean", "--if-exists", "--file=older.sql");
+    installTables();
+    server.runProgram("psql", "--file=older.sql");
+    String remedy = "DROP SCHEMA fencecache CASCADE";
+
+    assertThatThrownBy(this::installTables).hasMessageContaining(remedy);
+
+    runSql(remedy);
+    server.runProgram("psql", "--set=ON_ERROR_STOP=1", "--file=older.sql");
+    installTables();
+    assertThat(startPrimaryOrigin().readText("price:1")).isEqualTo("{\"price\":10}");
   }
 
   private static String describeDeployment() {

@@ -43,7 +43,8 @@ public record TableCatalog(
         Sql.queryRows(
             connection,
             Sql.wrapInTransaction(
-                "SELECT *, current_setting('default_transaction_isolation') AS default_isolation"
+                "SELECT *, current_setting('default_transaction_isolation') AS default_isolation,"
+                    + " to_regclass('fencecache.schema_state') IS NOT NULL AS has_format_4_table"
                     + " FROM fencecache.installation, fencecache.cached_table ORDER BY key_prefix"));
     if (rows.isEmpty()) {
       return EMPTY;
@@ -53,6 +54,13 @@ public record TableCatalog(
       throw new SQLException(
           "schema fencecache has format_version=%d, but this release supports at most %d"
               .formatted(formatVersion, FORMAT_VERSION));
+    }
+    if (formatVersion < 4 && rows.getFirst().isTrue("has_format_4_table")) {
+      throw new SQLException(
+          ("a dump with format_version=%d was restored over a newer schema fencecache; run"
+                  + " \"DROP SCHEMA fencecache CASCADE\", restore the dump again, and run"
+                  + " \"fencecache postgres install --url URL\"")
+              .formatted(formatVersion));
     }
     return new TableCatalog(
         formatVersion,
