@@ -7,7 +7,8 @@
  * Any standby can be promoted at any time, also an excluded one and a copy that no origin
  * knows. Each server decides from its own copy of the data. A check of the candidates is one step
  * here; promotion.pml searches its interleavings. The deployment rewinds a server only from the
- * newest primary, and a standby receives an operator's exclusion before it is promoted.
+ * newest primary. Before an excluded standby is promoted, the exclusion reaches it, or else another
+ * server or an origin that its own origin can query. That origin can restart.
  *
  * An operator who confirms a server first stops the old primary. That leads to the initial state.
  */
@@ -22,11 +23,14 @@ typedef Server {
   bool lacks_mark; /* Its primary has marked an exclusion as ending since it last received WAL. */
   /* The other fields are replicated. */
   byte timeline, primary_id;
-  bool has_commit;
+  bool has_commit, has_declaration;
   mtype states[LISTED_COUNT] = CANDIDATE
 }
 
 Server servers[LISTED_COUNT];
+
+/* The copy of the operator's exclusion that the confirming origin can obtain. */
+byte snapshot_id = UNLISTED, snapshot_timeline;
 
 /* The checker's record. */
 byte newest_id, newest_timeline;
@@ -39,6 +43,8 @@ bool is_verified;
 #define SERVER servers[i]
 #define IS_STANDBY (servers[k].role == STANDBY && servers[k].timeline <= SERVER.timeline && servers[k].primary_id != k)
 #define IS_FOLLOWING (IS_STANDBY && servers[k].timeline == SERVER.timeline)
+#define HAS_UNREPLICATED_EXCLUSION (snapshot_id == i && \
+  (snapshot_timeline > SERVER.timeline || (snapshot_timeline == SERVER.timeline && !SERVER.has_declaration)))
 
 inline verify_candidates(condition) {
   is_verified = true;
@@ -54,6 +60,7 @@ inline replicate_data() {
   servers[j].timeline = SERVER.timeline;
   servers[j].primary_id = i;
   servers[j].has_commit = SERVER.has_commit;
+  servers[j].has_declaration = SERVER.has_declaration;
   for (k : 0 .. LISTED_COUNT - 1) {
     servers[j].states[k] = SERVER.states[k]
   }
@@ -83,6 +90,7 @@ inline confirm_by_origin() {
   :: else -> is_verified = SERVER.states[i] == CANDIDATE
 #endif
   fi;
+  is_verified = is_verified && !HAS_UNREPLICATED_EXCLUSION;
   if
   :: is_verified -> assert(SERVER.has_commit || !is_acknowledged); start_history()
   :: else
@@ -102,6 +110,13 @@ inline run_commit() {
   verify_candidates((IS_FOLLOWING && servers[k].has_commit));
 #endif
   is_acknowledged = is_acknowledged || is_verified
+}
+
+inline declare_exclusion() {
+  SERVER.has_declaration = true;
+  SERVER.states[j] = EXCLUDED;
+  snapshot_id = j;
+  snapshot_timeline = SERVER.timeline
 }
 
 inline mark_exclusion() {
@@ -127,6 +142,9 @@ active proctype deployment() {
        choose_value(i, 0, LISTED_COUNT - 1);
        choose_value(j, 0, LISTED_COUNT - 1);
        if
+#ifdef MUTANT_RESTART_FORGETS_EXCLUSION
+       :: snapshot_id = UNLISTED
+#endif
 #ifdef MUTANT_UNSEEN_COPY_ACCEPTS_WRITES
        :: newest_id = UNLISTED
 #endif
@@ -140,7 +158,7 @@ active proctype deployment() {
           :: answer_probe()
           :: run_commit()
           :: SERVER.states[j] == CANDIDATE && i == newest_id && !has_declared_exclusion ->
-             has_declared_exclusion = true; SERVER.states[j] = EXCLUDED; replicate_data()
+             has_declared_exclusion = true; declare_exclusion()
           :: SERVER.states[j] == EXCLUDED -> mark_exclusion()
           :: SERVER.states[j] == ENDING -> delete_exclusion()
           fi

@@ -13,7 +13,8 @@
  * The primary cannot tell them apart, so the record stays disconnected until it is excluded.
  * Once it has flushed the triggers that refuse every change, it accepts a write only after an
  * operator has stopped the primary. Its record is then marked as guarded, and a new connection
- * replaces it.
+ * replaces it. Until then it can also restart without standby.signal. That starts no timeline, so it
+ * accepts writes, and calls must fail while it is disconnected. No copy then takes over its name.
  *
  * A copy can also take over the URL of a listed standby once the origin has seen its promotion.
  */
@@ -38,6 +39,8 @@ mtype call = IDLE;
 bool is_disconnected; /* The recorded connection of standby 0 has ended. */
 bool is_copy_connected; /* A copy of standby 0 streams under its name. */
 bool has_guards; /* Standby 0 has flushed the triggers. */
+bool is_record_replaced; /* A copy has taken over its record, so it is an unseen copy. */
+bool is_started_as_primary; /* Without a promotion. */
 bool is_guarded; /* The mark of its record. */
 
 /* The checker's record. */
@@ -46,7 +49,7 @@ bool has_write, call_must_fail;
 byte i; /* The argument of the current step. */
 
 #define STANDBY standbys[i]
-#define WAS_PROMOTED (!STANDBY.has_signal_file || STANDBY.has_later_timeline)
+#define WAS_PROMOTED (!STANDBY.has_signal_file || STANDBY.has_later_timeline || (i == 0 && is_started_as_primary))
 
 #ifdef MUTANT_TIMELINE_IGNORED
 #define IS_ON_PRIMARY_TIMELINE true
@@ -128,7 +131,7 @@ inline check_unlisted_standby() {
   :: is_disconnected = true; is_copy_connected = false
   :: is_disconnected -> is_copy_connected = true
   :: STANDBY.excluded -> is_disconnected = false; is_copy_connected = false /* Its next connection has a new record. */
-  :: is_guarded && is_copy_connected -> is_disconnected = false
+  :: is_guarded && is_copy_connected && !is_started_as_primary -> is_disconnected = false; is_record_replaced = true
 #ifdef MUTANT_RECONNECTION_TRUSTED
   :: is_disconnected = false
 #endif
@@ -146,7 +149,11 @@ inline check_unlisted_standby() {
 inline finish_call() {
   for (i : 0 .. STANDBY_COUNT - 1) {
     if
+#ifdef MUTANT_GUARDED_STANDBY_SKIPPED
+    :: !STANDBY.skipped && STANDBY.evidence != CONFIRMED && !(i == 0 && is_guarded) -> call = IDLE
+#else
     :: !STANDBY.skipped && STANDBY.evidence != CONFIRMED -> call = IDLE
+#endif
     :: else
     fi
   }
@@ -164,6 +171,8 @@ active proctype deployment() {
        if
        :: STANDBY.running && !STANDBY.excluded -> advance_promotion()
        :: STANDBY.writable && !(i == 0 && has_guards) -> has_write = true
+       :: i == 0 && !STANDBY.running && !STANDBY.excluded && is_disconnected && !is_record_replaced ->
+          is_started_as_primary = true; has_write = true
        :: STANDBY.running = !STANDBY.running; STANDBY.writable = false
        :: !STANDBY.running -> STANDBY.has_signal_file = true /* It will restart in recovery. */
        :: !WAS_PROMOTED -> STANDBY.excluded = !STANDBY.excluded

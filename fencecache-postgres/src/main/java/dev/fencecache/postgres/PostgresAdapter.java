@@ -2,13 +2,18 @@ package dev.fencecache.postgres;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.database.Database;
+import dev.fencecache.core.message.OriginMessage.ExclusionReply;
+import dev.fencecache.core.message.OriginMessage.ExclusionRequest;
 import dev.fencecache.core.message.OriginMessage.StandbyStatusReply;
 import dev.fencecache.core.message.OriginMessage.StandbyStatusRequest;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.MessageRouter;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.postgres.failover.FailoverState;
 import dev.fencecache.postgres.failover.PromotionGuard;
+import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Connects one origin to PostgreSQL. Confined to the event loop, except for {@link #close}. */
 public final class PostgresAdapter implements AutoCloseable {
@@ -19,11 +24,16 @@ public final class PostgresAdapter implements AutoCloseable {
    * Creates the adapter of this node's instance, or of the backup origin if the node has none.
    *
    * @param originsByNodeId returns the origin of each instance
+   * @param origins returns all origins, the backup origin included
    */
   public PostgresAdapter(
-      NodeContext context, PostgresSettings settings, Function<String, Member> originsByNodeId) {
+      NodeContext context,
+      PostgresSettings settings,
+      Function<String, Member> originsByNodeId,
+      Supplier<List<Member>> origins,
+      FailoverState.Store stateStore) {
     String nodeId = context.getNodeId();
-    guard = new PromotionGuard(context, settings.instances(), originsByNodeId);
+    guard = new PromotionGuard(context, settings.instances(), originsByNodeId, origins, stateStore);
     database =
         settings.instances().stream().anyMatch(instance -> instance.nodeId().equals(nodeId))
             ? new PostgresDatabase(context, settings, guard, nodeId)
@@ -44,14 +54,21 @@ public final class PostgresAdapter implements AutoCloseable {
     return guard.isOwnInstanceDispensable();
   }
 
-  /** Returns a handler that also answers other origins' {@link StandbyStatusRequest}s. */
+  /** Returns a handler that also answers other origins' requests about failovers. */
   public ConnectionHandler wrapHandler(ConnectionHandler origin) {
     return new MessageRouter(
         StandbyStatusRequest.class,
         (connection, request) ->
             guard.readOwnStandbyTimeline(
                 timeline -> connection.send(new StandbyStatusReply(request.callId(), timeline))),
-        origin);
+        new MessageRouter(
+            ExclusionRequest.class,
+            (connection, request) ->
+                connection.send(
+                    new ExclusionReply(
+                        request.callId(),
+                        guard.hasUnreplicatedExclusion((ExclusionRequest) request))),
+            origin));
   }
 
   @Override

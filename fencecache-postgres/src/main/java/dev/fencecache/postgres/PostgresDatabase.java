@@ -85,6 +85,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   /** As of the last round, so it follows every commit that is in the log. */
   private WalPosition walPosition = WalPosition.NONE;
 
+  private long confirmationMicros;
   private boolean hasReplicationFailed;
   private long verifiedUntilNanos;
   private boolean isPolling;
@@ -378,11 +379,20 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
 
   private void publishWritableState() {
     String successorId = guard.findSuccessorId(instanceId, timeline);
-    if (successorId == null) {
-      publishState(Mode.PRIMARY, context.getNodeId());
-    } else {
+    String revertedId = guard.findRevertedPrimaryId(instanceId, confirmationMicros);
+    if (successorId != null) {
       logProblem("the instance of node_id=" + successorId + " has been promoted");
       publishState(Mode.UNAVAILABLE, successorId);
+    } else if (revertedId != null) {
+      logProblem(
+          ("node_id=%s was excluded on the server of node_id=%s after it became the primary; stop it and"
+                  + " exclude it again, or to return to it, %s")
+              .formatted(instanceId, revertedId, PrimaryConfirmation.REMEDY));
+      publishState(Mode.UNAVAILABLE, null);
+    } else if (guard.hasQueriedOtherInstances(instanceId)) {
+      publishState(Mode.PRIMARY, context.getNodeId());
+    } else {
+      publishState(Mode.UNAVAILABLE, null);
     }
   }
 
@@ -434,7 +444,8 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
 
   private final class RoundListener implements Sequencer.Listener {
     @Override
-    public void onRoundSuccess(List<Exclusion> exclusions, WalPosition newWalPosition) {
+    public void onRoundSuccess(
+        List<Exclusion> exclusions, WalPosition newWalPosition, long newConfirmationMicros) {
       if (kind == Instance.Kind.WRITER_ENDPOINT
           && !walPosition.equals(WalPosition.NONE)
           && !walPosition.startTime().equals(newWalPosition.startTime())) {
@@ -442,6 +453,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
         executor.abortConnectionsOpenedBefore(context.getClock().readNanos());
       }
       walPosition = newWalPosition;
+      confirmationMicros = newConfirmationMicros;
       guard.setExclusions(exclusions);
       if (sequencer.getLog().getHead().historyId() != head.historyId()) {
         clearOutboxSamples();

@@ -34,8 +34,14 @@ final class Sequencer {
   private static final Duration MIN_ROUND_INTERVAL = Duration.ofMillis(2);
 
   // The exclusions are as recent as the pages, and the WAL position covers the last batch.
+  // An exclusion in the server's own data reverts no failover, so it counts as a confirmation.
   private static final String HEAD_QUERIES =
-      "SELECT max(position) AS position FROM fencecache.batch; %s; %s"
+      """
+      SELECT (SELECT max(position) FROM fencecache.batch) AS position,
+             greatest(confirmation_micros, declaration_micros[?::text]::bigint) AS confirmation_micros
+        FROM fencecache.history;
+      %s; %s
+      """
           .formatted(Exclusion.QUERY, WalPosition.QUERY);
 
   // A send to a lost origin blocks, so no transaction that reads pages holds the log's lock.
@@ -65,7 +71,8 @@ final class Sequencer {
 
   /** Receives the outcome of each round before any waiter does. */
   interface Listener {
-    void onRoundSuccess(List<Exclusion> exclusions, WalPosition walPosition);
+    void onRoundSuccess(
+        List<Exclusion> exclusions, WalPosition walPosition, long confirmationMicros);
 
     void onRoundFailure(SQLException exception);
   }
@@ -76,7 +83,8 @@ final class Sequencer {
       long headPosition,
       List<Page> pages,
       List<Exclusion> exclusions,
-      WalPosition walPosition) {}
+      WalPosition walPosition,
+      long confirmationMicros) {}
 
   private record Waiter(
       long roundNumber,
@@ -178,13 +186,14 @@ final class Sequencer {
             instanceId,
             promotableIds,
             cursor.position(),
-            cursor.lastWrite());
+            cursor.lastWrite(),
+            instanceId);
     results = results.subList(APPEND_RESULT_COUNT, results.size());
     Row head = results.get(3).getFirst();
     BatchLog newLog = null;
     if (results.get(1).getFirst().getLong("id") != knownHead.historyId()
         || (results.get(2).isEmpty() && head.getLong("position") != cursor.position())) {
-      results = Sql.runStatements(connection, CHECKPOINT_SQL);
+      results = Sql.runStatements(connection, CHECKPOINT_SQL, instanceId);
       Row history = results.get(1).getFirst();
       newLog =
           new BatchLog(
@@ -198,7 +207,8 @@ final class Sequencer {
         head.getLong("position"),
         results.get(2).stream().map(Page::decodeRow).toList(),
         Exclusion.decodeRows(results.get(results.size() - 2)),
-        WalPosition.decodeRow(results.getLast().getFirst()));
+        WalPosition.decodeRow(results.getLast().getFirst()),
+        head.getLong("confirmation_micros"));
   }
 
   private static Lineage decodeLineage(Row history) {
@@ -235,7 +245,7 @@ final class Sequencer {
       reportPrefixes(page);
     }
     log.advanceHead(round.headPosition);
-    listener.onRoundSuccess(round.exclusions, round.walPosition);
+    listener.onRoundSuccess(round.exclusions, round.walPosition, round.confirmationMicros);
     for (Waiter waiter : takeWaiters()) {
       if (waiter.roundNumber <= roundNumber || waiter.isSequenced.getAsBoolean()) {
         waiter.successHandler.run();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.FailoverCandidates;
 import dev.fencecache.postgres.failover.Instance;
@@ -175,6 +176,85 @@ class ConfirmationIT extends PostgresFixture {
   }
 
   @Test
+  void keepsExclusionAcrossRestartOfOrigin() throws Exception {
+    excludeDisconnectedStandby();
+    TestOrigin origin = startOrigin(STANDBY_ID, Mode.REPLICA, instances);
+    waitUntil(() -> origin.hasSeenExclusion(STANDBY_ID));
+    closeResource(origin);
+    server.crash();
+
+    assertPromotionIsNotConfirmed(registerResource(origin.restartOrigin()));
+  }
+
+  @Test
+  void confirmsNoServerWhoseExclusionOnlyAnotherOriginHasSeen() throws Exception {
+    excludeDisconnectedStandby();
+    TestOrigin other = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    other.startListener();
+    waitUntil(() -> other.hasSeenExclusion(STANDBY_ID));
+    // The first connection of a JVM can take longer than the timeout of the poll.
+    other.fetchStandbyTimeline();
+    server.crash();
+
+    assertPromotionIsNotConfirmed(startOrigin(STANDBY_ID, Mode.REPLICA, instances));
+    closeResource(other);
+    assertWriteWaits(standby, WRITE_SQL);
+  }
+
+  @Test
+  void confirmsNoServerWhoseExclusionOnlyAnotherStandbyHas() throws Exception {
+    LocalServer other = startStandby();
+    instances =
+        List.of(instances.getFirst(), instances.getLast(), createInstance("replica-2", other));
+    excludeDisconnectedStandby();
+    waitForReplay(other, server);
+    server.crash();
+
+    assertPromotionIsNotConfirmed(startOrigin(STANDBY_ID, Mode.REPLICA, instances));
+  }
+
+  @Test
+  void confirmsServerWhoseExclusionEndedWhileItsOriginWasDown() throws Exception {
+    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
+    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+    TestOrigin origin = startOrigin(STANDBY_ID, Mode.REPLICA, instances);
+    waitUntil(() -> origin.hasSeenExclusion(STANDBY_ID));
+    closeResource(origin);
+    new FailoverCandidates(instances).includeInstance(STANDBY_ID);
+    waitForReplay(standby, server);
+    server.crash();
+
+    standby.runSql("SELECT pg_promote()");
+
+    registerResource(origin.restartOrigin()).waitForMode(Mode.PRIMARY);
+    assertWriteSucceeds(standby);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void refusesServerThatReturnsAfterItsFailoverWasReverted(boolean hasRunRound) throws Exception {
+    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
+    waitForReplay(standby, server);
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
+    if (hasRunRound) {
+      closeResource(startOrigin(STANDBY_ID, Mode.PRIMARY, instances));
+    }
+    standby.crash();
+    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+    TestOrigin primary = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    waitUntil(() -> canCommit(primary));
+
+    standby.start();
+    TestOrigin origin = startOrigin(STANDBY_ID, Mode.UNAVAILABLE, instances);
+
+    waitUntil(() -> origin.getState().historyId() != LogPosition.NO_HISTORY);
+    assertThat(origin.canProbe()).as("probe of a server that lacks a commit").isFalse();
+    server.crash();
+    standby.runSql(CONFIRM_SQL);
+    waitUntil(origin::canProbe);
+  }
+
+  @Test
   void confirmsPrimaryThatIsPromotedAgainOnlyWithEvidenceAboutItsCandidates() throws Exception {
     standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
     LocalServer candidate = registerResource(standby.createStandby(findFreePort()));
@@ -316,6 +396,20 @@ class ConfirmationIT extends PostgresFixture {
     upgraded.start();
 
     assertWriteSucceeds(upgraded);
+  }
+
+  private void excludeDisconnectedStandby() throws Exception {
+    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
+    waitForReplay(standby, server);
+    stopStreaming(standby);
+    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+  }
+
+  private void assertPromotionIsNotConfirmed(TestOrigin origin) {
+    origin.waitForMode(Mode.REPLICA);
+    standby.runSql("SELECT pg_promote()");
+    waitUntil(() -> origin.getState().mode() != Mode.REPLICA);
+    assertWriteWaits(standby, WRITE_SQL);
   }
 
   /** Like a restart of the primary in recovery, but the shared server keeps its timeline. */

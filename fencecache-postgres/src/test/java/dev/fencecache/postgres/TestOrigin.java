@@ -24,6 +24,7 @@ import dev.fencecache.core.database.DatabaseState;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.runtime.Permission;
+import dev.fencecache.postgres.failover.FailoverState;
 import dev.fencecache.transport.AccessPolicy;
 import dev.fencecache.transport.NettyRuntime;
 import dev.fencecache.transport.TransportSettings;
@@ -46,6 +47,7 @@ import java.util.function.BooleanSupplier;
 final class TestOrigin implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final Map<String, Member> MEMBERS = new ConcurrentHashMap<>();
+  private static final Map<TestOrigin, Member> LISTENERS = new ConcurrentHashMap<>();
 
   /** A failed call. Its message is the error code followed by the detail. */
   static final class RequestException extends RuntimeException {
@@ -54,18 +56,48 @@ final class TestOrigin implements AutoCloseable {
     }
   }
 
+  private static final class MemoryStateStore implements FailoverState.Store {
+    private volatile FailoverState state = FailoverState.EMPTY;
+
+    @Override
+    public FailoverState getState() {
+      return state;
+    }
+
+    @Override
+    public void saveState(FailoverState newState) {
+      state = newState;
+    }
+  }
+
+  private final PostgresSettings settings;
+  private final FailoverState.Store stateStore;
   private final NettyRuntime runtime;
   private final PostgresAdapter adapter;
   private final Database database;
 
   TestOrigin(String nodeId, PostgresSettings settings) {
+    this(nodeId, settings, new MemoryStateStore());
+  }
+
+  private TestOrigin(String nodeId, PostgresSettings settings, FailoverState.Store stateStore) {
+    this.settings = settings;
+    this.stateStore = stateStore;
     runtime =
         new NettyRuntime(
             nodeId,
             TransportSettings.createDefault()
                 .withAccessPolicy(
                     AccessPolicy.NONE.withGrant(AccessPolicy.ANONYMOUS, Permission.values())));
-    adapter = runtime.call(() -> new PostgresAdapter(runtime, settings, TestOrigin::getMember));
+    adapter =
+        runtime.call(
+            () ->
+                new PostgresAdapter(
+                    runtime,
+                    settings,
+                    TestOrigin::getMember,
+                    () -> List.copyOf(LISTENERS.values()),
+                    stateStore));
     database = adapter.getDatabase();
     runtime.execute(adapter::start);
   }
@@ -85,6 +117,7 @@ final class TestOrigin implements AutoCloseable {
   /** Starts to answer the probes and status requests of other origins. */
   void startListener() {
     Member member = getMember(runtime.getNodeId());
+    LISTENERS.put(this, member);
     runtime.listen(
         new InetSocketAddress(member.host(), member.port()),
         adapter.wrapHandler(
@@ -251,12 +284,23 @@ final class TestOrigin implements AutoCloseable {
     return keys;
   }
 
+  /** Starts a new origin with the settings and the stored state of this closed one. */
+  TestOrigin restartOrigin() {
+    return new TestOrigin(runtime.getNodeId(), settings, stateStore);
+  }
+
+  boolean hasSeenExclusion(String nodeId) {
+    return stateStore.getState().exclusionsByInstance().values().stream()
+        .anyMatch(snapshot -> snapshot.declarationMicrosByNodeId().containsKey(nodeId));
+  }
+
   boolean isDispensable() {
     return runtime.call(adapter::isDispensable);
   }
 
   @Override
   public void close() {
+    LISTENERS.remove(this);
     adapter.close();
     runtime.close();
   }

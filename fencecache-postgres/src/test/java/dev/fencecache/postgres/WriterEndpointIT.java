@@ -206,6 +206,30 @@ class WriterEndpointIT extends PostgresFixture {
   }
 
   @Test
+  void servesNoReplacedPrimaryAfterRestartOfOrigin() throws Exception {
+    var endpoint = registerResource(new EndpointProxy(server, true));
+    TestOrigin origin =
+        startOrigin(PRIMARY_ID, Mode.PRIMARY, listInstances(endpoint).subList(0, 1));
+    waitUntil(origin::canProbe);
+    long oldHistoryId = origin.getState().historyId();
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
+    endpoint.setTarget(standby);
+    waitUntil(() -> origin.getState().historyId() != oldHistoryId && origin.canProbe());
+    closeResource(origin);
+
+    endpoint.setTarget(server);
+    TestOrigin restarted = registerResource(origin.restartOrigin());
+
+    waitUntil(
+        () -> {
+          assertThat(restarted.canProbe()).as("probe of the replaced primary").isFalse();
+          return queryLong(
+                  connection, "SELECT count(replaced_server_started_at) FROM fencecache.history")
+              == 1;
+        });
+  }
+
+  @Test
   void refusesProbesWithinMarginOfBoundAfterEndpointMoves() throws Exception {
     var endpoint = registerResource(new EndpointProxy(server, true));
     TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);

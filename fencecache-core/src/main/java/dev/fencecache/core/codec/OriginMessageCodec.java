@@ -127,6 +127,23 @@ final class OriginMessageCodec {
         OriginMessage.StandbyStatusReply.class,
         (out, message) -> out.writeLong(message.callId()).writeLong(message.timeline()),
         in -> new OriginMessage.StandbyStatusReply(in.readLong(), in.readLong()));
+    codec.registerType(
+        50,
+        OriginMessage.ExclusionRequest.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeString(message.nodeId())
+                .writeLong(message.systemId())
+                .writeLong(message.timeline())
+                .writeLong(message.declarationMicros()),
+        in ->
+            new OriginMessage.ExclusionRequest(
+                in.readLong(), in.readString(), in.readLong(), in.readLong(), in.readLong()));
+    codec.registerType(
+        51,
+        OriginMessage.ExclusionReply.class,
+        (out, message) -> out.writeLong(message.callId()).writeBoolean(message.isExcluded()),
+        in -> new OriginMessage.ExclusionReply(in.readLong(), in.readBoolean()));
   }
 
   private static void writeAnswers(WireWriter out, List<@Nullable SignedAnswer> answers) {

@@ -133,4 +133,18 @@ public sealed interface OriginMessage extends Message {
    * @param timeline the highest timeline in the directory, or 0 unless it is that of a standby
    */
   record StandbyStatusReply(long callId, long timeline) implements OriginMessage {}
+
+  /**
+   * Asks an origin whether it has seen an exclusion that the promoted PostgreSQL server of {@code
+   * nodeId} lacks.
+   *
+   * @param timeline that of the last history in the server's data
+   * @param declarationMicros the time of the last exclusion of {@code nodeId} in that data, or 0
+   */
+  record ExclusionRequest(
+      long callId, String nodeId, long systemId, long timeline, long declarationMicros)
+      implements OriginMessage {}
+
+  /** The reply to an {@link ExclusionRequest}. */
+  record ExclusionReply(long callId, boolean isExcluded) implements OriginMessage {}
 }

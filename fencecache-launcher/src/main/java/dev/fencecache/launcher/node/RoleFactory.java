@@ -1,8 +1,10 @@
 package dev.fencecache.launcher.node;
 
 import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ByteSize;
+import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.postgres.PostgresAdapter;
 import dev.fencecache.postgres.PostgresSettings;
@@ -10,6 +12,8 @@ import dev.fencecache.store.StoreNode;
 import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.store.raft.RaftSettings;
 import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Starts the server for a member's role. */
 final class RoleFactory {
@@ -36,6 +40,7 @@ final class RoleFactory {
         PostgresSettings.withDefaults(
             PostgresConfig.loadInstances(environment.deployment()),
             environment.getConfig().getReadCapacity(environment.member().role()));
+    var stateFile = new FailoverStateFile(environment.dataDirectory());
     var adapter =
         environment
             .runtime()
@@ -44,7 +49,9 @@ final class RoleFactory {
                     new PostgresAdapter(
                         environment.runtime(),
                         settings,
-                        nodeId -> environment.getConfig().getMember(nodeId).toMember()));
+                        nodeId -> environment.getConfig().getMember(nodeId).toMember(),
+                        () -> listOrigins(environment),
+                        stateFile));
     environment.runtime().execute(adapter::start);
     return new OriginServer.Instance(
         adapter.getDatabase(),
@@ -52,6 +59,13 @@ final class RoleFactory {
         _ -> {},
         adapter::isDispensable,
         adapter::close);
+  }
+
+  private static List<Member> listOrigins(NodeEnvironment environment) {
+    return Stream.of(Role.PRIMARY_GROUP, Role.REPLICA)
+        .flatMap(role -> environment.getConfig().getMembers(role).stream())
+        .map(MemberConfig::toMember)
+        .toList();
   }
 
   static OriginServer.Instance adaptStore(StoreNode store) {

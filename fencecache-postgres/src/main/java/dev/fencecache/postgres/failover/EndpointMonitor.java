@@ -9,8 +9,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -45,18 +43,16 @@ final class EndpointMonitor implements AutoCloseable {
   private final NodeContext context;
   private final SqlExecutor executor;
   private final SqlExecutor statusExecutor;
-
-  /** A pooler in front of the endpoint keeps its connections to these servers. */
-  private final Set<String> replacedStartTimes = ConcurrentHashMap.newKeySet();
+  private final FailoverState.Store stateStore;
 
   private List<Waiter> waiters = new ArrayList<>();
   private @Nullable Lease lease;
-  private WalPosition verifiedPosition = WalPosition.NONE;
   private long movedAtNanos;
   private boolean isRenewing;
 
   /** The connections of {@code statusExecutor} are closed whenever the lease changes its server. */
-  EndpointMonitor(NodeContext context, SqlExecutor statusExecutor) {
+  EndpointMonitor(NodeContext context, SqlExecutor statusExecutor, FailoverState.Store stateStore) {
+    this.stateStore = stateStore;
     this.statusExecutor = statusExecutor;
     this.context = context;
     this.executor = new SqlExecutor(statusExecutor.getUrl(), SOCKET_TIMEOUT, context);
@@ -100,14 +96,14 @@ final class EndpointMonitor implements AutoCloseable {
 
   /** Returns null, or the reason if a promoted server has been accepted since this one. */
   private @Nullable String acceptServer(WalPosition position) {
-    if (replacedStartTimes.contains(position.startTime())) {
+    FailoverState state = stateStore.getState();
+    if (state.replacedStartTimes().contains(position.startTime())) {
       return "the writer endpoint led to a primary that a promoted server has replaced; reconnect any pooler,"
           + " or restart that primary to return to it";
     }
-    if (position.timeline() > verifiedPosition.timeline()) {
-      replacedStartTimes.add(verifiedPosition.startTime());
+    if (!state.endpointStartTime().equals(position.startTime())) {
+      stateStore.saveState(state.withEndpointPrimary(position));
     }
-    verifiedPosition = position;
     return null;
   }
 
@@ -138,7 +134,7 @@ final class EndpointMonitor implements AutoCloseable {
   /** Runs on a JDBC thread. */
   private String fetchStartTime(Connection connection) throws SQLException {
     String startTime = ServerStatus.fetch(connection).startTime();
-    if (replacedStartTimes.contains(startTime)) {
+    if (stateStore.getState().replacedStartTimes().contains(startTime)) {
       Sql.runStatements(connection, MARK_REPLACED_SQL, startTime);
     }
     return startTime;

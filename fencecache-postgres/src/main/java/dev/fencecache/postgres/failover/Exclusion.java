@@ -39,7 +39,11 @@ public record Exclusion(String nodeId, String declarationId, String startTime, b
       wrapStatements(
           """
           INSERT INTO fencecache.reserved_row VALUES (?, convert_to(?, 'UTF8'))
-          ON CONFLICT (name) DO UPDATE SET value = excluded.value
+          ON CONFLICT (name) DO UPDATE SET value = excluded.value;
+          UPDATE fencecache.history
+             SET declaration_micros[node_id] =
+                   to_jsonb(greatest(fencecache.get_clock_version(), declaration_micros[node_id]::bigint + 1))
+            FROM (SELECT ?::text AS node_id) declared
           """);
   private static final String DELETE_SQL =
       wrapStatements(
@@ -72,7 +76,7 @@ public record Exclusion(String nodeId, String declarationId, String startTime, b
 
   static void storeDeclaration(Connection connection, String nodeId, String startTime)
       throws SQLException {
-    Sql.runStatements(connection, DECLARE_SQL, ROW_PREFIX + nodeId, startTime);
+    Sql.runStatements(connection, DECLARE_SQL, ROW_PREFIX + nodeId, startTime, nodeId);
   }
 
   void deleteRecord(Connection connection) throws SQLException {

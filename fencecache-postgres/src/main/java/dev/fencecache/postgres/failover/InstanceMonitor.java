@@ -27,13 +27,8 @@ final class InstanceMonitor implements AutoCloseable {
    * One answer of the server.
    *
    * @param roles of a standby, as of its start or of a later query that needed them
-   * @param position of a primary that has exclusions, after {@code roles} were read
    */
-  private record Reply(
-      ServerStatus status,
-      @Nullable DataDirectory directory,
-      StoredRoles roles,
-      WalPosition position) {}
+  private record Reply(ServerStatus status, @Nullable DataDirectory directory, StoredRoles roles) {}
 
   private record Waiter(long requestNumber, LongConsumer handler) {}
 
@@ -41,6 +36,8 @@ final class InstanceMonitor implements AutoCloseable {
   private final Instance instance;
   private final SqlExecutor executor;
   private final DirectoryReader directoryReader;
+  private final FailoverState.Store stateStore;
+  private final String instanceKey;
 
   // Invariant: a check that began at requestNumber=n completes only the waiters up to n.
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
@@ -49,9 +46,6 @@ final class InstanceMonitor implements AutoCloseable {
 
   /** Survives failures, so that a promoted server stays promoted until it replies otherwise. */
   private @Nullable Reply lastReply;
-
-  /** The last reply, if the server was writable. It also survives the server's exclusion. */
-  private @Nullable Reply primaryReply;
 
   /** Survives later replies, because a copy can take over the URL of a promoted server. */
   private @Nullable ServerStatus highestStatus;
@@ -70,9 +64,12 @@ final class InstanceMonitor implements AutoCloseable {
   private boolean hasFailedWhileExcluded;
   private boolean hasReturned;
 
-  InstanceMonitor(NodeContext context, Instance instance, Member origin) {
+  InstanceMonitor(
+      NodeContext context, Instance instance, Member origin, FailoverState.Store stateStore) {
     this.context = context;
     this.instance = instance;
+    this.stateStore = stateStore;
+    this.instanceKey = instance.nodeId() + "@" + instance.url();
     this.executor = new SqlExecutor(instance.url(), SOCKET_TIMEOUT, context);
     this.directoryReader = new DirectoryReader(context, origin);
     this.completedQueryStartNanos = context.getClock().readNanos();
@@ -175,25 +172,13 @@ final class InstanceMonitor implements AutoCloseable {
         && lastReply.status.hasFlushed(position);
   }
 
-  /**
-   * Returns whether this server last answered as a primary with an exclusion of {@code nodeId} that
-   * the {@code promoted} server may not have received.
-   */
-  boolean hasUnreplicatedExclusion(
-      String nodeId, ServerStatus promoted, StoredRoles promotedRoles) {
-    return primaryReply != null
-        && (primaryReply.position.timeline() == promotedRoles.timeline()
-            ? primaryReply.position.lsn() > promoted.flushedLsn()
-            : primaryReply.position.timeline() > promotedRoles.timeline())
-        && primaryReply.roles.exclusions().stream()
-            .anyMatch(other -> other.nodeId().equals(nodeId) && !other.isEnding());
+  /** Returns the exclusions in the server's last answer, which can precede this origin's start. */
+  @Nullable ExclusionSnapshot findExclusionSnapshot() {
+    return stateStore.getState().exclusionsByInstance().get(instanceKey);
   }
 
-  /** Returns the timeline on which it last answered as a primary with {@code systemId}, or 0. */
-  long getPrimaryTimeline(long systemId) {
-    return primaryReply != null && primaryReply.status.systemId() == systemId
-        ? primaryReply.status.timeline()
-        : 0;
+  boolean hasCompletedQuery() {
+    return lastReply != null || queryFailure != null;
   }
 
   /**
@@ -239,7 +224,9 @@ final class InstanceMonitor implements AutoCloseable {
             highestStatus = reply.status;
           }
           lastReply = reply;
-          primaryReply = reply.status.isStandby() ? null : reply;
+          if (previous == null || !previous.roles.equals(reply.roles)) {
+            saveExclusions(reply);
+          }
           queryFailure = null;
           directoryReader.setDirectory(reply.directory);
           hasReturned =
@@ -272,8 +259,7 @@ final class InstanceMonitor implements AutoCloseable {
       return queryPrimary(connection, status, previous);
     }
     if (previous == null || !previous.status.startTime().equals(status.startTime())) {
-      return new Reply(
-          status, DataDirectory.find(connection), StoredRoles.load(connection), WalPosition.NONE);
+      return new Reply(status, DataDirectory.find(connection), StoredRoles.load(connection));
     }
     String expectedStartTime = expectedPrimaryStartTime;
     boolean needsRoles =
@@ -281,27 +267,26 @@ final class InstanceMonitor implements AutoCloseable {
             || (expectedStartTime != null
                 && !expectedStartTime.equals(previous.roles.primaryStartTime()));
     return new Reply(
-        status,
-        previous.directory,
-        needsRoles ? StoredRoles.load(connection) : previous.roles,
-        WalPosition.NONE);
+        status, previous.directory, needsRoles ? StoredRoles.load(connection) : previous.roles);
   }
 
   private Reply queryPrimary(Connection connection, ServerStatus status, @Nullable Reply previous)
       throws SQLException {
     try {
-      StoredRoles roles = StoredRoles.load(connection);
-      return new Reply(
-          status,
-          null,
-          roles,
-          roles.exclusions().isEmpty() ? WalPosition.NONE : WalPosition.fetch(connection));
+      return new Reply(status, null, StoredRoles.load(connection));
     } catch (SQLException e) {
       // A locked table must not hide that the server accepts writes.
       Sql.runStatements(connection, "ROLLBACK");
-      return previous == null
-          ? new Reply(status, null, StoredRoles.NONE, WalPosition.NONE)
-          : new Reply(status, null, previous.roles, previous.position);
+      return new Reply(status, null, previous == null ? StoredRoles.NONE : previous.roles);
+    }
+  }
+
+  private void saveExclusions(Reply reply) {
+    if (!reply.roles.equals(StoredRoles.NONE)) {
+      stateStore.saveState(
+          stateStore
+              .getState()
+              .withExclusions(instanceKey, ExclusionSnapshot.of(reply.status, reply.roles)));
     }
   }
 

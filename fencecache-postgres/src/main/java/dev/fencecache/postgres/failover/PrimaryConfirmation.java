@@ -1,5 +1,6 @@
 package dev.fencecache.postgres.failover;
 
+import dev.fencecache.core.message.OriginMessage.ExclusionRequest;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
@@ -30,6 +31,11 @@ public final class PrimaryConfirmation {
   private final Instance instance;
   private final SqlExecutor executor;
 
+  /** Keeps a refusal for one run of the server, because its source can become unreachable. */
+  private @Nullable ExclusionRequest refusedRequest;
+
+  private String serverStartTime = "";
+
   public PrimaryConfirmation(
       NodeContext context, PromotionGuard guard, Instance instance, SqlExecutor executor) {
     this.context = context;
@@ -50,6 +56,10 @@ public final class PrimaryConfirmation {
    * @param handler receives null on success, and otherwise the reason
    */
   public void confirmServer(ServerStatus status, Consumer<@Nullable String> handler) {
+    if (!status.startTime().equals(serverStartTime)) {
+      serverStartTime = status.startTime();
+      refusedRequest = null;
+    }
     Consumer<SQLException> failureHandler =
         exception -> handler.accept(Sql.describeFailure(exception));
     Consumer<@Nullable String> resultHandler =
@@ -84,21 +94,49 @@ public final class PrimaryConfirmation {
                   verifyCandidate(roles, status, resultHandler);
                 }
               };
-          if (guard.hasUnreplicatedExclusion(instance.nodeId(), status, roles)) {
-            resultHandler.accept("the old primary has excluded node_id=" + instance.nodeId());
-          } else {
-            checkExclusions(
-                guard.listOtherWritableExecutors(instance.nodeId()).iterator(),
-                verification,
-                resultHandler);
-          }
+          var request =
+              new ExclusionRequest(
+                  1,
+                  instance.nodeId(),
+                  status.systemId(),
+                  roles.timeline(),
+                  roles.getDeclarationMicros(instance.nodeId()));
+          checkOrigins(
+              request,
+              () ->
+                  checkServers(
+                      request,
+                      guard.listOtherReachableExecutors(instance.nodeId()).iterator(),
+                      verification,
+                      resultHandler),
+              resultHandler);
         },
         failureHandler);
   }
 
-  /** A server that missed a failover names a former primary, so each writable server is queried. */
-  private void checkExclusions(
-      Iterator<SqlExecutor> servers, Runnable nextAction, Consumer<@Nullable String> handler) {
+  private void checkOrigins(
+      ExclusionRequest request, Runnable nextAction, Consumer<@Nullable String> handler) {
+    if (request.equals(refusedRequest)) {
+      refuseServer(request, handler);
+      return;
+    }
+    guard.pollOrigins(
+        request,
+        isExcluded -> {
+          if (isExcluded) {
+            refuseServer(request, handler);
+          } else {
+            nextAction.run();
+          }
+        });
+  }
+
+  /** Queries the standbys too, since the primary that stored an exclusion can be down. */
+  private void checkServers(
+      ExclusionRequest request,
+      Iterator<SqlExecutor> servers,
+      Runnable nextAction,
+      Consumer<@Nullable String> handler) {
     if (!servers.hasNext()) {
       nextAction.run();
       return;
@@ -106,15 +144,29 @@ public final class PrimaryConfirmation {
     servers
         .next()
         .submitTask(
-            StoredRoles::load,
-            roles -> {
-              if (roles.isExcluded(instance.nodeId())) {
-                handler.accept("the old primary has excluded node_id=" + instance.nodeId());
+            connection -> hasExclusion(connection, request),
+            isExcluded -> {
+              if (isExcluded) {
+                refuseServer(request, handler);
               } else {
-                checkExclusions(servers, nextAction, handler);
+                checkServers(request, servers, nextAction, handler);
               }
             },
-            _ -> checkExclusions(servers, nextAction, handler));
+            _ -> checkServers(request, servers, nextAction, handler));
+  }
+
+  private static boolean hasExclusion(Connection connection, ExclusionRequest request)
+      throws SQLException {
+    ServerStatus status = ServerStatus.fetch(connection);
+    StoredRoles roles = StoredRoles.load(connection);
+    return status.isStandby()
+        ? ExclusionSnapshot.of(status, roles).hasUnreplicatedExclusion(request)
+        : roles.isExcluded(request.nodeId());
+  }
+
+  private void refuseServer(ExclusionRequest request, Consumer<@Nullable String> handler) {
+    refusedRequest = request;
+    handler.accept("the old primary has excluded node_id=" + instance.nodeId());
   }
 
   private void verifyCandidate(

@@ -1,6 +1,7 @@
 package dev.fencecache.postgres.failover;
 
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.message.OriginMessage.ExclusionRequest;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
 import java.time.Duration;
@@ -14,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -32,6 +34,7 @@ public final class PromotionGuard implements AutoCloseable {
   private static final Duration FIRST_REPLAY_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeContext context;
+  private final Supplier<List<Member>> origins;
   private final long createdAtNanos;
   private final Map<String, InstanceMonitor> monitors = new LinkedHashMap<>();
 
@@ -50,19 +53,26 @@ public final class PromotionGuard implements AutoCloseable {
    * Creates a guard that watches {@code instances}.
    *
    * @param originsByNodeId returns the origin of each instance
+   * @param origins returns all origins, the backup origin included
    */
   public PromotionGuard(
-      NodeContext context, List<Instance> instances, Function<String, Member> originsByNodeId) {
+      NodeContext context,
+      List<Instance> instances,
+      Function<String, Member> originsByNodeId,
+      Supplier<List<Member>> origins,
+      FailoverState.Store stateStore) {
     this.context = context;
+    this.origins = origins;
     this.createdAtNanos = context.getClock().readNanos();
     for (Instance instance : instances) {
       monitors.put(
           instance.nodeId(),
-          new InstanceMonitor(context, instance, originsByNodeId.apply(instance.nodeId())));
+          new InstanceMonitor(
+              context, instance, originsByNodeId.apply(instance.nodeId()), stateStore));
       if (instance.kind() == Instance.Kind.WRITER_ENDPOINT) {
         endpointMonitors.put(
             instance.nodeId(),
-            new EndpointMonitor(context, getMonitor(instance.nodeId()).getExecutor()));
+            new EndpointMonitor(context, getMonitor(instance.nodeId()).getExecutor(), stateStore));
       }
     }
   }
@@ -254,25 +264,50 @@ public final class PromotionGuard implements AutoCloseable {
     return status != null && status.isStandby() ? null : monitor.getExecutor();
   }
 
-  /** Applies {@link #findWritableExecutor} to each instance other than {@code nodeId}. */
-  List<SqlExecutor> listOtherWritableExecutors(String nodeId) {
+  /** Returns those of the instances other than {@code nodeId} whose last query has not failed. */
+  List<SqlExecutor> listOtherReachableExecutors(String nodeId) {
     return streamOtherMonitors(nodeId)
-        .filter(monitor -> findWritableExecutor(monitor.getInstance().nodeId()) != null)
+        .filter(monitor -> monitor.getQueryFailure() == null)
         .map(InstanceMonitor::getExecutor)
         .toList();
   }
 
-  /**
-   * Returns whether the newest primary that has answered this origin had excluded {@code nodeId} in
-   * WAL that the {@code promoted} server lacks.
-   */
-  boolean hasUnreplicatedExclusion(
-      String nodeId, ServerStatus promoted, StoredRoles promotedRoles) {
+  /** Answers {@code request} from the other servers' last answers to this origin. */
+  public boolean hasUnreplicatedExclusion(ExclusionRequest request) {
+    return streamOtherMonitors(request.nodeId())
+        .map(InstanceMonitor::findExclusionSnapshot)
+        .anyMatch(snapshot -> snapshot != null && snapshot.hasUnreplicatedExclusion(request));
+  }
+
+  /** Passes to {@code handler} whether any reachable origin {@link #hasUnreplicatedExclusion}. */
+  void pollOrigins(ExclusionRequest request, Consumer<Boolean> handler) {
+    if (hasUnreplicatedExclusion(request)) {
+      handler.accept(true);
+    } else {
+      new ExclusionPoll(handler).sendRequest(context, origins.get(), request);
+    }
+  }
+
+  /** Returns whether the first query of each other promotable instance has succeeded or failed. */
+  public boolean hasQueriedOtherInstances(String nodeId) {
     return streamOtherMonitors(nodeId)
-        .filter(monitor -> monitor.getPrimaryTimeline(promoted.systemId()) > 0)
-        .max(Comparator.comparingLong(monitor -> monitor.getPrimaryTimeline(promoted.systemId())))
-        .filter(monitor -> monitor.hasUnreplicatedExclusion(nodeId, promoted, promotedRoles))
-        .isPresent();
+        .allMatch(monitor -> !monitor.getInstance().isPromotable() || monitor.hasCompletedQuery());
+  }
+
+  /**
+   * Returns a node on whose server an operator excluded {@code nodeId} after {@code
+   * confirmationMicros}, and so reverted the failover to it.
+   */
+  public @Nullable String findRevertedPrimaryId(String nodeId, long confirmationMicros) {
+    for (InstanceMonitor monitor : monitors.values()) {
+      ExclusionSnapshot snapshot = monitor.findExclusionSnapshot();
+      if (snapshot != null
+          && !monitor.getInstance().nodeId().equals(nodeId)
+          && snapshot.declarationMicrosByNodeId().getOrDefault(nodeId, 0L) > confirmationMicros) {
+        return monitor.getInstance().nodeId();
+      }
+    }
+    return null;
   }
 
   private void advanceExclusion(String primaryId, Exclusion exclusion) {

@@ -9,7 +9,10 @@ ALTER TABLE fencecache.history
   ADD ending_exclusions text[] NOT NULL DEFAULT '{}',  -- Each is 'NODE_ID/DECLARATION_ID'.
   ADD timeline_stamp bigint,                           -- As of the history's start.
   ADD replaced_server_started_at timestamptz,          -- A writer endpoint has left this server.
-  ADD confirmed_stamp bigint;                          -- As of the last confirm_primary().
+  ADD confirmed_stamp bigint,                          -- As of the last confirm_primary().
+  ADD confirmation_micros bigint NOT NULL DEFAULT 0,   -- Its get_clock_version().
+  -- Maps a node id to the get_clock_version() of an operator's last exclusion. Each value only rises.
+  ADD declaration_micros jsonb NOT NULL DEFAULT '{}';
 
 -- A data-only restore must not add a second row.
 CREATE UNIQUE INDEX history_single_row ON fencecache.history ((true));

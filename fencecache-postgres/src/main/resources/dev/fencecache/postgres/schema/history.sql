@@ -40,7 +40,8 @@ CREATE OR REPLACE FUNCTION fencecache.confirm_primary() RETURNS void LANGUAGE pl
 BEGIN
   PERFORM set_config('synchronous_commit', 'local', true),
           setval('fencecache.confirmed_timeline', fencecache.get_timeline_stamp());
-  UPDATE fencecache.history SET confirmed_stamp = fencecache.get_timeline_stamp();
+  UPDATE fencecache.history
+     SET confirmed_stamp = fencecache.get_timeline_stamp(), confirmation_micros = fencecache.get_clock_version();
 END $$;
 
 -- Returns true once the server needs no confirmation. It is declared IMMUTABLE so that it runs only
@@ -250,7 +251,8 @@ SELECT setval('fencecache.confirmed_timeline', fencecache.get_timeline_stamp())
  WHERE NOT fencecache.needs_confirmation();
 
 -- An upgrade keeps the history, which began without a timeline_stamp.
-UPDATE fencecache.history SET timeline_stamp = stamp, confirmed_stamp = stamp
+UPDATE fencecache.history
+   SET timeline_stamp = stamp, confirmed_stamp = stamp, confirmation_micros = fencecache.get_clock_version()
   FROM pg_sequence_last_value('fencecache.confirmed_timeline') stamp
  WHERE timeline_stamp IS NULL;
 

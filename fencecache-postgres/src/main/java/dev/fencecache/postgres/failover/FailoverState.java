@@ -1,0 +1,52 @@
+package dev.fencecache.postgres.failover;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * What an origin has read from servers that may be unreachable when a failover needs it.
+ *
+ * @param exclusionsByInstance each server's last answer, by node id and URL
+ * @param endpointStartTime the {@link ServerStatus#startTime} of the writer endpoint's last primary
+ * @param endpointTimeline the timeline of that primary
+ * @param replacedStartTimes those of the endpoint's primaries that a promoted server has replaced
+ */
+public record FailoverState(
+    Map<String, ExclusionSnapshot> exclusionsByInstance,
+    String endpointStartTime,
+    long endpointTimeline,
+    Set<String> replacedStartTimes) {
+  public static final FailoverState EMPTY = new FailoverState(Map.of(), "", 0, Set.of());
+
+  /** Keeps the state across restarts of the origin. Thread-safe. */
+  public interface Store {
+    FailoverState getState();
+
+    /** Does not block. */
+    void saveState(FailoverState state);
+  }
+
+  public FailoverState {
+    exclusionsByInstance = Map.copyOf(exclusionsByInstance);
+    Objects.requireNonNull(endpointStartTime, "endpoint_start_time");
+    replacedStartTimes = Set.copyOf(replacedStartTimes);
+  }
+
+  FailoverState withExclusions(String instanceKey, ExclusionSnapshot snapshot) {
+    var snapshots = new HashMap<>(exclusionsByInstance);
+    snapshots.put(instanceKey, snapshot);
+    return new FailoverState(snapshots, endpointStartTime, endpointTimeline, replacedStartTimes);
+  }
+
+  FailoverState withEndpointPrimary(WalPosition position) {
+    var startTimes = new HashSet<>(replacedStartTimes);
+    if (endpointTimeline != 0 && position.timeline() > endpointTimeline) {
+      startTimes.add(endpointStartTime);
+    }
+    return new FailoverState(
+        exclusionsByInstance, position.startTime(), position.timeline(), startTimes);
+  }
+}
