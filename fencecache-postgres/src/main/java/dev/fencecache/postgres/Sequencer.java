@@ -48,7 +48,7 @@ final class Sequencer {
   private static final String ROUND_SQL =
       Sql.wrapInTransaction(
               """
-          SELECT position FROM fencecache.append_batch(?, ?, ?);
+          SELECT position FROM fencecache.append_batch(?, ?, ?, ?);
           SELECT fencecache.store_roles(?, ?)
           """,
               "lock_timeout=1s")
@@ -99,6 +99,10 @@ final class Sequencer {
   private final Listener listener;
   private List<Waiter> waiters = new ArrayList<>();
   private BatchLog log = new BatchLog(Lineage.NONE, 0, new long[0]);
+
+  /** That of the last history that a round has loaded. */
+  private volatile long versionBase;
+
   private boolean isRoundPending;
   private long roundNumber;
   private long roundStartNanos;
@@ -183,6 +187,7 @@ final class Sequencer {
             instanceId,
             knownHead.historyId(),
             knownHead.position(),
+            versionBase,
             instanceId,
             promotableIds,
             cursor.position(),
@@ -195,6 +200,7 @@ final class Sequencer {
         || (results.get(2).isEmpty() && head.getLong("position") != cursor.position())) {
       results = Sql.runStatements(connection, CHECKPOINT_SQL, instanceId);
       Row history = results.get(1).getFirst();
+      versionBase = history.getLong("version_base");
       newLog =
           new BatchLog(
               decodeLineage(history),

@@ -206,11 +206,18 @@ class ConfirmationIT extends PostgresFixture {
     LocalServer other = startStandby();
     instances =
         List.of(instances.getFirst(), instances.getLast(), createInstance("replica-2", other));
+    Instance unreachablePrimary =
+        createInstance(PRIMARY_ID, registerResource(server.createStandby(findFreePort())));
+    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
+    TestOrigin origin =
+        startOrigin(
+            STANDBY_ID,
+            Mode.REPLICA,
+            List.of(unreachablePrimary, instances.get(1), instances.get(2)));
     excludeDisconnectedStandby();
     waitForReplay(other, server);
-    server.crash();
 
-    assertPromotionIsNotConfirmed(startOrigin(STANDBY_ID, Mode.REPLICA, instances));
+    assertPromotionIsNotConfirmed(origin);
   }
 
   @Test
@@ -396,6 +403,12 @@ class ConfirmationIT extends PostgresFixture {
     upgraded.start();
 
     assertWriteSucceeds(upgraded);
+    startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(createInstance(PRIMARY_ID, upgraded)));
+    assertThat(
+            queryLong(
+                registerResource(upgraded.openConnection()),
+                "fencecache.has_ddl_trigger()::integer"))
+        .isOne();
   }
 
   private void excludeDisconnectedStandby() throws Exception {

@@ -5,6 +5,7 @@ import static dev.fencecache.postgres.TestOrigin.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
@@ -24,6 +25,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -98,6 +100,29 @@ class ForkIT extends PostgresFixture {
     standby.runSql("ALTER TABLE product ADD color text");
     assertThat(promoted.read("product:1").version()).isGreaterThan(lastVersion);
     assertThat(promoted.read("product:2").version()).isGreaterThan(lastVersion);
+  }
+
+  @Test
+  void exceedsVersionsOfSeveralLostHistories() throws Exception {
+    LocalServer copy = copyServer();
+    closeResource(origin);
+    var address = registerResource(new EndpointProxy(server, true));
+    origin =
+        startOrigin(
+            PRIMARY_ID, Mode.PRIMARY, List.of(new Instance(PRIMARY_ID, address.getUrl(), true)));
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      server.stop();
+      server.start();
+      TestOrigin.waitUntil(origin::canProbe);
+    }
+    long lostVersion = updateAndReadVersion(server);
+    server.stop();
+
+    copy.runSql("SELECT pg_promote()", CONFIRM_SQL);
+    address.setTarget(copy);
+
+    TestOrigin.waitUntil(origin::canProbe);
+    assertThat(updateAndReadVersion(copy)).isGreaterThan(lostVersion);
   }
 
   @ParameterizedTest
@@ -196,6 +221,23 @@ class ForkIT extends PostgresFixture {
         startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(new Instance(PRIMARY_ID, copyUrl, true)));
     assertThat(restored.read("product:1").version()).isGreaterThan(lostVersion);
     assertThat(restored.probe().historyId()).isNotEqualTo(start.historyId());
+  }
+
+  private long updateAndReadVersion(LocalServer primary) {
+    primary.runSql("UPDATE product SET price = price + 1");
+    // A pooled connection can be from before the restart.
+    var version = new AtomicLong();
+    TestOrigin.waitUntil(
+        () ->
+            version.updateAndGet(
+                    _ ->
+                        origin
+                            .startRead("product:1")
+                            .thenApply(Answer::version)
+                            .exceptionally(_ -> 0L)
+                            .join())
+                != 0);
+    return version.get();
   }
 
   private static void applyWithoutRound(Connection session, Transaction transaction)

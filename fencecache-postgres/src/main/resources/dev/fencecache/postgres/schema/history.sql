@@ -68,10 +68,21 @@ BEGIN
 END $$;
 
 -- Refuses DDL that can change a cached value on an unconfirmed server, and guards new partitions.
+-- Its copy in pg_catalog (see create_ddl_trigger) drops itself once this schema is gone or is no
+-- longer a superuser's. That condition must call no function of this schema.
 CREATE OR REPLACE FUNCTION fencecache.check_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
-  IF current_setting('fencecache.is_own_write', true) = 'on' THEN
+  IF to_regproc('pg_catalog.fencecache_check_ddl') IS NOT NULL AND coalesce(
+    (SELECT NOT rolsuper FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner WHERE nspname = 'fencecache'),
+    TG_TAG IN ('DROP SCHEMA', 'DROP OWNED')) THEN
+    ALTER EVENT TRIGGER fencecache_check_ddl DISABLE;
+    ALTER EXTENSION plpgsql DROP EVENT TRIGGER fencecache_check_ddl;
+    ALTER EXTENSION plpgsql DROP FUNCTION pg_catalog.fencecache_check_ddl();
+    DROP EVENT TRIGGER fencecache_check_ddl;
+    DROP FUNCTION pg_catalog.fencecache_check_ddl();
+    RETURN;
+  ELSIF current_setting('fencecache.is_own_write', true) = 'on' THEN
     RETURN;
   ELSIF fencecache.needs_confirmation() THEN
     IF EXISTS (SELECT FROM fencecache.cached_table WHERE fingerprint <> fencecache.list_facts(key_prefix)) THEN
@@ -88,11 +99,67 @@ EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR o
   NULL;  -- A damaged installation or another role's partition must not block the database's DDL.
 END $$;
 
+CREATE OR REPLACE FUNCTION fencecache.is_owner_superuser() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
+BEGIN
+  RETURN (SELECT rolsuper FROM pg_roles WHERE oid = (SELECT nspowner FROM pg_namespace WHERE nspname = 'fencecache'));
+END $$;
+
 CREATE OR REPLACE FUNCTION fencecache.has_ddl_trigger() RETURNS boolean LANGUAGE sql STABLE AS $$
   SELECT EXISTS (SELECT FROM pg_event_trigger
-                  WHERE evtfoid = to_regproc('fencecache.check_ddl') AND evtenabled = 'A'
-                    AND evtevent = 'ddl_command_end' AND evttags IS NULL)
+                  WHERE evtfoid IN (to_regproc('fencecache.check_ddl'), CASE WHEN fencecache.is_owner_superuser()
+                                    THEN to_regproc('pg_catalog.fencecache_check_ddl') END)
+                    AND evtenabled = 'A' AND evtevent = 'ddl_command_end' AND evttags IS NULL)
 $$;
+
+-- The trigger runs the code of the schema's owner in every role's DDL, so that owner must itself have
+-- the right to create it. An ordinary role cannot restore a dump that has an event trigger, and
+-- pg_dump omits only one that belongs to an extension. Dropping its function would then cascade to
+-- the extension, so that function is a member too, and is outside of this schema.
+CREATE OR REPLACE FUNCTION fencecache.create_ddl_trigger() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  bootstrap_superuser CONSTANT regrole := 10;
+BEGIN
+  IF fencecache.is_owner_superuser() THEN
+    EXECUTE replace(pg_get_functiondef('fencecache.check_ddl'::regproc),
+                    'fencecache.check_ddl()', 'pg_catalog.fencecache_check_ddl()');
+    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtfoid = to_regproc('pg_catalog.fencecache_check_ddl')) THEN
+      DROP EVENT TRIGGER IF EXISTS fencecache_check_ddl;
+      CREATE EVENT TRIGGER fencecache_check_ddl ON ddl_command_end EXECUTE FUNCTION pg_catalog.fencecache_check_ddl();
+      -- pg_dump includes a member's privileges unless they are the default. REASSIGN OWNED, which
+      -- would change them, refuses this owner.
+      EXECUTE format('ALTER FUNCTION pg_catalog.fencecache_check_ddl() OWNER TO %1$s;
+                      ALTER EVENT TRIGGER fencecache_check_ddl OWNER TO %1$s', bootstrap_superuser);
+      PERFORM fencecache.restrict_trigger_function(to_regproc('pg_catalog.fencecache_check_ddl'), NULL);
+      EXECUTE format('GRANT EXECUTE ON FUNCTION pg_catalog.fencecache_check_ddl() TO PUBLIC, %s', bootstrap_superuser);
+      ALTER EXTENSION plpgsql ADD FUNCTION pg_catalog.fencecache_check_ddl();
+      ALTER EXTENSION plpgsql ADD EVENT TRIGGER fencecache_check_ddl;
+    END IF;
+  ELSIF NOT fencecache.has_ddl_trigger()
+        AND current_user = (SELECT pg_get_userbyid(nspowner) FROM pg_namespace WHERE nspname = 'fencecache') THEN
+    -- Managed services allow this to their administrator's role.
+    DROP EVENT TRIGGER IF EXISTS fencecache_check_ddl;
+    CREATE EVENT TRIGGER fencecache_check_ddl ON ddl_command_end EXECUTE FUNCTION fencecache.check_ddl();
+  ELSE
+    RETURN;
+  END IF;
+  ALTER EVENT TRIGGER fencecache_check_ddl ENABLE ALWAYS;
+EXCEPTION WHEN insufficient_privilege THEN
+  NULL;  -- "postgres check" reports the consequence.
+END $$;
+
+-- Creates the event trigger that a dump or pg_upgrade has omitted. It first waits for the tables'
+-- triggers, because a running restore fails if one of them is created or dropped by another session.
+CREATE OR REPLACE FUNCTION fencecache.restore_ddl_trigger() RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '5ms' AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM fencecache.cached_table WHERE fencecache.find_problem(fingerprint) IS NOT NULL)
+     AND NOT EXISTS (SELECT FROM fencecache.plan_truncate_triggers() statement WHERE statement ^@ 'CREATE') THEN
+    PERFORM fencecache.create_ddl_trigger();
+    PERFORM fencecache.update_truncate_triggers();
+  END IF;
+EXCEPTION WHEN lock_not_available THEN
+  NULL;  -- The next round tries again.
+END $$;
 
 -- Returns the statements that give check_truncate to exactly the user's tables whose writes are
 -- recorded. A partition inherits no statement trigger and keeps its own when it is detached, so it
@@ -189,11 +256,11 @@ RETURNS void LANGUAGE sql AS $$
 $$;
 
 -- Returns the batch appended with its history: that of head, or a new one if commits may have been
--- lost. known_history_id and known_position are the last batch that the calling origin has seen.
--- The caller holds the log's lock.
+-- lost. known_history_id and known_position are the last batch that the calling origin has seen, and
+-- known_version_base is that history's version_base. The caller holds the log's lock.
 CREATE OR REPLACE FUNCTION fencecache.assign_history(
   INOUT appended fencecache.batch, head fencecache.batch,
-  node_id text, known_history_id bigint, known_position bigint)
+  node_id text, known_history_id bigint, known_position bigint, known_version_base bigint)
 LANGUAGE plpgsql AS $$
 DECLARE
   max_fork_count CONSTANT integer := 1000;
@@ -210,19 +277,25 @@ BEGIN
     END IF;
     PERFORM fencecache.confirm_primary();
   END IF;
+  IF to_regproc('pg_catalog.fencecache_check_ddl') IS NULL AND fencecache.is_owner_superuser() THEN
+    PERFORM fencecache.restore_ddl_trigger();
+  END IF;
   IF head.history_id = (SELECT id FROM fencecache.history) AND fencecache.has_current_history()
      AND (known_history_id <> head.history_id OR known_position <= head.position) THEN
     RETURN;
   END IF;
   -- Only a physical copy has a prefix of the log, with the same transaction ids.
-  SELECT id, server_started_at, database_identity = fencecache.get_database_identity() AS is_same_database
+  SELECT id, server_started_at, version_base,
+         database_identity = fencecache.get_database_identity() AS is_same_database
     INTO history FROM fencecache.history;
 
   appended.history_id := (uuid_hash_extended(gen_random_uuid(), 0) & ~(1::bigint << 63)) | 1;
   -- No version may equal one of a lost commit, or a conditional write could match another value.
-  -- The elapsed microseconds separate two histories that start from the same copy.
+  -- The elapsed microseconds separate two histories that start from the same copy. Each lost
+  -- history has had such an increase too, which only the origin can know.
   version_increase := CASE WHEN history.id = 0 THEN 0 ELSE
-    (1::bigint << 32) + abs(extract(epoch FROM now() - history.server_started_at) * 1e6) END;
+    (1::bigint << 32) + abs(extract(epoch FROM now() - history.server_started_at) * 1e6)
+    + greatest(0, known_version_base - history.version_base) END;
   IF history.is_same_database AND history.id = head.history_id AND head.next_write_number IS NOT NULL
      AND (SELECT max(cardinality(fork_numbers)) FROM fencecache.cached_table) < max_fork_count
      -- A fork raises the view keys of the transactions that survived, and cannot see a prepared one's.
@@ -255,18 +328,3 @@ UPDATE fencecache.history
    SET timeline_stamp = stamp, confirmed_stamp = stamp, confirmation_micros = fencecache.get_clock_version()
   FROM pg_sequence_last_value('fencecache.confirmed_timeline') stamp
  WHERE timeline_stamp IS NULL;
-
--- The trigger runs the code of the schema's owner in every role's DDL, so that owner must itself have
--- the right to create it.
-DO $$
-BEGIN
-  IF NOT fencecache.has_ddl_trigger() AND EXISTS (
-    SELECT FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner
-     WHERE nspname = 'fencecache' AND (rolsuper OR rolname = current_user)) THEN
-    DROP EVENT TRIGGER IF EXISTS fencecache_check_ddl;
-    CREATE EVENT TRIGGER fencecache_check_ddl ON ddl_command_end EXECUTE FUNCTION fencecache.check_ddl();
-    ALTER EVENT TRIGGER fencecache_check_ddl ENABLE ALWAYS;
-  END IF;
-EXCEPTION WHEN insufficient_privilege THEN
-  NULL;  -- "postgres check" reports the consequence.
-END $$;

@@ -156,3 +156,5 @@ BEGIN
 EXCEPTION WHEN insufficient_privilege THEN
   NULL;  -- "postgres check" names the statement for an administrator.
 END $$;
+
+SELECT fencecache.create_ddl_trigger();
