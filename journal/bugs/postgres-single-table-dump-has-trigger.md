@@ -7,7 +7,8 @@
 - **Other designs,** each tried as the table's owner on PostgreSQL 15:
   - A trigger cannot be a member of an extension. With its function as a member, or with `DEPENDS ON EXTENSION`, it is still dumped. With the table as a member, the dump lacks the table.
   - A partition's inherited trigger is omitted, but the dump then attaches the table to a missing parent, and `ADD COLUMN` fails.
-  - Setting `tgisinternal` is denied.
+  - Setting `tgisinternal` is denied. A superuser can set it, but the owner's `DISABLE TRIGGER ALL`, which `pg_restore --disable-triggers` runs, then fails with "is a system trigger". Full dumps and `pg_upgrade` would also lose the triggers.
+  - `pg_dump`'s query for triggers has no other condition than these two, `tgisinternal` and `tgparentid`.
 - **Why no fix remains:** every object through which a write runs our code (trigger, rule, default, constraint, index, policy) is dumped with the table, by name. So it can name only built-in functions, and those of a trigger run with the writer's rights. Logical decoding needs no such object, but needs `wal_level=logical` and the replication privilege, and cannot assign a version in the writer's transaction.
 - **Test:** `test_dump_of_one_table_restores_in_one_transaction`, an expected failure.
 - **Cost:** none.

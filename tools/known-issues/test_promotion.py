@@ -1,11 +1,13 @@
 import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import psycopg
 import pytest
 import redis
 from deployment import Cluster, Database, expect_failure
+from endpoint import Endpoint
 
 TABLE_SQL = "CREATE TABLE product (id int PRIMARY KEY, title text); INSERT INTO product VALUES (1, 'Lamp')"
 
@@ -15,6 +17,13 @@ def create_copy(directory: Path) -> Iterator[Database]:
     copy = Database(directory / "copy")
     yield copy
     copy.run_program("pg_ctl", "stop", "--mode=immediate", check=False)
+
+
+@pytest.fixture(name="endpoint")
+def start_endpoint(database: Database) -> Iterator[Endpoint]:
+    with Endpoint(database) as endpoint:
+        yield endpoint
+        endpoint.shutdown()
 
 
 @expect_failure("a copy that starts without a promotion looks like the restarted primary")
@@ -37,49 +46,98 @@ def test_unconfirmed_server_refuses_commit_prepared(database: Database, copy: Da
     assert is_refused(copy, "COMMIT PREPARED 'edit'")
 
 
-@expect_failure("only the event trigger, which needs a superuser, can refuse DDL")
-def test_unconfirmed_server_refuses_ddl_without_event_trigger(database: Database, copy: Database, cluster: Cluster) -> None:
-    install_table(database, cluster)
-    database.run_sql("DROP EVENT TRIGGER fencecache_check_ddl")
+@expect_failure("only the event trigger, which needs a superuser, can refuse DDL and guard new partitions")
+@pytest.mark.parametrize("statement", ["ALTER TABLE product ALTER title TYPE text USING 'Desk'", "TRUNCATE product_1"])
+def test_unconfirmed_server_refuses_ddl_without_event_trigger(
+        database: Database, copy: Database, cluster: Cluster, statement: str) -> None:
+    database.run_sql("CREATE ROLE shop LOGIN; ALTER DATABASE postgres OWNER TO shop; SET ROLE shop;"
+                     " CREATE TABLE product (id int PRIMARY KEY, title text) PARTITION BY LIST (id)")
+    cluster.run_command("postgres", "install", "--url", database.url.replace("user=postgres", "user=shop"), "--table", "product")
+    database.run_sql("CREATE TABLE product_1 PARTITION OF product FOR VALUES IN (1); INSERT INTO product VALUES (1, 'Lamp')")
     start_copy(database, copy, "--write-recovery-conf")
     copy.run_program("pg_ctl", "promote")
 
-    assert is_refused(copy, "ALTER TABLE product ALTER title TYPE text USING 'Desk'")
+    assert is_refused(copy, statement)
 
 
-@expect_failure("the dump has the event trigger")
-def test_ordinary_role_restores_dump_of_superuser_installation(database: Database, cluster: Cluster) -> None:
+@expect_failure("before the first round, the promoted standby looks like the restored dump")
+def test_promoted_standby_of_restored_dump_refuses_write(database: Database, copy: Database, cluster: Cluster) -> None:
     install_table(database, cluster)
-    database.run_sql("CREATE ROLE shop LOGIN")
-    database.run_sql("CREATE DATABASE shop OWNER shop")
     database.run_program("pg_dump", "--format=custom", "--file=all.dump")
-
-    result = database.run_program(
-        "pg_restore", "--single-transaction", "--no-owner", "--username=shop", "--dbname=shop", "all.dump", check=False)
-
-    assert "fencecache_check_ddl" not in result.stderr
-    result.check_returncode()
-
-
-@expect_failure("a disconnected standby may have replaced the primary")
-def test_reads_continue_while_unlisted_standby_is_stopped(database: Database, copy: Database, cluster: Cluster) -> None:
-    database.run_sql(TABLE_SQL)
-    database.serve_table("product", cluster)
+    database.run_program("pg_restore", "--clean", "--single-transaction", "--dbname=postgres", "all.dump")
     start_copy(database, copy, "--write-recovery-conf")
-    deadline = time.monotonic() + 120
-    while not database.run_sql("TABLE fencecache.unlisted_standby"):
-        if time.monotonic() > deadline:
-            raise TimeoutError("no origin recorded the standby within timeout=120s")
-        time.sleep(0.1)
+    copy.run_program("pg_ctl", "promote")
+
+    assert is_refused(copy, "UPDATE product SET title = 'Desk'")
+
+
+@expect_failure("no running server or origin has seen the exclusion")
+def test_excluded_standby_is_not_confirmed(database: Database, copy: Database, cluster: Cluster) -> None:
+    install_table(database, cluster)
+    start_copy(database, copy, "--write-recovery-conf")
+    cluster.start_nodes("--postgres-url", database.url, "--postgres-replica-url", copy.url)
+    retry_command(cluster, "DB.PUT", "product:2", "{}", "ID", "insert")
+    cluster.stop_nodes()
     copy.stop_server()
-    time.sleep(6)
-
+    cluster.run_command("postgres", "exclude", "replica-1")
+    database.stop_server()
     try:
-        reply = cluster.connect_gateway().get("product:1")
-    except redis.RedisError as error:
-        reply = error
+        copy.start_server()
+        cluster.run_command("start", "replica-1")
+        copy.run_program("pg_ctl", "promote")
 
-    assert isinstance(reply, bytes)
+        assert is_refused(copy, "UPDATE product SET title = 'Desk'")
+    finally:
+        database.start_server()
+
+
+@expect_failure("the origin at the old primary has never seen its successor")
+def test_endpoint_that_moves_for_one_origin_gives_no_stale_read(
+        database: Database, copy: Database, endpoint: Endpoint, cluster: Cluster) -> None:
+    install_table(database, cluster)
+    cluster.start_nodes("--postgres-url", endpoint.url, "--postgres-writer-endpoint")
+    start_copy(database, copy, "--write-recovery-conf")
+    cluster.run_command("stop", "primary-1")
+    copy.run_program("pg_ctl", "promote")
+    endpoint.target = copy
+    retry_command(cluster, "DB.PUT", "product:1", '{"title": "Desk"}', "ID", "edit")
+    cluster.run_command("stop", "primary-2")
+
+    endpoint.target = database
+    cluster.run_command("start", "primary-1")
+    time.sleep(5)
+
+    assert b"Desk" in retry_command(cluster, "GET", "product:1")
+
+
+@expect_failure("a commit cannot wait for a standby that has never connected")
+def test_endpoint_that_moves_to_unseen_standby_loses_no_commit(
+        database: Database, copy: Database, endpoint: Endpoint, cluster: Cluster) -> None:
+    install_table(database, cluster)
+    cluster.start_nodes("--postgres-url", endpoint.url, "--postgres-writer-endpoint")
+    copy_files(database, copy, "--write-recovery-conf")
+    retry_command(cluster, "DB.PUT", "product:1", '{"title": "Desk"}', "ID", "edit")
+    database.stop_server()
+    try:
+        copy.start_server()
+        copy.run_program("pg_ctl", "promote")
+        endpoint.target = copy
+        retry_command(cluster, "DB.PUT", "product:2", "{}", "ID", "insert")
+
+        assert copy.run_sql("SELECT title FROM product WHERE id = 1") == [("Desk",)]
+    finally:
+        database.start_server()
+
+
+def retry_command(cluster: Cluster, *arguments: str) -> Any:
+    deadline = time.monotonic() + 120
+    while True:
+        try:
+            return cluster.connect_gateway().execute_command(*arguments)
+        except redis.RedisError:
+            if time.monotonic() > deadline:
+                raise
+            time.sleep(0.2)
 
 
 def install_table(database: Database, cluster: Cluster) -> None:
@@ -87,8 +145,12 @@ def install_table(database: Database, cluster: Cluster) -> None:
     cluster.run_command("postgres", "install", "--url", database.url, "--table", "product")
 
 
-def start_copy(database: Database, copy: Database, *options: str) -> None:
+def copy_files(database: Database, copy: Database, *options: str) -> None:
     database.run_program("pg_basebackup", "--checkpoint=fast", "--no-sync", "--pgdata", copy.directory, *options)
+
+
+def start_copy(database: Database, copy: Database, *options: str) -> None:
+    copy_files(database, copy, *options)
     copy.start_server()
 
 
