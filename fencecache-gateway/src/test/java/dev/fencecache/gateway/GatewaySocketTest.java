@@ -67,6 +67,19 @@ class GatewaySocketTest {
   }
 
   @Test
+  void answersHttpPipelineAndRejectsTruncatedHeadersAtEndOfInput() throws IOException {
+    String headers = "GET /v1/keys/a HTTP/1.1\r\nHost: localhost\r\n";
+    try (Socket caller =
+        sendText(gateway.getHttpAddress(), (headers + "\r\n").repeat(2) + headers)) {
+      caller.shutdownOutput();
+
+      assertThat(caller.getInputStream())
+          .asString(UTF_8)
+          .containsSubsequence("HTTP/1.1 404", "HTTP/1.1 404", "HTTP/1.1 400");
+    }
+  }
+
+  @Test
   void countsNoBufferForConnectionThatIsClosing() throws IOException {
     try (Socket caller = sendText(gateway.getRespAddress(), "QUIT\n")) {
       assertThat(caller.getInputStream()).hasContent("+OK\r\n");

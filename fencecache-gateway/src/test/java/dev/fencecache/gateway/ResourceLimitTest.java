@@ -192,6 +192,20 @@ class ResourceLimitTest {
   }
 
   @Test
+  void leavesHttpChunksUndecodedWhileConnectionYields() {
+    Caller uploader = gateway.openHttp();
+    String request =
+        "PUT /v1/keys/a HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n"
+            + "1\r\nv\r\n".repeat(200_000)
+            + "0\r\n\r\n";
+
+    // Decoded at once, the chunks would exceed the buffer limit.
+    assertThat(uploader.exchange(request)).startsWith("HTTP/1.1 204");
+    assertThat(caller.sendCommands("GET a")).isEqualTo(joinLines("$200000", "v".repeat(200_000)));
+    assertThat(gateway.getBufferedBytes()).isZero();
+  }
+
+  @Test
   void closesOnlyConnectionThatBuffersMost() {
     Caller largest = gateway.openResp(RedisWriteMode.REJECT);
     String argument = joinLines("$1048576", LARGEST_VALUE);

@@ -11,7 +11,11 @@ import dev.fencecache.gateway.command.ErrorKind;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
 import dev.fencecache.gateway.connection.GatewayConnection;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
@@ -29,7 +33,7 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
-import java.util.LinkedList;
+import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Serves HTTP/1.1 on one channel. It authorizes a request before it accepts the body, and passes
  * every response, interim ones and refusals included, through the queue to keep their order.
+ *
+ * <p>The decoder follows this handler in the pipeline and runs on demand, because one socket read
+ * can contain thousands of chunks.
  */
 public final class HttpConnection extends GatewayConnection {
   private static final int MAX_BATCH_BODY_BYTES = 2 << 20;
@@ -46,11 +53,7 @@ public final class HttpConnection extends GatewayConnection {
 
   private final MeasuredRequestDecoder decoder = new MeasuredRequestDecoder();
   private final HttpRouter router;
-
-  // An ArrayDeque would keep the capacity for the thousands of chunks that one read can contain.
-  @SuppressWarnings("JdkObsolete")
-  private final Queue<HttpObject> input = new LinkedList<>();
-
+  private final Queue<HttpObject> input = new ArrayDeque<>();
   private long inputBytes;
   private boolean authenticated;
   private @Nullable HttpRequest currentRequest;
@@ -63,14 +66,19 @@ public final class HttpConnection extends GatewayConnection {
 
   public static void initializeChannel(ConnectionRegistry registry, Channel channel) {
     var connection = new HttpConnection(registry, channel);
-    channel.pipeline().addLast(connection.decoder, new HttpResponseEncoder(), connection);
+    channel
+        .pipeline()
+        .addLast(
+            new HttpResponseEncoder(),
+            connection,
+            connection.decoder,
+            connection.new DecodedObjectHandler());
   }
 
   @Override
   protected void bufferInput(Object message) {
-    var object = (HttpObject) message;
-    input.add(object);
-    inputBytes += countBytes(object);
+    channel.pipeline().context(this).fireChannelRead(message);
+    decodeNextObject();
   }
 
   @Override
@@ -98,7 +106,15 @@ public final class HttpConnection extends GatewayConnection {
     } finally {
       ReferenceCountUtil.release(object);
     }
+    decodeNextObject();
     return 1;
+  }
+
+  /** The decoder reports truncated headers only at the end of input. */
+  @Override
+  protected void queueDelayedRequests() {
+    channel.pipeline().context(this).fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    parseRequests();
   }
 
   /** Pipelining is rare in HTTP, and one request at a time bounds the headers that are retained. */
@@ -121,6 +137,9 @@ public final class HttpConnection extends GatewayConnection {
     input.forEach(ReferenceCountUtil::release);
     input.clear();
     decoder.discardIncompleteRequest();
+    if (channel.pipeline().context(decoder) != null) {
+      channel.pipeline().remove(decoder);
+    }
     inputBytes = 0;
     clearCurrentRequest();
   }
@@ -133,6 +152,15 @@ public final class HttpConnection extends GatewayConnection {
   @Override
   protected boolean isAuthenticated() {
     return authenticated;
+  }
+
+  /** Decodes until {@code input} has an object or the decoder needs more bytes. */
+  private void decodeNextObject() {
+    int previousByteCount = 0;
+    while (isOpen() && input.isEmpty() && decoder.getUndecodedByteCount() != previousByteCount) {
+      previousByteCount = decoder.getUndecodedByteCount();
+      channel.pipeline().context(this).fireChannelRead(Unpooled.EMPTY_BUFFER);
+    }
   }
 
   private void startRequest(HttpRequest request) {
@@ -245,5 +273,23 @@ public final class HttpConnection extends GatewayConnection {
       case HttpContent content -> OBJECT_OVERHEAD_BYTES + content.content().readableBytes();
       default -> OBJECT_OVERHEAD_BYTES;
     };
+  }
+
+  /** Queues the decoder's objects, and releases the bytes that it forwards on its removal. */
+  private final class DecodedObjectHandler extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      if (message instanceof HttpObject object) {
+        input.add(object);
+        inputBytes += countBytes(object);
+      } else {
+        ReferenceCountUtil.release(message);
+      }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      HttpConnection.this.exceptionCaught(context, cause);
+    }
   }
 }

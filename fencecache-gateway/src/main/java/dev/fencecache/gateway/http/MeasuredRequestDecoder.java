@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Netty's request decoder, with an estimate of the memory that an incomplete header holds in it.
+ * Each inbound buffer causes one decoding step, and the remaining bytes stay buffered.
  */
 final class MeasuredRequestDecoder extends HttpRequestDecoder {
   static final int MAX_REQUEST_LINE_BYTES = 4096;
@@ -31,6 +32,7 @@ final class MeasuredRequestDecoder extends HttpRequestDecoder {
         new HttpDecoderConfig()
             .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
             .setMaxHeaderSize(MAX_HEADER_BYTES));
+    setSingleDecode(true);
   }
 
   /** Returns an upper estimate of the heap size of a request's line and headers. */
@@ -43,6 +45,10 @@ final class MeasuredRequestDecoder extends HttpRequestDecoder {
   long getByteCount() {
     return internalBuffer().capacity()
         + (incompleteRequest == null ? 0 : countHeaderBytes(incompleteRequest));
+  }
+
+  int getUndecodedByteCount() {
+    return actualReadableBytes();
   }
 
   /**
