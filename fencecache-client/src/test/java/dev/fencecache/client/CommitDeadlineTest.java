@@ -3,6 +3,7 @@ package dev.fencecache.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.CommitRefusals;
+import dev.fencecache.core.message.ControlMessage.Ping;
 import dev.fencecache.core.message.ControlMessage.Pong;
 import dev.fencecache.core.message.OriginMessage.CommitRequest;
 import java.time.Duration;
@@ -50,6 +51,20 @@ class CommitDeadlineTest {
 
     assertCommitHasDeadline();
     assertThat(primary.listReceived(CommitRequest.class)).hasSize(3);
+  }
+
+  @Test
+  void sendsNoCommitWithTheSampleOfAnEarlierConnection() {
+    assertCommitHasDeadline();
+    primary.process.kill();
+    cluster.advanceMillis(10);
+    var restarted = new FakeNode(cluster, cluster.primaryId);
+    restarted.replyFilter = reply -> reply instanceof Pong ? null : reply;
+
+    cluster.awaitFailure(client.commitDeleteAsync("a"));
+
+    assertThat(restarted.listReceived(Ping.class)).isNotEmpty();
+    assertThat(restarted.listReceived(CommitRequest.class)).isEmpty();
   }
 
   private void assertCommitHasDeadline() {
