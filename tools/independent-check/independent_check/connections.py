@@ -20,6 +20,7 @@ JAVA_ERROR_CODES = {
     "FreshnessUnprovenException": "UNAVAILABLE",
     "HistoryChangedException": "HISTORYCHANGED",
     "OverloadedException": "OVERLOADED",
+    "RequestRejectedException": "REJECTED",
     "UnavailableException": "UNAVAILABLE",
     "VersionConflictException": "CONFLICT",
 }

@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -121,6 +122,7 @@ class CommitTest {
     cluster.commitText(client, "a", "second");
 
     assertThat(cluster.getPrimary().listReceived(OriginMessage.CommitRequest.class))
+        .filteredOn(request -> !request.transaction().callerChosenId())
         .map(request -> request.transaction().attempt().epoch())
         .startsWith(0L)
         .endsWith(1L);
@@ -298,15 +300,18 @@ class CommitTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void spreadsResendsOfManyCommitsAfterFailover(boolean sharesSession) {
+  @CsvSource({"false, 1, 30", "true, 2000, 30", "true, 1, 1"})
+  void spreadsResendsOfManyCommitsAfterFailover(
+      boolean sharesSession, int keyCount, int minEarlyCount) {
     enableCommitPipelining();
     cluster.getPrimary().process.kill();
     cluster.advanceMillis(10);
     var futures =
-        Stream.generate(
-                () -> (sharesSession ? client : client.openSession()).commitValueAsync("a", VALUE))
-            .limit(2000)
+        IntStream.range(0, 2000)
+            .mapToObj(
+                index ->
+                    (sharesSession ? client : client.openSession())
+                        .commitValueAsync("a" + index % keyCount, VALUE))
             .toList();
     cluster.advanceMillis(1000);
     cluster.primaryId = "primary-2";
@@ -314,7 +319,7 @@ class CommitTest {
 
     cluster.advanceMillis(20);
     // A session's commits of one key also wait for the retry delays of their predecessors.
-    assertThat(cluster.database.outbox).hasSizeBetween(sharesSession ? 1 : 30, 200);
+    assertThat(cluster.database.outbox).hasSizeBetween(minEarlyCount, 200);
     cluster.advanceMillis(1000);
     assertThat(futures).allSatisfy(future -> assertThat(future).isCompleted());
   }
@@ -382,7 +387,11 @@ class CommitTest {
         .commit(
             client.getEngine().openSession(),
             transaction.request,
-            new CommitOptions(/* ordersKeys= */ false, predecessorId, () -> true),
+            new CommitOptions(
+                /* ordersKeys= */ false,
+                predecessorId,
+                () -> true,
+                CommitOptions.SESSION_CALLER_ID),
             new ResultCallback<>() {
               @Override
               public void onResult(Receipt receipt) {

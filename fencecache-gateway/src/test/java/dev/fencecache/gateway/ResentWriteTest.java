@@ -3,6 +3,7 @@ package dev.fencecache.gateway;
 import static dev.fencecache.gateway.EmbeddedGateway.joinLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.client.engine.commit.CommitOptions;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.gateway.EmbeddedGateway.Caller;
@@ -169,6 +170,21 @@ class ResentWriteTest {
 
     assertThat(editor.receiveText().lines().map(reply -> reply.split(" ", 2)[0]))
         .containsExactly("-INDETERMINATE", "-INDETERMINATE", ":1");
+    assertThat(gateway.client.unknownOutcomeCallerIds.values())
+        .hasSize(2)
+        .containsOnly(gateway.client.commitOptions.getLast().callerId());
+  }
+
+  @Test
+  void givesEachConnectionItsOwnCallerId() {
+    editor.sendCommands("DB.PUT a 1 ID first");
+    sendAndClose("other", "DB.PUT a 2 ID second");
+
+    assertThat(gateway.client.commitOptions)
+        .map(CommitOptions::callerId)
+        .hasSize(2)
+        .doesNotHaveDuplicates()
+        .doesNotContain(CommitOptions.SESSION_CALLER_ID);
   }
 
   @ParameterizedTest

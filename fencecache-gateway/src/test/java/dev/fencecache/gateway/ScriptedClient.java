@@ -17,6 +17,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.ViewTemplate;
 import dev.fencecache.core.data.Write;
@@ -43,6 +44,7 @@ final class ScriptedClient implements ClusterClient {
   ReadCallback lastReadCallback;
   boolean paused;
   boolean pipelinesCommits;
+  final Map<RequestId, Long> unknownOutcomeCallerIds = new HashMap<>();
   final List<CommitOptions> commitOptions = new ArrayList<>();
   boolean delaysProbeReplies;
   long historyId = 1;
@@ -142,6 +144,11 @@ final class ScriptedClient implements ClusterClient {
           transaction.writes().forEach(write -> applyWrite(write.key(), write.value(), position));
           callback.onResult(new Receipt(historyId, position, true, versions, versions));
         });
+  }
+
+  @Override
+  public void recordUnknownOutcome(long callerId, Transaction transaction) {
+    unknownOutcomeCallerIds.put(transaction.requestId(), callerId);
   }
 
   @Override

@@ -126,7 +126,10 @@ final class PendingCommit {
                   : CommitRefusals.EXPIRED_ATTEMPT.code(),
               CommitRefusals.EXPIRED_ATTEMPT.detail());
       case SUPERSEDED -> fail(CommitRefusals.SUPERSEDED_ATTEMPT);
-      case REUSED_ID -> fail(ErrorCode.INVALID_REQUEST, "request_id was used for other writes");
+      case REUSED_ID ->
+          fail(
+              ErrorCode.INVALID_REQUEST,
+              "request_id was used for other writes, or was cancelled by its caller's later commit of one of its keys");
       case NOT_SHAREABLE -> {}
     }
   }

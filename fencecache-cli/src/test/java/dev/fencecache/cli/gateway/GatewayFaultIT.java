@@ -1,5 +1,6 @@
 package dev.fencecache.cli.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.cli.TestCluster;
@@ -21,10 +22,12 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import redis.clients.jedis.exceptions.JedisDataException;
 import redis.clients.jedis.exceptions.JedisException;
 
 /**
@@ -75,6 +78,48 @@ class GatewayFaultIT {
       for (Future<Void> result : results) {
         result.get();
       }
+    }
+  }
+
+  @Test
+  void rejectsRepeatOfUnresolvedWriteAfterLaterWriteOfItsConnection(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster cluster =
+            TestCluster.start(directory, "--caches=1", "--replicas=0", "--gateways=2");
+        LocalCluster nodes = LocalCluster.open(directory, Lifetime.OWNED);
+        var writer = new CounterConnection.Resp(nodes.getConfig().getMember("gateway-1"));
+        var repeater = new CounterConnection.Resp(nodes.getConfig().getMember("gateway-2"))) {
+      List<String> memberIds = nodes.getNodeIds(Role.PRIMARY_GROUP);
+      memberIds.forEach(nodes::stopNode);
+      assertThat(putTitle(writer, "first")).startsWith("INDETERMINATE");
+      nodes.startNodes(memberIds);
+
+      assertThat(putTitleUntilResolved(writer, "second")).containsOnlyDigits();
+      assertThat(putTitleUntilResolved(repeater, "first")).startsWith("REJECTED");
+    }
+  }
+
+  private static String putTitleUntilResolved(CounterConnection.Resp connection, String title) {
+    var reply = new AtomicReference<String>();
+    var _ =
+        Polling.waitUntil(
+            RECOVERY_TIMEOUT,
+            () -> {
+              reply.set(putTitle(connection, title));
+              return reply.get().matches("\\d+|REJECTED.*");
+            });
+    return reply.get();
+  }
+
+  /** Uses {@code title} as the request id, and returns the version or the error message. */
+  private static String putTitle(CounterConnection.Resp connection, String title) {
+    try {
+      return connection
+          .jedis()
+          .sendBlockingCommand(() -> "DB.PUT".getBytes(UTF_8), "title", title, "ID", title)
+          .toString();
+    } catch (JedisDataException e) {
+      return e.getMessage();
     }
   }
 

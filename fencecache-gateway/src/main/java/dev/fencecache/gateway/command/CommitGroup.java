@@ -92,9 +92,16 @@ final class CommitGroup {
       sendCommand(
           command,
           new CommitOptions(
-              /* ordersKeys= */ false, predecessorId, queue.getCommitGate()::hasInputEnded));
+              /* ordersKeys= */ false,
+              predecessorId,
+              queue.getCommitGate()::hasInputEnded,
+              getCallerId()));
       predecessorId = command.getTransaction().requestId();
     }
+  }
+
+  private long getCallerId() {
+    return queue.getResendDetector().getConnectionNumber();
   }
 
   private void sendCommand(CommitCommand command, CommitOptions options) {
@@ -231,6 +238,7 @@ final class CommitGroup {
     boolean unavailable = ErrorKind.of(error) == ErrorKind.UNAVAILABLE;
     String reason = String.valueOf(error.getMessage());
     if (unavailable && transaction.callerChosenId()) {
+      queue.getClient().recordUnknownOutcome(getCallerId(), transaction);
       command.setError(new CommitOutcomeUnknownException(reason, transaction.requestId().toUuid()));
     } else {
       command.setError(

@@ -125,6 +125,10 @@ public final class ResendDetector {
     return versions;
   }
 
+  long getConnectionNumber() {
+    return connectionNumber;
+  }
+
   ResendPolicy getPolicy() {
     return policy;
   }

@@ -37,6 +37,7 @@ public final class SimulatedDatabaseGroup {
   private final RandomGenerator random;
   private final Map<String, SimulatedDatabase> instances = new LinkedHashMap<>();
   private final Map<RequestId, Receipt> receipts = new HashMap<>();
+  private final Map<RequestId, List<String>> requestDigests = new HashMap<>();
   private final Map<RequestId, Long> commitPositions = new HashMap<>();
   private final long[] slotCounts = new long[Key.SLOT_COUNT];
   private SimulatedHistory history;
@@ -91,6 +92,7 @@ public final class SimulatedDatabaseGroup {
     truncatedThrough = Math.min(truncatedThrough, position);
     commitPositions.values().removeIf(commitPosition -> commitPosition > position);
     receipts.keySet().retainAll(commitPositions.keySet());
+    requestDigests.keySet().retainAll(commitPositions.keySet());
     System.arraycopy(history.countSlotWrites(position), 0, slotCounts, 0, slotCounts.length);
     replicateState();
   }
@@ -102,6 +104,7 @@ public final class SimulatedDatabaseGroup {
     lastWritePosition = position;
     truncatedThrough = position;
     receipts.clear();
+    requestDigests.clear();
     commitPositions.clear();
     lineage = Lineage.of(history.getHistoryId());
     Arrays.fill(slotCounts, 0);
@@ -167,18 +170,31 @@ public final class SimulatedDatabaseGroup {
   }
 
   void commitTransaction(Transaction transaction, Callback<Receipt> callback) {
-    if (!receipts.containsKey(transaction.requestId())
-        && !transaction.writes().stream().allMatch(this::hasExpectedVersion)) {
+    RequestId id = transaction.requestId();
+    List<String> digest =
+        transaction.writes().stream()
+            .map(
+                write ->
+                    write.key()
+                        + " "
+                        + write.expectedVersion()
+                        + " "
+                        + Arrays.hashCode(write.value()))
+            .toList();
+    if (requestDigests.putIfAbsent(id, digest) == null) {
+      if (transaction.writes().stream().allMatch(this::hasExpectedVersion)) {
+        receipts.put(id, commitWrites(transaction.writes()));
+      }
+      commitPositions.put(id, lastWritePosition);
+    }
+    Receipt receipt = receipts.get(id);
+    if (!digest.equals(requestDigests.get(id))) {
+      callback.onFailure(
+          RequestError.of(ErrorCode.INVALID_REQUEST, "requestId was used for other writes"));
+    } else if (receipt == null) {
       callback.onFailure(RequestError.of(ErrorCode.CONFLICT, "expectedVersion does not match"));
     } else {
-      callback.onSuccess(
-          receipts.computeIfAbsent(
-              transaction.requestId(),
-              id -> {
-                Receipt receipt = commitWrites(transaction.writes());
-                commitPositions.put(id, lastWritePosition);
-                return receipt;
-              }));
+      callback.onSuccess(receipt);
     }
   }
 

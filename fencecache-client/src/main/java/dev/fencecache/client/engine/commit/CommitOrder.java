@@ -44,32 +44,42 @@ public final class CommitOrder {
     private final SessionState session;
     private final Transaction transaction;
     private final CommitOptions options;
+    private final long sequence;
     private final Set<Entry> predecessors = new LinkedHashSet<>();
     private final List<Entry> successors = new ArrayList<>();
     private @Nullable Runnable resumeAction;
     private boolean inFlight;
     private boolean finished;
 
-    private Entry(SessionState session, Transaction transaction, CommitOptions options) {
+    private Entry(
+        SessionState session, Transaction transaction, CommitOptions options, long sequence) {
       this.session = session;
       this.transaction = transaction;
       this.options = options;
+      this.sequence = sequence;
     }
   }
 
   private final Map<SessionKey, ArrayDeque<Entry>> entriesByKey = new HashMap<>();
   private final Map<RequestId, Entry> entriesById = new HashMap<>();
   private final NodeContext context;
+  private final UnresolvedCommits unresolvedCommits;
   private long writerId;
   private long epoch;
   private boolean databaseOrdersCommits;
 
   public CommitOrder(NodeContext context) {
     this.context = context;
+    this.unresolvedCommits = new UnresolvedCommits(context.getClock());
   }
 
   Entry addCommit(SessionState session, Transaction transaction, CommitOptions options) {
-    var entry = new Entry(session, transaction, options);
+    var entry =
+        new Entry(
+            session,
+            transaction,
+            options,
+            unresolvedCommits.assignSequence(transaction.requestId()));
     Entry named = entriesById.get(options.predecessorId());
     if (named != null) {
       entry.predecessors.add(named);
@@ -118,6 +128,38 @@ public final class CommitOrder {
 
   void recordFailedAttempt(Entry entry) {
     entry.inFlight = false;
+  }
+
+  /** Returns up to {@code maxCount} request ids that need an outcome before the next attempt. */
+  List<RequestId> listUnresolvedPredecessors(Entry entry, int maxCount) {
+    return unresolvedCommits.listPredecessors(
+        entry.session, entry.options.callerId(), entry.transaction, entry.sequence, maxCount);
+  }
+
+  /** Records an unknown outcome that a caller was given without any call of this client. */
+  public void recordUnknownOutcome(SessionState session, long callerId, Transaction transaction) {
+    unresolvedCommits.addCommit(
+        session, callerId, transaction, unresolvedCommits.assignSequence(transaction.requestId()));
+  }
+
+  void recordUnknownOutcome(Entry entry) {
+    long callerId =
+        entry.options.ordersKeys() ? CommitOptions.SESSION_CALLER_ID : entry.options.callerId();
+    unresolvedCommits.addCommit(entry.session, callerId, entry.transaction, entry.sequence);
+  }
+
+  /** Records that no repeat of {@code requestId} can change a row. */
+  void recordOutcome(RequestId requestId) {
+    unresolvedCommits.removeCommit(requestId);
+  }
+
+  /**
+   * Returns false if {@code entry} has no predecessor in progress, or else runs {@code
+   * resumeAction} later.
+   */
+  boolean tryAwaitPredecessors(Entry entry, Runnable resumeAction) {
+    entry.resumeAction = entry.predecessors.isEmpty() ? null : resumeAction;
+    return entry.resumeAction != null;
   }
 
   /** Makes later attempts supersede all that have been sent. */
