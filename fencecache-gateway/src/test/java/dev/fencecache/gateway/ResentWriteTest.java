@@ -7,13 +7,21 @@ import dev.fencecache.client.engine.commit.CommitOptions;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.gateway.EmbeddedGateway.Caller;
+import dev.fencecache.gateway.command.ResendIndex;
 import dev.fencecache.gateway.resp.RedisWriteMode;
+import dev.fencecache.gateway.shared.ResendIndexFile;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -61,6 +69,42 @@ class ResentWriteTest {
     assertThat(caller.sendCommands(commands.split(";"))).contains("-INDETERMINATE", "new ID");
     assertThat(editor.sendCommands("GET a")).endsWith(joinLines("final"));
     assertThat(caller.sendCommands(commands.split(";"))).doesNotContain("-");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0, -INDETERMINATE", "4, 1, -INDETERMINATE", "4, 2, :", "6, 0, :"})
+  void refusesResendAfterRestartWithinRemainingRetention(
+      int downtimeMinutes, int uptimeMinutes, String expectedReply, @TempDir Path directory) {
+    sendAndReset("DB.PUT a draft");
+    ResendIndex index = gateway.registry.getResendIndex();
+    index.expireEntries(0);
+    new ResendIndexFile(directory, () -> Instant.EPOCH)
+        .writeEntries(index.exportEntries(TimeUnit.MINUTES.toNanos(4)));
+    var file = new ResendIndexFile(directory, () -> Instant.ofEpochSecond(60L * downtimeMinutes));
+    var restarted = new EmbeddedGateway(EmbeddedGateway.ANONYMOUS);
+    restarted.client.putRow("a", "draft");
+    restarted.client.putRow("a", "final");
+
+    restarted.registry.getResendIndex().importEntries(file.takeEntries(), 0);
+    restarted.registry.getResendIndex().expireEntries(TimeUnit.MINUTES.toNanos(uptimeMinutes));
+
+    assertThat(restarted.openResp(RedisWriteMode.REJECT).sendCommands("DB.PUT a draft"))
+        .startsWith(expectedReply);
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void ignoresTruncatedFileOfUnconfirmedWrites(@TempDir Path directory) throws IOException {
+    sendAndReset("DB.PUT a draft");
+    var file = new ResendIndexFile(directory, InstantSource.system());
+    file.writeEntries(gateway.registry.getResendIndex().exportEntries(0));
+    Path path = directory.resolve("unconfirmed-writes");
+    byte[] bytes = Files.readAllBytes(path);
+
+    for (int length = 0; length < bytes.length; length++) {
+      Files.write(path, Arrays.copyOf(bytes, length));
+      assertThat(file.takeEntries()).isEmpty();
+    }
   }
 
   @Test

@@ -9,7 +9,10 @@ import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.process.Polling;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
@@ -86,7 +89,7 @@ class GatewayFaultIT {
       throws Exception {
     try (TestCluster cluster =
             TestCluster.start(directory, "--caches=1", "--replicas=0", "--gateways=2");
-        LocalCluster nodes = LocalCluster.open(directory, Lifetime.OWNED);
+        LocalCluster nodes = LocalCluster.open(cluster.directory(), Lifetime.OWNED);
         var writer = new CounterConnection.Resp(nodes.getConfig().getMember("gateway-1"));
         var repeater = new CounterConnection.Resp(nodes.getConfig().getMember("gateway-2"))) {
       List<String> memberIds = nodes.getNodeIds(Role.PRIMARY_GROUP);
@@ -96,6 +99,34 @@ class GatewayFaultIT {
 
       assertThat(putTitleUntilResolved(writer, "second")).containsOnlyDigits();
       assertThat(putTitleUntilResolved(repeater, "first")).startsWith("REJECTED");
+    }
+  }
+
+  @Test
+  void refusesResendWithoutIdAfterRestartOfOnlyGateway(@TempDir Path directory) throws Exception {
+    try (TestCluster cluster =
+            TestCluster.start(directory, "--caches=1", "--replicas=0", "--gateways=1");
+        LocalCluster nodes = LocalCluster.open(cluster.directory(), Lifetime.OWNED)) {
+      MemberConfig gateway = nodes.getConfig().getMember("gateway-1");
+      try (var editor = new CounterConnection.Resp(gateway)) {
+        assertThat(putTitleUntilResolved(editor, "initial")).containsOnlyDigits();
+        putDraftAndReset(gateway);
+        assertThat(putTitleUntilResolved(editor, "final")).containsOnlyDigits();
+      }
+      nodes.stopNode(gateway.id());
+      nodes.startNode(gateway.id());
+      nodes.waitUntilServing(List.of(gateway.id()), RECOVERY_TIMEOUT);
+
+      assertThat(putDraftAndReset(gateway)).startsWith("-INDETERMINATE").contains("new ID");
+    }
+  }
+
+  /** Returns the reply, which the gateway considers lost because of the reset. */
+  private static String putDraftAndReset(MemberConfig gateway) throws IOException {
+    try (var socket = new Socket(gateway.host(), gateway.respPort())) {
+      socket.setSoLinger(true, 0);
+      socket.getOutputStream().write("DB.PUT title draft\r\n".getBytes(UTF_8));
+      return new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8)).readLine();
     }
   }
 

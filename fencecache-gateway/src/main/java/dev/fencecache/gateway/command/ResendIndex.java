@@ -1,5 +1,7 @@
 package dev.fencecache.gateway.command;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.LostReply.Status;
 import java.time.Duration;
@@ -13,14 +15,18 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** The unconfirmed commits of all connections of a gateway. Confined to the event loop. */
 public final class ResendIndex {
-  private static final int MAX_WRITE_COUNT = 16_384;
+  public static final int MAX_WRITE_COUNT = 16_384;
   private static final Duration RETENTION = Duration.ofMinutes(10);
 
   /** Covers a library's reconnect after a proxy has closed its connection. */
   private static final Duration RETENTION_AFTER_CLOSE = Duration.ofSeconds(5);
+
+  /** An entry for the gateway's next process, with the elapsed part of its retention. */
+  public record SavedEntry(LostReply reply, Duration age) {}
 
   private final Map<Long, Map<ResendDetector, UnconfirmedCommit>> entriesByFingerprint =
       new HashMap<>();
@@ -46,8 +52,35 @@ public final class ResendIndex {
           .filter(entry -> entry.requestId.equals(reply.requestId()))
           .toList()
           .forEach(this::removeEntry);
-      return;
+    } else {
+      addReportedEntry(reply, null);
     }
+  }
+
+  public List<SavedEntry> exportEntries(long nowNanos) {
+    return entries.stream()
+        .map(
+            entry ->
+                new SavedEntry(
+                    entry.createReport(requireNonNullElse(entry.status, Status.INTERRUPTED)),
+                    Duration.ofNanos(
+                        nowNanos - requireNonNullElse(entry.firstSampledAtNanos, nowNanos))))
+        .toList();
+  }
+
+  public void importEntries(List<SavedEntry> savedEntries, long nowNanos) {
+    for (SavedEntry saved : savedEntries) {
+      if (saved.age().compareTo(getRetention(saved.reply().status())) < 0) {
+        addReportedEntry(saved.reply(), nowNanos - saved.age().toNanos());
+      }
+    }
+  }
+
+  private static Duration getRetention(@Nullable Status status) {
+    return status == Status.CLOSED ? RETENTION_AFTER_CLOSE : RETENTION;
+  }
+
+  private void addReportedEntry(LostReply reply, @Nullable Long firstSampledAtNanos) {
     var owner = new ResendDetector(this);
     owner.setPolicy(reply.policy());
     var entry =
@@ -61,6 +94,7 @@ public final class ResendIndex {
     if (reply.status() == Status.CLOSED) {
       markClosed(entry);
     }
+    entry.firstSampledAtNanos = firstSampledAtNanos;
   }
 
   /** Removes the entries that are older than their retention, as sampled by successive calls. */
@@ -68,7 +102,7 @@ public final class ResendIndex {
     minRecentConnectionNumber = lastSampledConnectionNumber;
     lastSampledConnectionNumber = nextConnectionNumber;
     for (UnconfirmedCommit entry : List.copyOf(entries)) {
-      Duration retention = entry.status == Status.CLOSED ? RETENTION_AFTER_CLOSE : RETENTION;
+      Duration retention = getRetention(entry.status);
       if (entry.firstSampledAtNanos == null) {
         entry.firstSampledAtNanos = nowNanos;
       } else if (nowNanos - entry.firstSampledAtNanos >= retention.toNanos()) {

@@ -63,23 +63,28 @@ public final class GatewayMessageCodec {
     codec.registerType(
         150,
         LostReplyReport.class,
-        (out, report) ->
-            out.writeLong(report.reply().fingerprint())
-                .writeEnum(report.reply().policy())
-                .writeLong(report.reply().requestId().high())
-                .writeLong(report.reply().requestId().low())
-                .writeList(report.reply().versions(), WireWriter::writeLong)
-                .writeList(report.reply().keyHashes(), WireWriter::writeLong)
-                .writeEnum(report.reply().status()),
-        in ->
-            new LostReplyReport(
-                new LostReply(
-                    in.readLong(),
-                    in.readEnum(ResendPolicy.values()),
-                    new RequestId(in.readLong(), in.readLong()),
-                    in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, WireReader::readLong),
-                    in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, WireReader::readLong),
-                    in.readEnum(LostReply.Status.values()))));
+        (out, report) -> writeLostReply(out, report.reply()),
+        in -> new LostReplyReport(readLostReply(in)));
+  }
+
+  static void writeLostReply(WireWriter out, LostReply reply) {
+    out.writeLong(reply.fingerprint())
+        .writeEnum(reply.policy())
+        .writeLong(reply.requestId().high())
+        .writeLong(reply.requestId().low())
+        .writeList(reply.versions(), WireWriter::writeLong)
+        .writeList(reply.keyHashes(), WireWriter::writeLong)
+        .writeEnum(reply.status());
+  }
+
+  static LostReply readLostReply(WireReader in) {
+    return new LostReply(
+        in.readLong(),
+        in.readEnum(ResendPolicy.values()),
+        new RequestId(in.readLong(), in.readLong()),
+        in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, WireReader::readLong),
+        in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, WireReader::readLong),
+        in.readEnum(LostReply.Status.values()));
   }
 
   private static List<KeyFloor> readKeyFloors(WireReader in) {

@@ -9,12 +9,17 @@ import dev.fencecache.gateway.Gateway;
 import dev.fencecache.gateway.GatewaySettings;
 import dev.fencecache.gateway.command.ClusterClient;
 import dev.fencecache.gateway.shared.GatewayIdentity;
+import dev.fencecache.gateway.shared.ResendIndexFile;
 import dev.fencecache.gateway.shared.SharedSession;
 import dev.fencecache.gateway.shared.SharedSessionClient;
 import dev.fencecache.launcher.config.GatewayConfig;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.transport.TransportSettings;
 import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -27,16 +32,21 @@ final class GatewayServer implements RoleServer {
 
   private static final Duration READINESS_POLL_INTERVAL = Duration.ofMillis(10);
 
+  /** A failed event loop must not prevent the process from stopping. */
+  private static final Duration EXPORT_TIMEOUT = Duration.ofSeconds(2);
+
   private final NodeEnvironment environment;
   private final FenceCacheClient client;
   private final @Nullable SharedSession sharedSession;
   private final ClusterClient clusterClient;
   private final GatewaySettings settings;
+  private final ResendIndexFile resendIndexFile;
   private volatile @Nullable Gateway gateway;
   private boolean stopped;
 
   GatewayServer(NodeEnvironment environment) {
     this.environment = environment;
+    resendIndexFile = new ResendIndexFile(environment.dataDirectory(), InstantSource.system());
     MemberConfig member = environment.member();
     GatewayConfig config = environment.getConfig().gateway();
     TransportSettings transport = environment.deployment().createNodeTransportSettings(member.id());
@@ -77,7 +87,9 @@ final class GatewayServer implements RoleServer {
     waitUntilReady();
     synchronized (this) {
       if (!stopped) {
-        gateway = new Gateway(environment.runtime(), clusterClient, settings);
+        gateway =
+            new Gateway(
+                environment.runtime(), clusterClient, settings, resendIndexFile.takeEntries());
       }
     }
   }
@@ -98,6 +110,11 @@ final class GatewayServer implements RoleServer {
     stopped = true;
     if (gateway != null) {
       environment.waitUntilDrained(gateway::drain);
+      resendIndexFile.writeEntries(
+          CompletableFuture.supplyAsync(
+                  gateway::exportUnconfirmedWrites, environment.runtime()::execute)
+              .completeOnTimeout(List.of(), EXPORT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+              .join());
     }
     if (sharedSession != null) {
       environment.waitUntilDrained(sharedSession::leaveRoster);
