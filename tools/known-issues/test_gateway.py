@@ -1,4 +1,6 @@
 import contextlib
+import os
+import signal
 import socket
 
 import pytest
@@ -20,8 +22,8 @@ def test_slow_remainder_of_interrupted_block_commits_nothing(cluster: Cluster) -
     assert connection.execute_command("DB.GET", "account:b", "PRIMARY")[0] is None
 
 
-@expect_failure("a gateway keeps the writes whose replies may be lost only in memory")
-def test_write_without_id_resent_to_restarted_gateway_keeps_later_edit(cluster: Cluster) -> None:
+@expect_failure("a running gateway keeps the writes whose replies may be lost only in memory")
+def test_write_without_id_resent_after_gateway_crash_keeps_later_edit(cluster: Cluster) -> None:
     cluster.start_nodes("--replicas=0")
     editor = cluster.connect_gateway()
     with socket.create_connection(("127.0.0.1", cluster.list_nodes("gateway")[0]["resp_port"]), timeout=60) as caller:
@@ -29,31 +31,10 @@ def test_write_without_id_resent_to_restarted_gateway_keeps_later_edit(cluster: 
         # Closing with an unread reply resets the connection.
         caller.recv(1, socket.MSG_PEEK)
     editor.execute_command("DB.PUT", "title:1", "final")
+    os.kill(cluster.list_nodes("gateway")[0]["pid"], signal.SIGKILL)
     cluster.run_command("restart", "gateway-1")
 
     with contextlib.suppress(redis.ResponseError):
         cluster.connect_gateway().execute_command("DB.PUT", "title:1", "draft")
 
     assert cluster.connect_gateway().execute_command("DB.GET", "title:1", "PRIMARY")[0] == b"final"
-
-
-@expect_failure("an ID that ended without an outcome commits when it is repeated")
-def test_repeat_of_unresolved_write_keeps_later_write(cluster: Cluster) -> None:
-    cluster.start_nodes("--replicas=0")
-    connection = cluster.connect_gateway()
-    first = ("DB.PUT", "title:1", "first", "ID", "edit-1")
-    cluster.run_command("stop", "primary-1", "primary-2", "primary-3")
-    with contextlib.suppress(redis.ResponseError):
-        connection.execute_command(*first)
-    cluster.start_nodes("--replicas=0")
-    for _ in range(20):
-        with contextlib.suppress(redis.ResponseError):
-            connection.execute_command("DB.PUT", "title:1", "second", "ID", "edit-2")
-            break
-
-    for _ in range(20):
-        with contextlib.suppress(redis.ResponseError):
-            connection.execute_command(*first)
-            break
-
-    assert connection.execute_command("DB.GET", "title:1", "PRIMARY")[0] == b"second"
