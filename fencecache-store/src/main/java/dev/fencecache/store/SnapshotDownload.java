@@ -26,10 +26,10 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads a snapshot from the running leader, for a backup. It omits the member list, whose addresses
+ * Reads a snapshot from the running leader. For a backup it omits the member list, whose addresses
  * would redirect the cluster that the backup is restored to. Blocks its one calling thread.
  */
-public final class SnapshotDownload implements BlockSource {
+public final class SnapshotDownload implements BlockSource, AutoCloseable {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(5);
 
   private record Call(long id, CompletableFuture<Message> reply) {}
@@ -51,7 +51,7 @@ public final class SnapshotDownload implements BlockSource {
 
   /**
    * Connects to the member that answers a probe, so that the snapshot has every write acknowledged
-   * before this call. The connections close with {@code context}.
+   * before this call. The connection also closes with {@code context}.
    */
   public static SnapshotDownload connectToLeader(NodeContext context, List<Member> members)
       throws IOException, InterruptedException {
@@ -62,6 +62,7 @@ public final class SnapshotDownload implements BlockSource {
         download.callMember(ProbeRequest::new, ProbeReply.class);
         return download;
       } catch (IOException e) {
+        download.close();
         failures.add(e.getMessage());
       }
     }
@@ -71,23 +72,47 @@ public final class SnapshotDownload implements BlockSource {
   @Override
   public byte @Nullable [] readBlock(long writtenBytes) throws IOException, InterruptedException {
     while (!endRead) {
-      BlockReply reply =
-          callMember(
-              callId -> new BlockRequest(callId, transferId, blockCount, true, true),
-              BlockReply.class);
-      transferId = reply.transferId();
-      if (blockCount++ == 0) {
-        formatVersion = SnapshotBlocks.getFormatVersion(reply.block());
-        return reply.block();
+      byte[] original = fetchBlock(/* includeRequestIds= */ true);
+      if (blockCount == 1) {
+        formatVersion = SnapshotBlocks.getFormatVersion(original);
+        return original;
       }
-      endRead = SnapshotBlocks.isLastBlock(reply.block());
       byte[] block =
-          SnapshotBlocks.replaceValue(reply.block(), ClusterView.ROW_KEY, this::removeMembers);
+          SnapshotBlocks.replaceValue(original, ClusterView.ROW_KEY, this::removeMembers);
       if (block.length > 0) {
         return block;
       }
     }
     return null;
+  }
+
+  /** Makes the leader take the snapshot for {@link #computeRowDigest}. */
+  public void openSnapshot() throws IOException, InterruptedException {
+    fetchBlock(/* includeRequestIds= */ false);
+  }
+
+  /** Reads the opened snapshot, and returns the digest of its rows, the member list included. */
+  public long computeRowDigest() throws IOException, InterruptedException {
+    long digest = 0;
+    while (!endRead) {
+      digest += SnapshotBlocks.computeRowDigest(fetchBlock(/* includeRequestIds= */ false));
+    }
+    return digest;
+  }
+
+  @Override
+  public void close() {
+    var _ = connection.thenAcceptAsync(Connection::close, context::execute);
+  }
+
+  private byte[] fetchBlock(boolean includeRequestIds) throws IOException, InterruptedException {
+    BlockReply reply =
+        callMember(
+            callId -> new BlockRequest(callId, transferId, blockCount, true, includeRequestIds),
+            BlockReply.class);
+    transferId = reply.transferId();
+    endRead = blockCount++ > 0 && SnapshotBlocks.isLastBlock(reply.block());
+    return reply.block();
   }
 
   /** A restored cluster keeps the uncached prefixes, and takes its members from its own file. */

@@ -93,6 +93,11 @@ public final class DataDirectory implements Closeable {
         .toList();
   }
 
+  /** Returns the saved term if its vote is for {@code nodeId}, and otherwise 0. */
+  public long readCandidateTerm(String nodeId) throws IOException {
+    return LogVerifier.readCandidateTerm(getLogDirectory(), nodeId);
+  }
+
   /** Verifies and repairs the log. */
   public RecoveryPlan planRecovery() throws IOException {
     return planRecovery(root.toFile().getUsableSpace());

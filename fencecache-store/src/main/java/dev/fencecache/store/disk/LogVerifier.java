@@ -14,6 +14,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +33,7 @@ final class LogVerifier {
 
   /** Ratis writes comments and then the sorted properties, with no checksum. */
   private static final Pattern TERM_FILE =
-      Pattern.compile("(?:#[^\\r\\n]*\\r?\\n)*term=\\d{1,18}\\r?\\nvotedFor=[\\w.-]*\\r?\\n");
+      Pattern.compile("(?:#[^\\r\\n]*\\r?\\n)*term=(\\d{1,18})\\r?\\nvotedFor=([\\w.-]*)\\r?\\n");
 
   /** These have no checksum either, and only repeat the configured member ids. */
   private static final List<String> MEMBER_LIST_FILES =
@@ -112,6 +113,15 @@ final class LogVerifier {
       Files.delete(segment.path());
       DataDirectory.syncPath(logDirectory);
     }
+  }
+
+  /** See {@link DataDirectory#readCandidateTerm}. */
+  static long readCandidateTerm(Path logDirectory, String nodeId) throws IOException {
+    Path file = logDirectory.resolve(TERM_FILE_NAME);
+    Matcher matcher = TERM_FILE.matcher(Files.exists(file) ? readTermFile(file) : "");
+    return matcher.matches() && matcher.group(2).equals(nodeId)
+        ? Long.parseLong(matcher.group(1))
+        : 0;
   }
 
   private static OptionalLong readTerm(LogSegment segment) throws IOException {

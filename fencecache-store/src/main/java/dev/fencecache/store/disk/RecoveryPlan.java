@@ -27,16 +27,39 @@ public final class RecoveryPlan {
   private static final long MIN_TAIL_BYTES = MAX_UNCOMMITTED_BYTES * 9 / 8;
 
   private final @Nullable SnapshotFile snapshot;
+  private final List<VerifiedSegment> segments;
   private final List<VerifiedSegment> committedSegments;
 
   /** Plans to replay every segment that is certainly committed. */
   RecoveryPlan(@Nullable SnapshotFile snapshot, List<VerifiedSegment> segments) {
+    this.snapshot = snapshot;
+    this.segments = segments;
+    this.committedSegments = segments.subList(0, countCommittedSegments(segments));
+  }
+
+  static int countCommittedSegments(List<VerifiedSegment> segments) {
     int segmentCount = segments.size();
     for (long byteCount = 0; segmentCount > 0 && byteCount < MIN_TAIL_BYTES; ) {
       byteCount += segments.get(--segmentCount).byteCount();
     }
-    this.snapshot = snapshot;
-    this.committedSegments = segments.subList(0, segmentCount);
+    return segmentCount;
+  }
+
+  /**
+   * Returns this plan, or a new one after {@link ShiftedStateRecovery} has replaced the snapshot in
+   * {@code directory}.
+   */
+  public RecoveryPlan recoverShiftedState(DataDirectory directory, LongConsumer memoryListener)
+      throws IOException, InterruptedException {
+    if (snapshot == null || committedSegments.isEmpty()) {
+      return this;
+    }
+    var recovery = new ShiftedStateRecovery(snapshot, segments, memoryListener);
+    if (!recovery.isShifted()) {
+      return this;
+    }
+    recovery.saveShiftedState(directory);
+    return directory.planRecovery();
   }
 
   /** Returns the index of the last entry that {@link #loadState} replays, if any. */
@@ -55,18 +78,28 @@ public final class RecoveryPlan {
    */
   public StoreState loadState(LongConsumer memoryListener) throws IOException {
     StoreState state = snapshot == null ? new StoreState() : snapshot.readState(memoryListener);
+    replaySegments(state, committedSegments, memoryListener);
+    return state;
+  }
+
+  static LogEntry decodeEntry(LogEntryProto entry) {
+    return new LogEntry(entry.getStateMachineLogEntry().getLogData().toByteArray());
+  }
+
+  /** Applies the entries of {@code segments} that follow the log index of {@code state}. */
+  static void replaySegments(
+      StoreState state, List<VerifiedSegment> segments, LongConsumer memoryListener)
+      throws IOException {
     long snapshotIndex = state.getLogIndex();
     var reader = new SegmentReader();
-    for (VerifiedSegment segment : committedSegments) {
+    for (VerifiedSegment segment : segments) {
       reader.openSegment(segment.path(), segment.byteCount());
       while (reader.advanceEntry()) {
         LogEntryProto entry = reader.parseEntry();
         // The first segment can start before the snapshot's index.
         if (entry.hasStateMachineLogEntry() && entry.getIndex() > snapshotIndex) {
-          state.advanceLogIndex(entry.getIndex());
-          state.applyEntry(
-              new LogEntry(entry.getStateMachineLogEntry().getLogData().toByteArray()),
-              outcome -> {});
+          state.beginEntry(entry.getTerm(), entry.getIndex());
+          state.applyEntry(decodeEntry(entry), outcome -> {});
         }
       }
       if (reader.getOffset() != segment.byteCount()) {
@@ -74,6 +107,5 @@ public final class RecoveryPlan {
       }
       memoryListener.accept(state.estimateMemoryBytes());
     }
-    return state;
   }
 }

@@ -1,6 +1,7 @@
 package dev.fencecache.store.disk;
 
 import dev.fencecache.store.state.Snapshot;
+import dev.fencecache.store.state.SnapshotBlocks;
 import dev.fencecache.store.state.SnapshotLoader;
 import dev.fencecache.store.state.StoreState;
 import java.io.IOException;
@@ -58,16 +59,26 @@ public record SnapshotFile(Path path, long term, long index, IoMode ioMode) {
   /** Loads the state, verifying every checksum and reporting the growing heap space. */
   public StoreState readState(LongConsumer memoryListener) throws IOException {
     try (var reader = new FrameReader(path, ioMode)) {
-      if (!Arrays.equals(reader.readBlock(), encodeName())) {
-        throw new DamagedDataException(path, "it was written under another name");
-      }
-      var loader = new SnapshotLoader(reader.readBlock());
+      var loader = new SnapshotLoader(readHeader(reader));
       while (!loader.addBlock(reader.readBlock())) {
         memoryListener.accept(loader.getState().estimateMemoryBytes());
       }
       loader.getState().advanceLogIndex(index);
       return loader.getState();
     }
+  }
+
+  int readFormatVersion() throws IOException {
+    try (var reader = new FrameReader(path, ioMode)) {
+      return SnapshotBlocks.getFormatVersion(readHeader(reader));
+    }
+  }
+
+  private byte[] readHeader(FrameReader reader) throws IOException {
+    if (!Arrays.equals(reader.readBlock(), encodeName())) {
+      throw new DamagedDataException(path, "it was written under another name");
+    }
+    return reader.readBlock();
   }
 
   private byte[] encodeName() {

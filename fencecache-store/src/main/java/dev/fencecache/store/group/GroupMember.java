@@ -23,6 +23,7 @@ import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.store.replication.ReplicationMessage;
 import dev.fencecache.store.replication.ReplicationSource;
 import dev.fencecache.store.state.AppliedEntry;
+import dev.fencecache.store.state.ConflictLog;
 import dev.fencecache.store.state.LogEntry;
 import dev.fencecache.store.state.StoreState;
 import dev.fencecache.store.state.StoreState.Duplicate;
@@ -234,11 +235,15 @@ public final class GroupMember extends StoreInstance {
     replicationSource.setFallbackOnly(forwarding);
   }
 
-  /** Applies the committed entry at {@code logIndex}, and returns the digest of the new state. */
-  public long applyIndexedEntry(long logIndex, LogEntry entry) {
-    getStoreState().advanceLogIndex(logIndex);
+  /** Applies the committed entry at {@code logIndex}, and returns the new state. */
+  public StoreState applyIndexedEntry(long term, long logIndex, LogEntry entry) {
+    getStoreState().beginEntry(term, logIndex);
     applyEntry(entry);
-    return getStoreState().computeDigest();
+    return getStoreState();
+  }
+
+  public ConflictLog getConflictLog() {
+    return getStoreState().getConflictLog();
   }
 
   /** Applies the next committed entry, and answers its callers if this process proposed it. */

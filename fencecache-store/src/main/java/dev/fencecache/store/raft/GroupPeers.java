@@ -6,7 +6,6 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.NodeContext;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +35,8 @@ record GroupPeers(long processId, List<PeerChannel> channels) {
   }
 
   /** Starts to connect. Must be called on the event loop. */
-  static GroupPeers connect(NodeContext context, ClusterView view, Runnable disconnectListener) {
+  static GroupPeers connect(
+      NodeContext context, ClusterView view, long processId, Runnable disconnectListener) {
     List<Member> members = view.getMembers(Role.PRIMARY_GROUP);
     List<Member> peers =
         members.stream().filter(member -> !member.id().equals(context.getNodeId())).toList();
@@ -46,7 +46,6 @@ record GroupPeers(long processId, List<PeerChannel> channels) {
               .formatted(
                   GROUP_SIZE, context.getNodeId(), members.stream().map(Member::id).toList()));
     }
-    long processId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
     return new GroupPeers(
         processId,
         peers.stream()

@@ -98,7 +98,8 @@ final class GuardedProtocol {
           GET_STATE_REPORT,
           REPORT_DIVERGENCE,
           RECORD_STOP,
-          CLAIM_STOP_RECORD ->
+          CLAIM_STOP_RECORD,
+          GET_STATE_EVIDENCE ->
           throw new IllegalArgumentException(
               "Ratis does not serve procedure=" + request.procedure());
       case START_ELECTION ->

@@ -142,7 +142,7 @@ final class MemberRun implements Closeable {
     String leaderId = current.ratis.getLeaderId();
     if (!info.isAlive() || !current.ratis.getLog().isOpened()) {
       tasks.reportFatalError(new IOException("the Raft server has stopped after an error"));
-    } else if (info.isLeaderReady() && !verifier.isDiverged() && peers.isAnyReachable()) {
+    } else if (info.isLeaderReady() && verifier.canLead() && peers.isAnyReachable()) {
       long term = info.getCurrentTerm();
       if (term != leadingTerm) {
         // Each term needs a start entry, even if the event loop missed the end of the last one.
@@ -256,7 +256,9 @@ final class MemberRun implements Closeable {
 
   /** Loads the state on another thread while the other members answer and Ratis indexes the log. */
   private RatisMember startRatis() throws IOException, InterruptedException {
-    RecoveryPlan plan = directory.planRecovery();
+    RecoveryPlan plan =
+        directory.planRecovery().recoverShiftedState(directory, member::setLoadingBytes);
+    verifier.getElection().setCandidateTerm(directory.readCandidateTerm(context.getNodeId()));
     var state = new FutureTask<>(() -> plan.loadState(member::setLoadingBytes));
     tasks.startTask(state::run);
     stopRecordClaimed = stopRecords.tryClaimRecord();

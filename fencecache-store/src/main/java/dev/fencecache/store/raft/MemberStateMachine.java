@@ -132,7 +132,7 @@ final class MemberStateMachine extends BaseStateMachine {
     runOnEventLoop(
         () -> {
           verifier.recordDigest(
-              proto.getIndex(), member.applyIndexedEntry(proto.getIndex(), new LogEntry(bytes)));
+              member.applyIndexedEntry(proto.getTerm(), proto.getIndex(), new LogEntry(bytes)));
           if (isFromCurrentLeader) {
             member.confirmHistory();
           }

@@ -84,6 +84,11 @@ final class PeerChannel {
   }
 
   /** Thread-safe. */
+  Member getMember() {
+    return link.getMember();
+  }
+
+  /** Thread-safe. */
   String getHost() {
     return link.getMember().host();
   }

@@ -17,7 +17,8 @@ public sealed interface RaftMessage extends Message {
     GET_STATE_REPORT,
     REPORT_DIVERGENCE,
     RECORD_STOP,
-    CLAIM_STOP_RECORD
+    CLAIM_STOP_RECORD,
+    GET_STATE_EVIDENCE
   }
 
   /** The {@code processId} of a sender whose release has no such field. */

@@ -14,6 +14,7 @@ import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.store.state.StoreState;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -60,6 +61,7 @@ public final class RaftNode implements AutoCloseable {
         storeSettings,
         settings,
         settings.directory().toFile()::getUsableSpace,
+        new SecureRandom().nextLong(1, Long.MAX_VALUE),
         fatalErrorHandler);
   }
 
@@ -69,6 +71,7 @@ public final class RaftNode implements AutoCloseable {
       StoreSettings storeSettings,
       RaftSettings settings,
       LongSupplier freeBytesSupplier,
+      long processId,
       Consumer<Throwable> fatalErrorHandler) {
     this.context = context;
     DataDirectory directory;
@@ -87,7 +90,7 @@ public final class RaftNode implements AutoCloseable {
             view.getMembers(Role.PRIMARY_GROUP).stream().map(Member::id).toList(),
             directory,
             new DiskBudget(freeBytesSupplier, settings.getLogReserveBytes()),
-            GroupPeers.connect(context, view, this::updateRole),
+            GroupPeers.connect(context, view, processId, this::updateRole),
             new GroupMember(context, storeSettings, commitLog),
             commitLog,
             pacer,

@@ -132,6 +132,8 @@ final class RaftRequestHandler implements ConnectionHandler {
       throw new CallRefusedException("the member is starting");
     } else if (request.procedure() == Procedure.GET_STATE_REPORT) {
       connection.send(new Reply(request.callId(), verifier.getReport().encode()));
+    } else if (request.procedure() == Procedure.GET_STATE_EVIDENCE) {
+      connection.send(new Reply(request.callId(), verifier.getElection().encodeEvidence()));
     } else if (request.procedure() == Procedure.REPORT_DIVERGENCE) {
       connection.send(
           new Reply(request.callId(), verifier.handleDivergenceReport(request.payload())));

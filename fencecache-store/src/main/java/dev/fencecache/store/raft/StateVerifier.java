@@ -3,6 +3,7 @@ package dev.fencecache.store.raft;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.store.SnapshotDownload;
 import dev.fencecache.store.group.GroupMember;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.raft.StateReport.Comparison;
@@ -11,6 +12,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -31,11 +33,14 @@ final class StateVerifier {
   private static final Duration RETRY_DELAY = Duration.ofMillis(10);
   private static final Duration COMPARISON_INTERVAL = Duration.ofMillis(500);
 
+  private record Digests(long state, long rows) {}
+
   private final NodeContext context;
   private final GroupPeers peers;
   private final GroupMember member;
   private final Runnable fileRewriter;
-  private final SequencedMap<Long, Long> digestsByIndex = new LinkedHashMap<>();
+  private final UpgradeElection election;
+  private final SequencedMap<Long, Digests> digestsByIndex = new LinkedHashMap<>();
   private volatile Comparison comparison = Comparison.PENDING;
 
   /**
@@ -48,6 +53,16 @@ final class StateVerifier {
     this.peers = peers;
     this.member = member;
     this.fileRewriter = fileRewriter;
+    this.election = new UpgradeElection(context, peers, member);
+  }
+
+  UpgradeElection getElection() {
+    return election;
+  }
+
+  /** Returns whether the member may serve as the leader. Must be called on the event loop. */
+  boolean canLead() {
+    return member.canOrderCommits() ? !isDiverged() : isVerified();
   }
 
   boolean isVerified() {
@@ -58,8 +73,9 @@ final class StateVerifier {
     return comparison == Comparison.DIVERGED;
   }
 
-  synchronized void recordDigest(long logIndex, long digest) {
-    digestsByIndex.put(logIndex, digest);
+  synchronized void recordDigest(StoreState state) {
+    digestsByIndex.put(
+        state.getLogIndex(), new Digests(state.computeDigest(), state.getRowDigest()));
     if (digestsByIndex.size() > MAX_DIGEST_COUNT) {
       digestsByIndex.pollFirstEntry();
     }
@@ -68,7 +84,7 @@ final class StateVerifier {
   /** Requires a new comparison, because {@code state} has replaced the member's data. */
   synchronized void recordRestoredState(StoreState state) {
     digestsByIndex.clear();
-    recordDigest(state.getLogIndex(), state.computeDigest());
+    recordDigest(state);
     if (isVerified()) {
       comparison = Comparison.PENDING;
     }
@@ -76,10 +92,10 @@ final class StateVerifier {
 
   /** Serves {@link Procedure#GET_STATE_REPORT}. */
   synchronized StateReport getReport() {
-    Map.Entry<Long, Long> last = digestsByIndex.lastEntry();
+    Map.Entry<Long, Digests> last = digestsByIndex.lastEntry();
     return last == null
         ? new StateReport(StoreState.NO_INDEX, 0, comparison)
-        : new StateReport(last.getKey(), last.getValue(), comparison);
+        : new StateReport(last.getKey(), last.getValue().state, comparison);
   }
 
   /** Serves {@link Procedure#REPORT_DIVERGENCE}. Must be called on the event loop. */
@@ -109,19 +125,72 @@ final class StateVerifier {
   }
 
   private void compareWithLeader(RatisMember ratis) throws IOException, InterruptedException {
-    if (ratis.getInfo().isLeaderReady() || getLeaderChannel(ratis).isEarlierRelease()) {
-      comparison = Comparison.EQUAL;
+    if (ratis.getInfo().isLeaderReady()) {
+      if (isVerified() || election.confirmLeader(ratis, this::getReport)) {
+        comparison = Comparison.EQUAL;
+      }
       return;
     }
-    StateReport expected = fetchReport(getLeaderChannel(ratis));
-    while (getReport().logIndex() < expected.logIndex()) {
-      Thread.sleep(RETRY_DELAY);
-    }
-    synchronized (this) {
-      Long digest = digestsByIndex.get(expected.logIndex());
-      if (digest != null) {
-        comparison = digest == expected.digest() ? Comparison.EQUAL : Comparison.DIVERGED;
+    PeerChannel leader = getLeaderChannel(ratis);
+    if (leader.isEarlierRelease()) {
+      if (!isVerified()) {
+        compareRows(ratis, leader);
       }
+      return;
+    }
+    StateReport expected = fetchReport(leader);
+    if (expected.comparison() == Comparison.PENDING) {
+      // The leader may still transfer its leadership to this member.
+      return;
+    }
+    waitForLogIndex(ratis, expected.logIndex());
+    synchronized (this) {
+      Digests digests = digestsByIndex.get(expected.logIndex());
+      if (digests != null) {
+        comparison = digests.state == expected.digest() ? Comparison.EQUAL : Comparison.DIVERGED;
+      }
+    }
+  }
+
+  /**
+   * An earlier release has no digest, so this reads its rows. Its snapshot has no log index either,
+   * but lies between a probe before it and the leader's last entry after it.
+   */
+  private void compareRows(RatisMember ratis, PeerChannel leader)
+      throws IOException, InterruptedException {
+    long minIndex = waitForLeaderLog(ratis, leader);
+    try (var download = SnapshotDownload.connectToLeader(context, List.of(leader.getMember()))) {
+      download.openSnapshot();
+      waitForLeaderLog(ratis, leader);
+      List<Long> ownDigests = listRowDigests(minIndex);
+      comparison =
+          ownDigests.contains(download.computeRowDigest()) ? Comparison.EQUAL : Comparison.DIVERGED;
+    }
+  }
+
+  /** Returns the retained row digests, and throws unless they go back to {@code minIndex}. */
+  private synchronized List<Long> listRowDigests(long minIndex) throws IOException {
+    if (digestsByIndex.firstEntry().getKey() > minIndex) {
+      throw new IOException("the digest at log_index=" + minIndex + " is no longer retained");
+    }
+    return digestsByIndex.values().stream().map(Digests::rows).toList();
+  }
+
+  /** Waits until this member has applied the leader's current last entry, and returns its index. */
+  private long waitForLeaderLog(RatisMember ratis, PeerChannel leader)
+      throws IOException, InterruptedException {
+    long logIndex = leader.fetchStatus(GroupPeers.CALL_TIMEOUT).lastEntry().getIndex();
+    waitForLogIndex(ratis, logIndex);
+    return logIndex;
+  }
+
+  private void waitForLogIndex(RatisMember ratis, long logIndex)
+      throws IOException, InterruptedException {
+    while (getReport().logIndex() < logIndex) {
+      if (ratis.getInfo().isLeader()) {
+        throw new IOException("this member leads before it has reached log_index=" + logIndex);
+      }
+      Thread.sleep(RETRY_DELAY);
     }
   }
 
@@ -169,6 +238,11 @@ final class StateVerifier {
       return false;
     }
     PeerChannel leader = getLeaderChannel(ratis);
+    if (leader.isEarlierRelease()) {
+      throw new IOException(
+          "the state differs from that of %s; upgrade the other follower, and then that leader"
+              .formatted(leader.getPeerId()));
+    }
     PeerChannel follower = peers.getOtherChannel(leader.getPeerId());
     Comparison other = fetchComparison(follower);
     // Of two diverged followers, the one with the lower id is refilled first.
@@ -203,7 +277,7 @@ final class StateVerifier {
         : fetchReport(peer).comparison();
   }
 
-  private static StateReport fetchReport(PeerChannel peer) throws IOException {
+  static StateReport fetchReport(PeerChannel peer) throws IOException {
     return StateReport.decode(
         peer.callProcedure(Procedure.GET_STATE_REPORT, new byte[0], GroupPeers.CALL_TIMEOUT));
   }

@@ -154,7 +154,7 @@ final class RowTable {
     }
   }
 
-  private static long hashRow(Row row) {
+  static long hashRow(Row row) {
     return HASHER.hashBytesToLong(row.bytes(), row.offset(), row.length());
   }
 

@@ -24,6 +24,18 @@ public final class SnapshotBlocks {
     return offset < block.length;
   }
 
+  /** Returns the sum of the hashes of the rows in {@code block}, which must not be the header. */
+  public static long computeRowDigest(byte[] block) {
+    long digest = 0;
+    for (int offset = 0; offset < block.length; offset = findRecordEnd(block, offset)) {
+      if (block[offset] == Snapshot.ROW) {
+        int start = offset + Snapshot.RECORD_HEADER_BYTES;
+        digest += RowTable.hashRow(new Row(block, start, findRecordEnd(block, offset) - start));
+      }
+    }
+    return digest;
+  }
+
   /**
    * Returns {@code block}, which must not be the header, with the value of {@code key} replaced by
    * the result of {@code converter}. A null result or a tombstone leaves the row out.

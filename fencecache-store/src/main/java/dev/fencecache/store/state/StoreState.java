@@ -59,6 +59,7 @@ public final class StoreState {
   final RequestHistory requests;
   private final Outbox outbox;
   private final List<Snapshot> openSnapshots = new ArrayList<>();
+  private final ConflictLog conflictLog = new ConflictLog();
   private Lineage lineage;
   private long position;
   private long logIndex = NO_INDEX;
@@ -174,6 +175,12 @@ public final class StoreState {
     logIndex = index;
   }
 
+  /** Like {@link #advanceLogIndex}, for an entry of {@code term}. */
+  public void beginEntry(long term, long index) {
+    advanceLogIndex(index);
+    conflictLog.beginEntry(term, index);
+  }
+
   /**
    * Returns a hash of the state in constant time. Members compare it at equal log indexes, so its
    * definition is part of the wire protocol.
@@ -191,6 +198,16 @@ public final class StoreState {
         .putLong(slotHashSum)
         .putLong(requests.computeDigest())
         .getAsLong();
+  }
+
+  /** Returns the sum that {@link SnapshotBlocks#computeRowDigest} gives for a snapshot's blocks. */
+  public long getRowDigest() {
+    return rows.getDigest();
+  }
+
+  /** Returns the conflicts of the entries that were applied since this state was loaded. */
+  public ConflictLog getConflictLog() {
+    return conflictLog;
   }
 
   public Outbox getOutbox() {
@@ -367,6 +384,11 @@ public final class StoreState {
     RequestError conflict = findConflict(transaction.writes());
     if (conflict != null) {
       requests.recordConflict(entry.bytes(), transaction, position);
+      if (!hasFormat3()
+          && Arrays.stream(transaction.writes())
+              .anyMatch(write -> write.expectedVersion() > Answer.NO_VERSION)) {
+        conflictLog.recordConflict();
+      }
       return new Rejected(conflict);
     }
     long[] slotSequences = writeRows(entry, transaction.writes());

@@ -18,6 +18,11 @@ import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.Database;
 import dev.fencecache.core.database.DatabaseState;
 import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.core.message.ControlMessage.Failure;
+import dev.fencecache.core.message.ControlMessage.ProbeReply;
+import dev.fencecache.core.message.ControlMessage.ProbeRequest;
+import dev.fencecache.core.message.Message;
+import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.store.RecordingCallback;
@@ -30,6 +35,7 @@ import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
@@ -54,7 +60,7 @@ final class TestGroup implements AutoCloseable {
   private static final TransportSettings TRANSPORT =
       new TransportSettings(
           CREDENTIAL,
-          AccessPolicy.NONE.withGrant(CREDENTIAL, Permission.NODE),
+          AccessPolicy.NONE.withGrant(CREDENTIAL, Permission.NODE, Permission.READ),
           null,
           StoreCodec.createCodec(),
           100,
@@ -122,6 +128,15 @@ final class TestGroup implements AutoCloseable {
 
   /** Starts the member on a new port and tells the others. */
   void startMember(String id) {
+    startProcess(id, new SecureRandom().nextLong(1, Long.MAX_VALUE));
+  }
+
+  /** Starts a member that writes format 2, and that the others take for an earlier release. */
+  void startEarlierRelease(String id) {
+    startProcess(id, RaftMessage.NO_PROCESS_ID);
+  }
+
+  private void startProcess(String id, long processId) {
     var runtime = new NettyRuntime(id, TRANSPORT);
     var settings =
         new RaftSettings(
@@ -140,14 +155,28 @@ final class TestGroup implements AutoCloseable {
                     StoreSettings.withReadCapacity(1e9),
                     settings,
                     () -> computeFreeBytes(id),
+                    processId,
                     fatalErrors::add));
+    if (processId == RaftMessage.NO_PROCESS_ID) {
+      runtime.execute(() -> node.getMember().setFormat3Check(() -> false));
+    }
     runtimes.put(id, runtime);
     nodes.put(id, node);
     publishAddress(
         id,
         runtime.listen(
             createLoopbackAddress(IDS.indexOf(id) + 1),
-            node.wrapHandler((connection, message) -> {})));
+            node.wrapHandler((connection, message) -> answerProbe(node, connection, message))));
+  }
+
+  private static void answerProbe(RaftNode node, Connection connection, Message message) {
+    if (message instanceof ProbeRequest) {
+      node.getMember()
+          .probe(
+              Callback.of(
+                  position -> connection.send(new ProbeReply(message.callId(), position)),
+                  error -> connection.send(new Failure(message.callId(), error))));
+    }
   }
 
   void stopMember(String id) {

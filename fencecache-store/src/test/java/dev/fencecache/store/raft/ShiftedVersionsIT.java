@@ -1,0 +1,224 @@
+package dev.fencecache.store.raft;
+
+import static dev.fencecache.store.Transactions.createConditionalPut;
+import static dev.fencecache.store.Transactions.createDelete;
+import static dev.fencecache.store.Transactions.createPut;
+import static dev.fencecache.store.Transactions.createTransaction;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.Write;
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.IoMode;
+import dev.fencecache.store.disk.SnapshotFile;
+import dev.fencecache.store.state.LogEntry;
+import dev.fencecache.store.state.Snapshot;
+import dev.fencecache.store.state.StoreState;
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.proto.RaftProtos.StateMachineLogEntryProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Upgrades of a store in format 2, whose release could apply a snapshot's entries a second time.
+ * Here that commits one rejected write, and so raises the later versions of term 1 by one.
+ */
+class ShiftedVersionsIT {
+  private static final long HISTORY_ID = 7;
+  private static final int SNAPSHOT_INDEX = 3;
+  private static final int MAX_SEGMENT_ENTRY_COUNT = 16;
+
+  private record Entry(long term, LogEntry content) {}
+
+  private final List<Entry> log = new ArrayList<>();
+  private TestGroup group;
+
+  @BeforeEach
+  void createGroup(@TempDir Path directory) {
+    group = new TestGroup(directory, /* minSnapshotInterval= */ Duration.ofDays(1));
+  }
+
+  @AfterEach
+  void stopGroup() {
+    group.close();
+  }
+
+  @ParameterizedTest(name = "shifted={0}")
+  @ValueSource(booleans = {true, false})
+  void longLogKeepsConditionalWrite(boolean shifted) throws Exception {
+    createLog(shifted, /* pageCount= */ 96);
+    writeDirectory("primary-1", SNAPSHOT_INDEX, /* shifted= */ false, "primary-1");
+
+    group.startAll();
+
+    assertWriteSurvives();
+    group.stopAll();
+    group.startAll();
+    assertWriteSurvives();
+    assertThat(listDivergedMembers()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"primary-2", "primary-3"})
+  void stateThatCommitsConditionalWriteReplacesOthers(String shiftedId) throws Exception {
+    createLog(/* shifted= */ true, /* pageCount= */ 0);
+    for (String id : TestGroup.IDS) {
+      writeDirectory(id, SNAPSHOT_INDEX, id.equals(shiftedId), "primary-1");
+    }
+
+    group.startAll();
+
+    assertWriteSurvives();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"primary-2", "primary-3"})
+  void lastLeaderReplacesOthersIfSnapshotsIncludeConditionalWrite(String leaderId)
+      throws Exception {
+    createLog(/* shifted= */ true, /* pageCount= */ 0);
+    for (String id : TestGroup.IDS) {
+      writeDirectory(id, log.size() - 1, id.equals(leaderId), leaderId);
+    }
+
+    group.startAll();
+
+    assertWriteSurvives();
+  }
+
+  @ParameterizedTest(name = "followerShifted={0}")
+  @ValueSource(booleans = {true, false})
+  void followerComparesItsRowsWithLeaderOfEarlierRelease(boolean followerShifted) throws Exception {
+    createLog(/* shifted= */ false, /* pageCount= */ 0);
+    writeDirectory("primary-2", log.size() - 1, followerShifted, "primary-1");
+    writeDirectory("primary-3", log.size() - 1, followerShifted, "primary-1");
+    // Only the member with the longest log passes the start-up gates.
+    appendWrite(2, createPut("other", "value"));
+    writeDirectory("primary-1", log.size() - 1, /* shifted= */ false, "primary-1");
+    group.startEarlierRelease("primary-1");
+    group.startMember("primary-2");
+    group.startMember("primary-3");
+
+    for (String id : TestGroup.listOthers("primary-1")) {
+      group.waitUntil(() -> group.getState(id).mode() != Mode.UNAVAILABLE || hasDiverged(id));
+      assertThat(hasDiverged(id)).as("divergence of %s", id).isEqualTo(followerShifted);
+    }
+    group.stopMember("primary-1");
+    group.startMember("primary-1");
+
+    assertWriteSurvives();
+  }
+
+  private boolean hasDiverged(String id) {
+    return group.getCount(id, "raft_diverged_states_total") > 0;
+  }
+
+  private List<String> listDivergedMembers() {
+    return TestGroup.IDS.stream()
+        .filter(id -> Files.exists(group.getDirectory(id).resolve("diverged-1")))
+        .toList();
+  }
+
+  private void assertWriteSurvives() {
+    group.waitForLeader();
+    Receipt receipt = group.commitValue("other", "value");
+    for (String id : TestGroup.IDS) {
+      assertThat(group.readAt(id, receipt.position(), "key").value())
+          .as("value on %s", id)
+          .asString(US_ASCII)
+          .isEqualTo("acknowledged");
+    }
+  }
+
+  /** The leader of term 2, which has restarted if {@code shifted}, commits a conditional write. */
+  private void createLog(boolean shifted, int pageCount) {
+    appendStartEntry(1);
+    appendWrite(1, createPut("claim", "accepted"));
+    appendWrite(1, createConditionalPut("claim", "rejected", Answer.NO_VERSION));
+    appendWrite(1, createDelete("claim"));
+    appendWrite(1, createPut("key", "old"));
+    for (int index = 0; index < pageCount; index++) {
+      appendWrite(1, createPut("page", "x".repeat(1_000_000)));
+    }
+    long version = createState(log.size() - 1, shifted).readRow(Key.of("key")).version();
+    appendStartEntry(2);
+    appendWrite(2, createConditionalPut("key", "acknowledged", version));
+  }
+
+  private void appendStartEntry(long term) {
+    var header = new LogEntry.Header(0, HISTORY_ID, 0, 0, 0, term * 1_000_000, 0);
+    log.add(new Entry(term, LogEntry.encode(header, List.of())));
+  }
+
+  private void appendWrite(long term, Write write) {
+    var header = new LogEntry.Header(0, HISTORY_ID, 0, 0, 0, 0, 0);
+    log.add(new Entry(term, LogEntry.encode(header, List.of(createTransaction(write)))));
+  }
+
+  private StoreState createState(int lastIndex, boolean shifted) {
+    var state = new StoreState();
+    var entries = new ArrayList<>(log.subList(0, SNAPSHOT_INDEX + 1));
+    // The first segment starts at index 1.
+    entries.addAll(log.subList(shifted ? 1 : SNAPSHOT_INDEX + 1, lastIndex + 1));
+    entries.forEach(entry -> state.applyEntry(entry.content, _ -> {}));
+    return state;
+  }
+
+  private void writeDirectory(String id, int snapshotIndex, boolean shifted, String votedFor)
+      throws IOException, InterruptedException {
+    try (var directory = new DataDirectory(group.getDirectory(id), IoMode.BUFFERED);
+        Snapshot snapshot = createState(snapshotIndex, shifted).openSnapshot(true)) {
+      SnapshotFile file = directory.resolveSnapshot(log.get(snapshotIndex).term, snapshotIndex);
+      file.writeTo(
+          directory.getPartialSnapshotPath(), _ -> snapshot.readBlock(LogEntry.TARGET_BYTES));
+      directory.publishSnapshot(file);
+      Path logDirectory = Files.createDirectory(file.path().getParent().resolveSibling("current"));
+      Files.writeString(logDirectory.resolve("raft-meta"), "term=2\nvotedFor=" + votedFor + "\n");
+      for (int start = 1, end = 2; start < log.size(); end++) {
+        if (end == log.size()
+            || end - start == MAX_SEGMENT_ENTRY_COUNT
+            || log.get(end).term != log.get(start).term) {
+          writeSegment(logDirectory.resolve("log_" + start + "-" + (end - 1)), start, end);
+          start = end;
+        }
+      }
+    }
+  }
+
+  private void writeSegment(Path path, int startIndex, int endIndex) throws IOException {
+    try (var output = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(path)))) {
+      output.writeBytes("RaftLog1");
+      for (int index = startIndex; index < endIndex; index++) {
+        var checksum = new CRC32C();
+        LogEntryProto.newBuilder()
+            .setTerm(log.get(index).term)
+            .setIndex(index)
+            .setStateMachineLogEntry(
+                StateMachineLogEntryProto.newBuilder()
+                    .setClientId(ClientId.randomId().toByteString())
+                    .setLogData(ByteString.copyFrom(log.get(index).content.bytes())))
+            .build()
+            .writeDelimitedTo(new CheckedOutputStream(output, checksum));
+        output.writeInt((int) checksum.getValue());
+      }
+    }
+  }
+}
