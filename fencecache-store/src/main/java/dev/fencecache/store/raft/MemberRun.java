@@ -179,18 +179,12 @@ final class MemberRun implements Closeable {
    * lose what only memory holds, so the gate and the peers' restarts must no longer matter. Blocks.
    */
   void recordStop() {
-    RatisMember ratis = getRatis();
     PeerChannel holder = stopRecords.findHolder().orElse(null);
-    if (ratis == null || holder == null || tasks.isStopping()) {
+    if (holder == null || tasks.isStopping()) {
       return;
     }
     tasks.close();
-    DivisionInfo info = ratis.getInfo();
-    // Closing Ratis discards the entries that it has yet to write. An applied entry is synced.
-    TermIndex appliedEntry = ratis.getStateMachine().getLastAppliedTermIndex();
-    if (info.isAlive()
-        && (stopRecordClaimed || gate.isFloorReached(info.getCurrentTerm(), appliedEntry))
-        && restartTracker.countRestartedPeers(info.getLastAppliedIndex()) == 0) {
+    if (canLeaveStopRecord()) {
       try {
         close();
         stopRecords.sendRecord(holder);
@@ -218,6 +212,20 @@ final class MemberRun implements Closeable {
     }
   }
 
+  private boolean canLeaveStopRecord() {
+    RatisMember ratis = getRatis();
+    if (ratis == null) {
+      // The member has taken part in nothing since the stop whose record it has claimed.
+      return stopRecordClaimed;
+    }
+    DivisionInfo info = ratis.getInfo();
+    // Closing Ratis discards the entries that it has yet to write. An applied entry is synced.
+    TermIndex appliedEntry = ratis.getStateMachine().getLastAppliedTermIndex();
+    return info.isAlive()
+        && (stopRecordClaimed || gate.isFloorReached(info.getCurrentTerm(), appliedEntry))
+        && restartTracker.countRestartedPeers(info.getLastAppliedIndex()) == 0;
+  }
+
   private void handlePeerStart(String peerId) {
     stopRecords.dropRecord(peerId);
     RatisMember ratis = getRatis();
@@ -239,6 +247,7 @@ final class MemberRun implements Closeable {
       directoryGuard.loadStartRecord();
       return startRatis();
     } catch (DamagedDataException e) {
+      stopRecordClaimed = false;
       // A damaged member reports no status, so two of them wait here and neither discards its data.
       LOG.error("{}. Waiting until both other members report data of their own", e.getMessage());
       context.getMetrics().getCounter("raft_damaged_files_total").increment();

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ class StopRecordIT {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(15);
   private static final int MAX_ATTEMPT_COUNT = 4;
   private static final String LOG_WORKER_INJECTION_POINT = "SegmentedRaftLogWorker.runWorker";
+  private static final String START_INJECTION_POINT = "RaftServerImpl.startComplete";
 
   @TempDir Path directory;
   private TestGroup group;
@@ -124,13 +126,52 @@ class StopRecordIT {
     group.assertEveryMemberHas(receipt, "acknowledged");
   }
 
+  @Test
+  void memberThatIsStoppedDuringItsStartRejoins() throws IOException {
+    restartAndBackUpMember("primary-2", () -> interruptStart("primary-2"));
+
+    Receipt receipt = group.commitValue("key", "acknowledged");
+    group.startMember("primary-3");
+    group.assertEveryMemberHas(receipt, "acknowledged");
+  }
+
+  /** Starts the member, and stops it after it has claimed its record and before Ratis runs. */
+  private void interruptStart(String id) {
+    Thread testThread = Thread.currentThread();
+    var startBlocked = new AtomicBoolean();
+    CodeInjectionForTesting.put(
+        START_INJECTION_POINT,
+        (_, _, _) -> {
+          startBlocked.set(true);
+          group.waitUntil(() -> isStoppingMember(testThread));
+          return true;
+        });
+    try {
+      group.startMember(id);
+      // Without a record the member does not get this far, and the caller tries again.
+      TestGroup.pollCondition(startBlocked::get, START_TIMEOUT);
+      group.stopMember(id);
+    } finally {
+      CodeInjectionForTesting.remove(START_INJECTION_POINT);
+    }
+  }
+
+  private static boolean isStoppingMember(Thread thread) {
+    return Arrays.stream(thread.getStackTrace())
+        .anyMatch(frame -> frame.getClassName().equals(MemberRun.class.getName()));
+  }
+
   private void assertMemberWaits(String id) {
     assertThat(TestGroup.pollCondition(() -> group.getRatis(id) != null, OBSERVATION_PERIOD))
         .isFalse();
   }
 
-  /** Returns a copy of the stopped member's files, once it has started without primary-3. */
   private Path restartAndBackUpMember(String id) throws IOException {
+    return restartAndBackUpMember(id, () -> {});
+  }
+
+  /** Returns a copy of the stopped member's files, once it has started without primary-3. */
+  private Path restartAndBackUpMember(String id, Runnable actionWhileStopped) throws IOException {
     Path backup = directory.resolve("backup");
     for (int attempt = 1; ; attempt++) {
       group.commitValue("other", "value");
@@ -138,6 +179,7 @@ class StopRecordIT {
       group.stopMember(id);
       FileUtils.deleteFully(backup);
       TestFiles.copyDirectory(group.getDirectory(id), backup);
+      actionWhileStopped.run();
       group.startMember(id);
       if (TestGroup.pollCondition(() -> group.getRatis(id) != null, START_TIMEOUT)) {
         return backup;
