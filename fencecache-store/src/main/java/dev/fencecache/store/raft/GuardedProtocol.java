@@ -223,6 +223,11 @@ final class GuardedProtocol {
   private void truncateConflictingEntries(TermIndex snapshotEntry) throws IOException {
     TermIndex ownEntry = ratis.getLog().getTermIndex(snapshotEntry.getIndex());
     if (ownEntry != null && !ownEntry.equals(snapshotEntry)) {
+      if (ratis.getInfo().isLeader()) {
+        // Until it steps down, a deposed leader would append other entries at the same indexes.
+        throw new CallRefusedException(
+            "this member still leads in term=" + ratis.getInfo().getCurrentTerm());
+      }
       IOUtils.getFromFuture(ratis.getLog().truncate(snapshotEntry.getIndex()), () -> "truncation");
       // Ratis ignores an IOException from the truncation, and then keeps its flush index.
       if (ratis.getLog().getFlushIndex() >= snapshotEntry.getIndex()) {

@@ -228,29 +228,57 @@ class RecoveryIT {
 
   @Test
   void snapshotChunkOfUnknownTransferIsRefusedWithoutRestart() {
-    String leaderId = group.waitForLeader();
-    String followerId = TestGroup.listOthers(leaderId).getFirst();
+    assertChunkIsRefused(
+        TestGroup.listOthers(group.waitForLeader()).getFirst(),
+        SnapshotChunkProto.newBuilder()
+            .setRequestIndex(3)
+            .setTermIndex(TermIndex.valueOf(1, 100).toProto()),
+        "chunk_index=3");
+  }
+
+  @Test
+  void leaderDoesNotTruncateItsLogForConflictingSnapshot() {
+    group.waitUntil(
+        () -> {
+          String leaderId = group.waitForLeader();
+          RatisMember leader = group.getRatis(leaderId);
+          // The lock keeps the member from stepping down.
+          synchronized (group.getServerLock(leaderId)) {
+            if (!leader.getInfo().isLeader()) {
+              return false;
+            }
+            TermIndex entry = leader.getLastEntry();
+            var snapshotEntry = TermIndex.valueOf(entry.getTerm() + 1, entry.getIndex());
+            assertChunkIsRefused(
+                leaderId,
+                SnapshotChunkProto.newBuilder().setDone(true).setTermIndex(snapshotEntry.toProto()),
+                "still leads");
+            assertThat(leader.getLog().contains(entry)).isTrue();
+            return true;
+          }
+        });
+  }
+
+  private void assertChunkIsRefused(
+      String receiverId, SnapshotChunkProto.Builder chunk, String expectedMessage) {
+    String senderId = TestGroup.listOthers(receiverId).getFirst();
     byte[] request =
         InstallSnapshotRequestProto.newBuilder()
             .setServerRequest(
                 RatisMember.createRequestHeader(
-                    RaftPeerId.valueOf(leaderId), RaftPeerId.valueOf(followerId)))
-            .setLeaderTerm(getTerm())
-            .setSnapshotChunk(
-                SnapshotChunkProto.newBuilder()
-                    .setRequestId("transfer")
-                    .setRequestIndex(3)
-                    .setTermIndex(TermIndex.valueOf(1, 100).toProto()))
+                    RaftPeerId.valueOf(senderId), RaftPeerId.valueOf(receiverId)))
+            .setLeaderTerm(group.getRatis(receiverId).getInfo().getCurrentTerm())
+            .setSnapshotChunk(chunk.setRequestId("transfer"))
             .build()
             .toByteArray();
-    PeerChannel channel = group.openChannel(leaderId, followerId);
+    PeerChannel channel = group.openChannel(senderId, receiverId);
 
     assertThatThrownBy(
             () ->
                 channel
                     .startCall(Procedure.INSTALL_SNAPSHOT, request, Duration.ofMinutes(1))
                     .get(30, TimeUnit.SECONDS))
-        .hasMessageContaining("chunk_index=3");
+        .hasMessageContaining(expectedMessage);
   }
 
   @Test
