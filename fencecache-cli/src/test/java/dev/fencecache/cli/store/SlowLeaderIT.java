@@ -3,12 +3,15 @@ package dev.fencecache.cli.store;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.cli.TestCluster;
+import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.process.Polling;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,22 +29,29 @@ class SlowLeaderIT {
             TestCluster.start(
                 directory, "--caches=1", "--relays=1", "--replicas=0", "--gateways=0");
         LocalCluster nodes = LocalCluster.open(cluster.directory(), Lifetime.DETACHED)) {
-      var leaderId = new AtomicReference<String>();
-      Polling.waitUntil(
-          TIMEOUT, () -> leaderId.updateAndGet(_ -> nodes.findLeader().orElse(null)) != null);
+      var files = new ClusterDirectory(cluster.directory());
 
-      assertThat(Polling.waitUntil(TIMEOUT, () -> isReplacedAfterPauses(nodes, leaderId.get())))
-          .isTrue();
+      assertThat(Polling.waitUntil(TIMEOUT, () -> hasResignedAfterPauses(nodes, files))).isTrue();
     }
   }
 
-  private static boolean isReplacedAfterPauses(LocalCluster nodes, String leaderId) {
-    for (int count = 0; count < 60; count++) {
+  /** On a loaded machine a pause can also cause an election, which does not count. */
+  private static boolean hasResignedAfterPauses(LocalCluster nodes, ClusterDirectory files) {
+    String leaderId = nodes.findLeader().orElse(null);
+    if (leaderId == null) {
+      return false;
+    }
+    for (int count = 0; count < 70; count++) {
       nodes.pauseNode(leaderId);
       Polling.sleep(PAUSE_DURATION);
       nodes.resumeNode(leaderId);
       Polling.sleep(PAUSE_DURATION.dividedBy(6));
     }
-    return nodes.findLeader().filter(id -> !id.equals(leaderId)).isPresent();
+    try {
+      return Files.readString(files.getLogFile(leaderId))
+          .contains("Gave up leadership because this member's process or disk stays slow");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }
