@@ -10,12 +10,12 @@ Why each part of assumption A5 in [correctness](../docs/correctness.md#assumptio
 
 **A reverted failover.** A confirmed server that starts again has the files of a primary after a crash, and must serve while the primary that it replaced is down. If its host reaches no other, nothing shows that an operator has returned to the old primary. The origin reads that exclusion from the servers and from its file. It does not ask the other origins, which would cover more cases, but would add a timeout to each takeover from a silent origin.
 
-**A standby of a restored dump.** A dump or `pg_upgrade` changes the database's identity, and must not block writes. No code of ours runs in a restore, so the timeline of the new identity is first stored by a round. Until then, a promoted standby has the same data as a dump that was restored on a server with that timeline.
+**A standby of a restored dump.** A dump or `pg_upgrade` changes the database's identity, and must not block writes. No code of ours runs in a restore, so the timeline of the new identity is first stored by a round. Until then, a promoted standby has the same data as a dump that was restored on a server with that timeline. A copy from before a table's installation has no trigger on it at all.
 
 **An operator's confirmation.** It exists for the cases in which nothing can be verified, and for copies that do not replace the primary, so it must work while the old primary runs.
 
 **An endpoint that leads two origins to different servers.** The origin at the new server sees what it sees when the old host has failed, and must confirm it. The origin at the old server sees an ordinary primary with a stopped standby. It now refuses commits, because that standby flushes no more. Refusing reads too would stop them in every maintenance of a standby, and would still miss a platform that replicates below PostgreSQL.
 
-**A standby behind an endpoint that has not caught up.** The primary cannot wait for a server that has not connected yet. Whether such a server is promoted is the platform's decision.
+**A standby behind an endpoint that has not caught up.** The primary cannot wait for a server that has not connected yet. Whether such a server is promoted is the platform's decision. It is not confirmed if a reachable origin knows of a commit that it lacks. Otherwise it has the data of a standby whose primary committed nothing more. The same holds for a listed candidate that is rebuilt from a backup.
 
 **Clocks with a writer endpoint.** The old and the new primary's origins share no server, and a cached DNS answer expires only with time. A lease is therefore the only order between them. It needs the clock rates that P2 already assumes, so it is part of A1 and A4.

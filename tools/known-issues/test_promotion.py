@@ -71,6 +71,16 @@ def test_promoted_standby_of_restored_dump_refuses_write(database: Database, cop
     assert is_refused(copy, "UPDATE product SET title = 'Desk'")
 
 
+@expect_failure("the copy has no trigger")
+def test_promoted_copy_from_before_installation_refuses_write(database: Database, copy: Database, cluster: Cluster) -> None:
+    database.run_sql(TABLE_SQL)
+    start_copy(database, copy, "--write-recovery-conf")
+    copy.run_program("pg_ctl", "promote")
+    cluster.run_command("postgres", "install", "--url", database.url, "--table", "product")
+
+    assert is_refused(copy, "UPDATE product SET title = 'Desk'")
+
+
 @expect_failure("no running server or origin has seen the exclusion")
 def test_excluded_standby_is_not_confirmed(database: Database, copy: Database, cluster: Cluster) -> None:
     install_table(database, cluster)
@@ -110,21 +120,23 @@ def test_endpoint_that_moves_for_one_origin_gives_no_stale_read(
     assert b"Desk" in retry_command(cluster, "GET", "product:1")
 
 
-@expect_failure("a commit cannot wait for a standby that has never connected")
-def test_endpoint_that_moves_to_unseen_standby_loses_no_commit(
+@expect_failure("the standby never connected, and the origin that acknowledged the commit is down")
+def test_endpoint_target_that_lacks_commit_is_not_confirmed(
         database: Database, copy: Database, endpoint: Endpoint, cluster: Cluster) -> None:
     install_table(database, cluster)
     cluster.start_nodes("--postgres-url", endpoint.url, "--postgres-writer-endpoint")
+    cluster.run_command("stop", "primary-2")
     copy_files(database, copy, "--write-recovery-conf")
     retry_command(cluster, "DB.PUT", "product:1", '{"title": "Desk"}', "ID", "edit")
+    cluster.stop_nodes()
     database.stop_server()
     try:
         copy.start_server()
         copy.run_program("pg_ctl", "promote")
         endpoint.target = copy
-        retry_command(cluster, "DB.PUT", "product:2", "{}", "ID", "insert")
+        cluster.run_command("start", "primary-2")
 
-        assert copy.run_sql("SELECT title FROM product WHERE id = 1") == [("Desk",)]
+        assert is_refused(copy, "UPDATE product SET title = 'Chair' WHERE title = 'Lamp'")
     finally:
         database.start_server()
 

@@ -66,8 +66,7 @@ public final class PostgresAdapter implements AutoCloseable {
             (connection, request) ->
                 connection.send(
                     new ExclusionReply(
-                        request.callId(),
-                        guard.hasUnreplicatedExclusion((ExclusionRequest) request))),
+                        request.callId(), guard.isServerOutdated((ExclusionRequest) request))),
             origin));
   }
 

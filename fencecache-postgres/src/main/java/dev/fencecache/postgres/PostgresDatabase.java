@@ -290,11 +290,16 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
 
   private void sendReplicationChecks() {
     Consumer<@Nullable String> handler = takeCallbacks(unsentReplicationChecks);
+    Lineage lineage = sequencer.getLog().getLineage();
+    long position = head.position();
     guard.verifyReplication(
         instanceId,
         walPosition,
         problem -> {
           hasReplicationFailed = problem != null;
+          if (problem == null) {
+            guard.recordAcknowledgement(lineage, position);
+          }
           handler.accept(problem);
         });
   }
@@ -353,9 +358,25 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
 
   private void applyStatus(InstanceStatus status) {
     if (status.unconfirmedServer() != null && !kind.isReader()) {
-      confirmation.confirmServer(status.unconfirmedServer(), this::finishConfirmation);
-      return;
+      confirmation.confirmServer(
+          status.unconfirmedServer(), status.head(), this::finishConfirmation);
+    } else if (status.timeline() != 0
+        && !kind.isReader()
+        && kind != Instance.Kind.WRITER_ENDPOINT) {
+      confirmation.verifyReplacement(
+          problem -> {
+            if (problem == null) {
+              applyRole(status);
+            } else {
+              finishConfirmation(problem);
+            }
+          });
+    } else {
+      applyRole(status);
     }
+  }
+
+  private void applyRole(InstanceStatus status) {
     timeline = kind.isReader() ? 0 : status.timeline();
     if (timeline == 0 && kind == Instance.Kind.WRITER_ENDPOINT) {
       // Only a new connection finds the server to which the endpoint has moved.
@@ -367,6 +388,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     if (timeline == 0) {
       loggedProblem = null;
       head = status.head();
+      guard.recordReplay(instanceId, head);
       if (head.historyId() == LogPosition.NO_HISTORY && !hasLoggedReplayWait) {
         hasLoggedReplayWait = true;
         LOGGER.info(

@@ -92,6 +92,12 @@ class ConfirmationIT extends PostgresFixture {
     for (String partition : List.of("earlier", "later", "attached")) {
       assertWriteWaits(standby, "TRUNCATE " + partition);
     }
+    assertWriteWaits(standby, "ALTER TABLE sale DETACH PARTITION later CONCURRENTLY");
+    assertThat(
+            queryLong(
+                registerResource(standby.openConnection()),
+                "SELECT count(*) FROM pg_inherits WHERE inhdetachpending"))
+        .isZero();
     assertThat(server.runProgram("pg_dump", "--table=detached")).doesNotContain("fencecache");
   }
 
@@ -220,6 +226,67 @@ class ConfirmationIT extends PostgresFixture {
     assertPromotionIsNotConfirmed(origin);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void confirmsNoCandidateThatWasRebuiltFromOlderBackup(boolean isPrimaryOriginRunning)
+      throws Exception {
+    var address = registerResource(new EndpointProxy(standby, true));
+    instances = List.of(instances.getFirst(), new Instance(STANDBY_ID, address.getUrl(), true));
+    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
+    LocalServer backup = registerResource(server.createStandby(findFreePort()));
+    TestOrigin primary = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    primary.startListener();
+    primary.fetchStandbyTimeline();
+    waitUntil(() -> canCommit(primary));
+    long position = primary.getState().position();
+    TestOrigin origin = startOrigin(STANDBY_ID, Mode.REPLICA, instances);
+    waitUntil(() -> origin.getState().position() >= position);
+    closeResource(isPrimaryOriginRunning ? origin : primary);
+    server.crash();
+
+    standby.crash();
+    standby = backup;
+    standby.start();
+    address.setTarget(standby);
+
+    TestOrigin confirming =
+        isPrimaryOriginRunning ? startOrigin(STANDBY_ID, Mode.REPLICA, instances) : origin;
+    waitUntil(() -> confirming.getState().position() < position);
+    assertPromotionIsNotConfirmed(confirming);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void servesNoCopyThatWasConfirmedBesideRunningPrimary(boolean isExcluded) throws Exception {
+    instances =
+        List.of(
+            instances.getFirst(), new Instance(STANDBY_ID, instances.getLast().url(), isExcluded));
+    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
+    if (isExcluded) {
+      new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+    }
+    waitForReplay(standby, server);
+    TestOrigin origin = startOrigin(STANDBY_ID, Mode.REPLICA, instances);
+
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL, WRITE_SQL);
+
+    Connection session = registerResource(standby.openConnection());
+    waitUntil(
+        () -> {
+          assertThat(origin.canProbe()).as("probe of the copy").isFalse();
+          return queryLong(session, "SELECT is_detached::integer FROM fencecache.history") == 1;
+        });
+    server.crash();
+    assertThatThrownBy(() -> standby.runSql("SELECT fencecache.append_batch('replica-1', 0, 0)"))
+        .hasMessageContaining(CONFIRM_SQL);
+    // A check that preceded the crash can still mark the copy.
+    waitUntil(
+        () -> {
+          standby.runSql(CONFIRM_SQL);
+          return origin.canProbe();
+        });
+  }
+
   @Test
   void confirmsServerWhoseExclusionEndedWhileItsOriginWasDown() throws Exception {
     closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
@@ -242,11 +309,13 @@ class ConfirmationIT extends PostgresFixture {
   void refusesServerThatReturnsAfterItsFailoverWasReverted(boolean hasRunRound) throws Exception {
     closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
     waitForReplay(standby, server);
+    server.crash();
     standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
     if (hasRunRound) {
       closeResource(startOrigin(STANDBY_ID, Mode.PRIMARY, instances));
     }
     standby.crash();
+    server.start();
     new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
     TestOrigin primary = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
     waitUntil(() -> canCommit(primary));

@@ -351,11 +351,35 @@ class UnlistedStandbyIT extends PostgresFixture {
     assertThat(countRecords("true")).isOne();
   }
 
+  @Test
+  void doesNotTakeOneReconnectionForTwoStandbysWithSameName() throws Exception {
+    guardAllChanges();
+    TestOrigin origin = startShopOrigin(true);
+    LocalServer first = startStandbyWithoutSlot(server);
+    waitForGuardedStandbys(1);
+    LocalServer second = startStandbyWithoutSlot(server);
+    waitForGuardedStandbys(2);
+    first.stop();
+    second.stop();
+    waitUntil(() -> countRecords("sender_ids <> '{}'") == 0);
+
+    second.start();
+
+    waitUntil(() -> countRecords("is_guarded AND sender_ids <> '{}'") == 1);
+    assertThat(countRecords("sender_ids = '{}' AND NOT is_excluded")).isOne();
+    assertThat(origin.canProbe()).isFalse();
+    first.start();
+    waitUntil(origin::canProbe);
+  }
+
   /** Creates the event trigger as an administrator, and disables prepared transactions. */
   private void guardAllChanges() throws IOException, SQLException {
     runSql(
         """
         CREATE EVENT TRIGGER fencecache_check_ddl ON ddl_command_end EXECUTE FUNCTION fencecache.check_ddl();
+        CREATE EVENT TRIGGER fencecache_check_detach ON ddl_command_start WHEN TAG IN ('ALTER TABLE')
+          EXECUTE FUNCTION fencecache.check_ddl();
+        ALTER EVENT TRIGGER fencecache_check_detach ENABLE ALWAYS;
         ALTER EVENT TRIGGER fencecache_check_ddl ENABLE ALWAYS
         """);
     server.runSql("ALTER SYSTEM SET max_prepared_transactions = 0");

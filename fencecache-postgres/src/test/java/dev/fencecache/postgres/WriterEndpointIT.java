@@ -157,6 +157,37 @@ class WriterEndpointIT extends PostgresFixture {
   }
 
   @Test
+  void waitsForListedReaderThatHasNoWalSender() throws Exception {
+    stopStreaming(standby);
+    waitUntil(() -> queryLong(connection, "SELECT count(*) FROM pg_stat_replication") == 0);
+    var endpoint = registerResource(new EndpointProxy(server, true));
+    TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
+
+    assertThat(canCommit(origin)).isFalse();
+
+    new FailoverCandidates(listInstances(endpoint)).excludeInstance(STANDBY_ID);
+    waitUntil(() -> canCommit(origin));
+  }
+
+  @Test
+  void confirmsNoServerThatLacksAcknowledgedCommit() throws Exception {
+    LocalServer unseen = registerResource(server.createStandby(findFreePort()));
+    var endpoint = registerResource(new EndpointProxy(server, true));
+    TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
+    waitUntil(() -> canCommit(origin));
+    server.crash();
+    unseen.start();
+
+    unseen.runSql("SELECT pg_promote()");
+    endpoint.setTarget(unseen);
+
+    assertThatThrownBy(() -> unseen.runSql("UPDATE product SET price = 12"))
+        .hasMessageContaining(CONFIRM_SQL);
+    unseen.runSql(CONFIRM_SQL);
+    waitUntil(origin::canProbe);
+  }
+
+  @Test
   void doesNotWaitForUnpromotableReader() throws Exception {
     TestOrigin origin =
         startOrigin(

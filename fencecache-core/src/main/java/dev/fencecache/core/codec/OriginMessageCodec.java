@@ -135,10 +135,18 @@ final class OriginMessageCodec {
                 .writeString(message.nodeId())
                 .writeLong(message.systemId())
                 .writeLong(message.timeline())
-                .writeLong(message.declarationMicros()),
+                .writeLong(message.declarationMicros())
+                .writeLong(message.historyId())
+                .writeLong(message.position()),
         in ->
             new OriginMessage.ExclusionRequest(
-                in.readLong(), in.readString(), in.readLong(), in.readLong(), in.readLong()));
+                in.readLong(),
+                in.readString(),
+                in.readLong(),
+                in.readLong(),
+                in.readLong(),
+                in.readLong(),
+                in.readLong()));
     codec.registerType(
         51,
         OriginMessage.ExclusionReply.class,

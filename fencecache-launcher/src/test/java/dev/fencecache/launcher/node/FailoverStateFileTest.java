@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.postgres.failover.ExclusionSnapshot;
 import dev.fencecache.postgres.failover.FailoverState;
+import dev.fencecache.postgres.failover.Watermark;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -26,7 +28,9 @@ class FailoverStateFileTest {
                 new ExclusionSnapshot(Long.MAX_VALUE, 2, Map.of("replica-1", 3L))),
             "20.5",
             2,
-            Set.of("10.5"));
+            Set.of("10.5"),
+            new Watermark(7, 8, List.of(5L)),
+            Watermark.NONE);
     var file = new FailoverStateFile(directory);
 
     file.saveState(state);

@@ -13,13 +13,18 @@ import java.util.Set;
  * @param endpointStartTime the {@link ServerStatus#startTime} of the writer endpoint's last primary
  * @param endpointTimeline the timeline of that primary
  * @param replacedStartTimes those of the endpoint's primaries that a promoted server has replaced
+ * @param acknowledged covers each commit that this origin has acknowledged
+ * @param replayed the highest position that this origin's own server has shown as a standby
  */
 public record FailoverState(
     Map<String, ExclusionSnapshot> exclusionsByInstance,
     String endpointStartTime,
     long endpointTimeline,
-    Set<String> replacedStartTimes) {
-  public static final FailoverState EMPTY = new FailoverState(Map.of(), "", 0, Set.of());
+    Set<String> replacedStartTimes,
+    Watermark acknowledged,
+    Watermark replayed) {
+  public static final FailoverState EMPTY =
+      new FailoverState(Map.of(), "", 0, Set.of(), Watermark.NONE, Watermark.NONE);
 
   /** Keeps the state across restarts of the origin. Thread-safe. */
   public interface Store {
@@ -33,12 +38,25 @@ public record FailoverState(
     exclusionsByInstance = Map.copyOf(exclusionsByInstance);
     Objects.requireNonNull(endpointStartTime, "endpoint_start_time");
     replacedStartTimes = Set.copyOf(replacedStartTimes);
+    Objects.requireNonNull(acknowledged, "acknowledged");
+    Objects.requireNonNull(replayed, "replayed");
   }
 
   FailoverState withExclusions(String instanceKey, ExclusionSnapshot snapshot) {
     var snapshots = new HashMap<>(exclusionsByInstance);
     snapshots.put(instanceKey, snapshot);
-    return new FailoverState(snapshots, endpointStartTime, endpointTimeline, replacedStartTimes);
+    return new FailoverState(
+        snapshots, endpointStartTime, endpointTimeline, replacedStartTimes, acknowledged, replayed);
+  }
+
+  FailoverState withWatermarks(Watermark newAcknowledged, Watermark newReplayed) {
+    return new FailoverState(
+        exclusionsByInstance,
+        endpointStartTime,
+        endpointTimeline,
+        replacedStartTimes,
+        newAcknowledged,
+        newReplayed);
   }
 
   FailoverState withEndpointPrimary(WalPosition position) {
@@ -47,6 +65,11 @@ public record FailoverState(
       startTimes.add(endpointStartTime);
     }
     return new FailoverState(
-        exclusionsByInstance, position.startTime(), position.timeline(), startTimes);
+        exclusionsByInstance,
+        position.startTime(),
+        position.timeline(),
+        startTimes,
+        acknowledged,
+        replayed);
   }
 }

@@ -50,9 +50,11 @@ final class GuardedStandbyTracker {
           WITH marked AS (UPDATE fencecache.unlisted_standby
                              SET is_guarded = true, guarded_definition_id = ?,
                                  has_slot = name IN (SELECT slot_name FROM pg_replication_slots)
-                           WHERE id = ? AND sender_ids && ?::text[] AND NOT is_guarded RETURNING true)
+                           WHERE id = ? AND sender_ids && ?::text[] AND NOT is_guarded
+                          RETURNING name AS marked_name)
           UPDATE fencecache.unlisted_standby SET is_excluded = true FROM marked
-           WHERE id = ? AND (is_guarded OR ?::boolean)
+           WHERE (id = ? AND (is_guarded OR ?::boolean))
+              OR (?::boolean AND name = marked_name AND sender_ids = '{}' AND NOT is_guarded)
           """);
 
   private final SqlExecutor primary;
@@ -96,7 +98,9 @@ final class GuardedStandbyTracker {
             candidates.stream()
                 .filter(other -> other.name().equals(standby.name()))
                 .filter(other -> isGuarded(other) && !isUnmarkedConnection(other))
-                .sorted(Comparator.comparing(UnlistedStandby::isConnected))
+                .sorted(
+                    Comparator.comparing(UnlistedStandby::isConnected)
+                        .thenComparing(other -> !guardedIds.contains(other.id())))
                 .toList()
                 .iterator();
         checker.verifyFlush(
@@ -151,6 +155,7 @@ final class GuardedStandbyTracker {
                 standby.id(),
                 senderIds,
                 replacedId,
+                hasWriterEndpoint,
                 hasWriterEndpoint),
         _ -> namesInProgress.remove(standby.name()),
         _ -> namesInProgress.remove(standby.name()));

@@ -1,5 +1,6 @@
 package dev.fencecache.postgres.failover;
 
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.message.OriginMessage.ExclusionRequest;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -25,6 +26,10 @@ public final class PrimaryConfirmation {
       Exclusion.wrapStatements(
           "SELECT fencecache.confirm_primary() FROM (%s) server WHERE start_time = ?"
               .formatted(WalPosition.QUERY));
+
+  private static final String DETACH_SQL =
+      Exclusion.wrapStatements(
+          "UPDATE fencecache.history SET is_detached = true WHERE NOT is_detached");
 
   private final NodeContext context;
   private final PromotionGuard guard;
@@ -53,9 +58,11 @@ public final class PrimaryConfirmation {
   /**
    * Confirms the server that has just answered with {@code status}, if that is safe.
    *
+   * @param head its last batch
    * @param handler receives null on success, and otherwise the reason
    */
-  public void confirmServer(ServerStatus status, Consumer<@Nullable String> handler) {
+  public void confirmServer(
+      ServerStatus status, LogPosition head, Consumer<@Nullable String> handler) {
     if (!status.startTime().equals(serverStartTime)) {
       serverStartTime = status.startTime();
       refusedRequest = null;
@@ -76,9 +83,14 @@ public final class PrimaryConfirmation {
     // A standby that already follows the server is on its timeline.
     var position = new WalPosition(status.startTime(), status.timeline(), 0);
     if (instance.kind() == Instance.Kind.WRITER_ENDPOINT) {
+      // The endpoint has no exclusion, so only the watermarks apply.
       context.schedule(
           EndpointMonitor.CONFIRMATION_DELAY.toNanos(),
-          () -> guard.verifyPrimary(instance.nodeId(), position, resultHandler));
+          () ->
+              checkOrigins(
+                  createRequest(status, Long.MAX_VALUE, Long.MAX_VALUE, head),
+                  () -> guard.verifyPrimary(instance.nodeId(), position, resultHandler),
+                  resultHandler));
       return;
     }
     executor.submitTask(
@@ -94,13 +106,17 @@ public final class PrimaryConfirmation {
                   verifyCandidate(roles, status, resultHandler);
                 }
               };
-          var request =
-              new ExclusionRequest(
-                  1,
-                  instance.nodeId(),
-                  status.systemId(),
+          // A point-in-time restore of the primary itself is meant to lose commits.
+          LogPosition checkedHead =
+              instance.nodeId().equals(roles.primaryId())
+                  ? new LogPosition(LogPosition.NO_HISTORY, 0)
+                  : head;
+          ExclusionRequest request =
+              createRequest(
+                  status,
                   roles.timeline(),
-                  roles.getDeclarationMicros(instance.nodeId()));
+                  roles.getDeclarationMicros(instance.nodeId()),
+                  checkedHead);
           checkOrigins(
               request,
               () ->
@@ -112,6 +128,61 @@ public final class PrimaryConfirmation {
               resultHandler);
         },
         failureHandler);
+  }
+
+  /**
+   * Verifies that the writable server is no copy for other use. That is one that is excluded or
+   * unpromotable and accepts writes although the primary was never stopped.
+   *
+   * @param handler receives null on success, and otherwise the reason
+   */
+  public void verifyReplacement(Consumer<@Nullable String> handler) {
+    Consumer<SQLException> failureHandler =
+        exception -> handler.accept(Sql.describeFailure(exception));
+    executor.submitTask(
+        StoredRoles::load,
+        roles -> {
+          SqlExecutor oldPrimary = guard.findWritableExecutor(roles.primaryId());
+          if (oldPrimary == null || instance.nodeId().equals(roles.primaryId())) {
+            handler.accept(null);
+            return;
+          }
+          oldPrimary.submitTask(
+              connection -> isUnreplacedPrimary(connection, roles),
+              isUnreplaced -> {
+                if (isUnreplaced) {
+                  executor.submitTask(
+                      connection -> Sql.runStatements(connection, DETACH_SQL),
+                      _ ->
+                          handler.accept(
+                              "it is a copy beside the running primary; stop and exclude it, or "
+                                  + REMEDY),
+                      failureHandler);
+                } else {
+                  handler.accept(null);
+                }
+              },
+              _ -> handler.accept(null));
+        },
+        failureHandler);
+  }
+
+  private boolean isUnreplacedPrimary(Connection oldPrimary, StoredRoles ownRoles)
+      throws SQLException {
+    return ServerStatus.fetch(oldPrimary).startTime().equals(ownRoles.primaryStartTime())
+        && (!instance.isPromotable() || StoredRoles.load(oldPrimary).isExcluded(instance.nodeId()));
+  }
+
+  private ExclusionRequest createRequest(
+      ServerStatus status, long timeline, long declarationMicros, LogPosition head) {
+    return new ExclusionRequest(
+        1,
+        instance.nodeId(),
+        status.systemId(),
+        timeline,
+        declarationMicros,
+        head.historyId(),
+        head.position());
   }
 
   private void checkOrigins(
@@ -166,7 +237,8 @@ public final class PrimaryConfirmation {
 
   private void refuseServer(ExclusionRequest request, Consumer<@Nullable String> handler) {
     refusedRequest = request;
-    handler.accept("the old primary has excluded node_id=" + instance.nodeId());
+    handler.accept(
+        "node_id=" + instance.nodeId() + " was excluded or may lack acknowledged commits");
   }
 
   private void verifyCandidate(

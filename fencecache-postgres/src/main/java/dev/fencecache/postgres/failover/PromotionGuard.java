@@ -1,6 +1,8 @@
 package dev.fencecache.postgres.failover;
 
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.data.Lineage;
+import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.message.OriginMessage.ExclusionRequest;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
@@ -29,12 +31,14 @@ import org.slf4j.LoggerFactory;
 public final class PromotionGuard implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(PromotionGuard.class);
   private static final Duration QUERY_INTERVAL = Duration.ofMillis(250);
+  private static final Duration WATERMARK_SAVE_INTERVAL = Duration.ofSeconds(1);
   static final Duration FLUSH_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration MIN_FLUSH_POLL_DELAY = Duration.ofMillis(1);
   private static final Duration FIRST_REPLAY_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeContext context;
   private final Supplier<List<Member>> origins;
+  private final FailoverState.Store stateStore;
   private final long createdAtNanos;
   private final Map<String, InstanceMonitor> monitors = new LinkedHashMap<>();
 
@@ -46,6 +50,8 @@ public final class PromotionGuard implements AutoCloseable {
   /** The primary's position at the previous call of {@link #endExclusions}. */
   private WalPosition catchUpPosition = WalPosition.NONE;
 
+  private Watermark acknowledged;
+  private Watermark replayed;
   private boolean isTaskRunning;
   private volatile int exclusionCount;
 
@@ -63,6 +69,9 @@ public final class PromotionGuard implements AutoCloseable {
       FailoverState.Store stateStore) {
     this.context = context;
     this.origins = origins;
+    this.stateStore = stateStore;
+    this.acknowledged = stateStore.getState().acknowledged();
+    this.replayed = stateStore.getState().replayed();
     this.createdAtNanos = context.getClock().readNanos();
     for (Instance instance : instances) {
       monitors.put(
@@ -80,6 +89,9 @@ public final class PromotionGuard implements AutoCloseable {
   /** Starts to poll every instance, including those that probes do not wait for. */
   public void start() {
     context.getMetrics().registerGauge("postgres_excluded_instances", () -> exclusionCount);
+    context.scheduleRepeating(
+        WATERMARK_SAVE_INTERVAL.toNanos(),
+        () -> stateStore.saveState(stateStore.getState().withWatermarks(acknowledged, replayed)));
     for (InstanceMonitor monitor : monitors.values()) {
       monitor.startQuery();
       context.scheduleRepeating(QUERY_INTERVAL.toNanos(), monitor::startQuery);
@@ -272,16 +284,33 @@ public final class PromotionGuard implements AutoCloseable {
         .toList();
   }
 
-  /** Answers {@code request} from the other servers' last answers to this origin. */
-  public boolean hasUnreplicatedExclusion(ExclusionRequest request) {
-    return streamOtherMonitors(request.nodeId())
-        .map(InstanceMonitor::findExclusionSnapshot)
-        .anyMatch(snapshot -> snapshot != null && snapshot.hasUnreplicatedExclusion(request));
+  /** Precedes the acknowledgement of the commits up to {@code position}. */
+  public void recordAcknowledgement(Lineage lineage, long position) {
+    if (acknowledged.historyId() != lineage.historyId() || position > acknowledged.position()) {
+      acknowledged = Watermark.of(lineage, position);
+    }
   }
 
-  /** Passes to {@code handler} whether any reachable origin {@link #hasUnreplicatedExclusion}. */
+  /** Records the last batch of the standby {@code nodeId}. It can fall only if that is rebuilt. */
+  public void recordReplay(String nodeId, LogPosition head) {
+    if (nodeId.equals(context.getNodeId()) && getMonitor(nodeId).getInstance().isPromotable()) {
+      replayed = replayed.advanceTo(head);
+    }
+  }
+
+  /** Answers {@code request} from the watermarks and the other servers' last answers. */
+  public boolean isServerOutdated(ExclusionRequest request) {
+    var head = new LogPosition(request.historyId(), request.position());
+    return acknowledged.isAfter(head)
+        || (request.nodeId().equals(context.getNodeId()) && replayed.isAfter(head))
+        || streamOtherMonitors(request.nodeId())
+            .map(InstanceMonitor::findExclusionSnapshot)
+            .anyMatch(snapshot -> snapshot != null && snapshot.hasUnreplicatedExclusion(request));
+  }
+
+  /** Passes to {@code handler} whether {@link #isServerOutdated} on any reachable origin. */
   void pollOrigins(ExclusionRequest request, Consumer<Boolean> handler) {
-    if (hasUnreplicatedExclusion(request)) {
+    if (isServerOutdated(request)) {
       handler.accept(true);
     } else {
       new ExclusionPoll(handler).sendRequest(context, origins.get(), request);
@@ -467,6 +496,9 @@ public final class PromotionGuard implements AutoCloseable {
         getUnlistedMonitor(nodeId).verifyFlush(position, this::addUnlistedResult);
       }
       if (endpoint != null) {
+        if (requiresFlush) {
+          queryReaders();
+        }
         endpoint.verifyServer(
             position,
             problem ->
@@ -494,6 +526,31 @@ public final class PromotionGuard implements AutoCloseable {
       }
     }
 
+    /** A reader that streams in cascade, or not at all, has no WAL sender on the primary. */
+    private void queryReaders() {
+      for (InstanceMonitor monitor : monitors.values()) {
+        Exclusion exclusion = monitor.getExclusion();
+        if (monitor.getInstance().kind() == Instance.Kind.READ_ONLY
+            && (monitor.getRepliedStandbyTimeline() != 0 || !monitor.hasCompletedQuery())
+            && (exclusion == null || exclusion.isEnding())) {
+          pendingCount++;
+          queryReader(monitor);
+        }
+      }
+    }
+
+    private void queryReader(InstanceMonitor monitor) {
+      monitor.fetchStandbyTimeline(
+          _ -> {
+            ServerStatus status = monitor.findStatus();
+            if (status != null && status.isStandby() && !status.hasFlushed(position)) {
+              awaitFlush(monitor, this::queryReader);
+            } else {
+              addResult(null);
+            }
+          });
+    }
+
     private void queryCandidate(InstanceMonitor monitor) {
       monitor.fetchStandbyTimeline(
           standbyTimeline -> {
@@ -509,14 +566,14 @@ public final class PromotionGuard implements AutoCloseable {
               problem = getUnlistedMonitor(nodeId).findDisconnectionProblem();
             }
             if (problem == null && requiresFlush && !monitor.hasFlushed(position)) {
-              awaitFlush(monitor);
+              awaitFlush(monitor, this::queryCandidate);
             } else {
               addResult(problem);
             }
           });
     }
 
-    private void awaitFlush(InstanceMonitor monitor) {
+    private void awaitFlush(InstanceMonitor monitor, Consumer<InstanceMonitor> retryAction) {
       long elapsedNanos = context.getClock().readNanos() - startNanos;
       if (monitor.getQueryFailure() != null || elapsedNanos > FLUSH_TIMEOUT.toNanos()) {
         addResult(
@@ -531,7 +588,7 @@ public final class PromotionGuard implements AutoCloseable {
       } else if (!isComplete) {
         context.schedule(
             Math.max(MIN_FLUSH_POLL_DELAY.toNanos(), elapsedNanos / 4),
-            () -> queryCandidate(monitor));
+            () -> retryAction.accept(monitor));
       }
     }
 

@@ -38,7 +38,7 @@ final class StandbyMatcher {
 
   /** Returns {@code records} as updated by {@code snapshot}, which covers every listed instance. */
   List<UnlistedStandby> matchStandbys(
-      StandbyRecords records, ReplicationSnapshot snapshot, long nowNanos) {
+      StandbyRecords records, Set<String> guardedIds, ReplicationSnapshot snapshot, long nowNanos) {
     var standbys = new ArrayList<>(records.standbys());
     if (!collectRecordedIds(standbys).equals(recordedSenderIds)) {
       // The last result was not stored, or a restore has replaced it.
@@ -62,12 +62,15 @@ final class StandbyMatcher {
     if (addNewSenders(standbys, senders, snapshot, surplusCount, records)) {
       baseline = snapshot;
     }
-    // One record for each name bounds their number while a standby reconnects repeatedly.
+    // One unguarded record for each name bounds their number while a standby reconnects repeatedly.
+    // A new connection replaces one guarded record, which therefore must stand for one standby.
     var disconnectedNames = new HashSet<String>();
     standbys.removeIf(
         standby ->
             !standby.isConnected()
-                && !(records.isCandidate(standby) && disconnectedNames.add(standby.name())));
+                && !(records.isCandidate(standby)
+                    && (guardedIds.contains(standby.id())
+                        || disconnectedNames.add(standby.name()))));
     recordedSenderIds = collectRecordedIds(standbys);
     previousFailures = snapshot.failures();
     return List.copyOf(standbys);

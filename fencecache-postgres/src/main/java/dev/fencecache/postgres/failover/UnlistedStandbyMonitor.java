@@ -268,7 +268,7 @@ final class UnlistedStandbyMonitor {
     List<UnlistedStandby> standbys =
         slotTracker.addMissedStandbys(
             poll.records.standbys(),
-            matcher.matchStandbys(poll.records, snapshot, nowNanos),
+            matcher.matchStandbys(poll.records, poll.guardState.guardedIds(), snapshot, nowNanos),
             snapshot);
     primary.submitTask(
         connection -> poll.records.tryReplaceStandbys(connection, standbys),

@@ -11,6 +11,7 @@ ALTER TABLE fencecache.history
   ADD replaced_server_started_at timestamptz,          -- A writer endpoint has left this server.
   ADD confirmed_stamp bigint,                          -- As of the last confirm_primary().
   ADD confirmation_micros bigint NOT NULL DEFAULT 0,   -- Its get_clock_version().
+  ADD is_detached boolean NOT NULL DEFAULT false,      -- Confirmed as a copy for other use.
   -- Maps a node id to the get_clock_version() of an operator's last exclusion. Each value only rises.
   ADD declaration_micros jsonb NOT NULL DEFAULT '{}';
 

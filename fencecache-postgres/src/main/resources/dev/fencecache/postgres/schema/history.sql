@@ -41,7 +41,8 @@ BEGIN
   PERFORM set_config('synchronous_commit', 'local', true),
           setval('fencecache.confirmed_timeline', fencecache.get_timeline_stamp());
   UPDATE fencecache.history
-     SET confirmed_stamp = fencecache.get_timeline_stamp(), confirmation_micros = fencecache.get_clock_version();
+     SET confirmed_stamp = fencecache.get_timeline_stamp(), confirmation_micros = fencecache.get_clock_version(),
+         is_detached = false;
 END $$;
 
 -- Returns true once the server needs no confirmation. It is declared IMMUTABLE so that it runs only
@@ -77,12 +78,22 @@ BEGIN
     (SELECT NOT rolsuper FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner WHERE nspname = 'fencecache'),
     TG_TAG IN ('DROP SCHEMA', 'DROP OWNED')) THEN
     ALTER EVENT TRIGGER fencecache_check_ddl DISABLE;
+    ALTER EVENT TRIGGER fencecache_check_detach DISABLE;
+    ALTER EXTENSION plpgsql DROP EVENT TRIGGER fencecache_check_detach;
     ALTER EXTENSION plpgsql DROP EVENT TRIGGER fencecache_check_ddl;
     ALTER EXTENSION plpgsql DROP FUNCTION pg_catalog.fencecache_check_ddl();
-    DROP EVENT TRIGGER fencecache_check_ddl;
+    DROP EVENT TRIGGER fencecache_check_ddl, fencecache_check_detach;
     DROP FUNCTION pg_catalog.fencecache_check_ddl();
     RETURN;
   ELSIF current_setting('fencecache.is_own_write', true) = 'on' THEN
+    RETURN;
+  ELSIF TG_EVENT = 'ddl_command_start' THEN
+    -- DETACH PARTITION CONCURRENTLY commits before its end. It can only be a top-level statement.
+    IF current_query() ~* 'detach.*concurrently' THEN
+      IF EXISTS (SELECT FROM pg_trigger WHERE tgname = 'fencecache_record_write' AND tgparentid <> 0) THEN
+        PERFORM fencecache.require_confirmation();
+      END IF;
+    END IF;
     RETURN;
   ELSIF fencecache.needs_confirmation() THEN
     IF EXISTS (SELECT FROM fencecache.cached_table WHERE fingerprint <> fencecache.list_facts(key_prefix)) THEN
@@ -105,10 +116,11 @@ BEGIN
 END $$;
 
 CREATE OR REPLACE FUNCTION fencecache.has_ddl_trigger() RETURNS boolean LANGUAGE sql STABLE AS $$
-  SELECT EXISTS (SELECT FROM pg_event_trigger
-                  WHERE evtfoid IN (to_regproc('fencecache.check_ddl'), CASE WHEN fencecache.is_owner_superuser()
-                                    THEN to_regproc('pg_catalog.fencecache_check_ddl') END)
-                    AND evtenabled = 'A' AND evtevent = 'ddl_command_end' AND evttags IS NULL)
+  SELECT count(DISTINCT evtevent) = 2 FROM pg_event_trigger
+   WHERE evtfoid IN (to_regproc('fencecache.check_ddl'),
+                     CASE WHEN fencecache.is_owner_superuser() THEN to_regproc('pg_catalog.fencecache_check_ddl') END)
+     AND evtenabled = 'A' AND CASE evtevent WHEN 'ddl_command_end' THEN evttags IS NULL
+                                            WHEN 'ddl_command_start' THEN 'ALTER TABLE' = ANY (evttags) END
 $$;
 
 -- The trigger runs the code of the schema's owner in every role's DDL, so that owner must itself have
@@ -123,26 +135,33 @@ BEGIN
     EXECUTE replace(pg_get_functiondef('fencecache.check_ddl'::regproc),
                     'fencecache.check_ddl()', 'pg_catalog.fencecache_check_ddl()');
     IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtfoid = to_regproc('pg_catalog.fencecache_check_ddl')) THEN
-      DROP EVENT TRIGGER IF EXISTS fencecache_check_ddl;
+      DROP EVENT TRIGGER IF EXISTS fencecache_check_ddl, fencecache_check_detach;
+      CREATE EVENT TRIGGER fencecache_check_detach ON ddl_command_start WHEN TAG IN ('ALTER TABLE')
+        EXECUTE FUNCTION pg_catalog.fencecache_check_ddl();
       CREATE EVENT TRIGGER fencecache_check_ddl ON ddl_command_end EXECUTE FUNCTION pg_catalog.fencecache_check_ddl();
       -- pg_dump includes a member's privileges unless they are the default. REASSIGN OWNED, which
       -- would change them, refuses this owner.
       EXECUTE format('ALTER FUNCTION pg_catalog.fencecache_check_ddl() OWNER TO %1$s;
+                      ALTER EVENT TRIGGER fencecache_check_detach OWNER TO %1$s;
                       ALTER EVENT TRIGGER fencecache_check_ddl OWNER TO %1$s', bootstrap_superuser);
       PERFORM fencecache.restrict_trigger_function(to_regproc('pg_catalog.fencecache_check_ddl'), NULL);
       EXECUTE format('GRANT EXECUTE ON FUNCTION pg_catalog.fencecache_check_ddl() TO PUBLIC, %s', bootstrap_superuser);
       ALTER EXTENSION plpgsql ADD FUNCTION pg_catalog.fencecache_check_ddl();
       ALTER EXTENSION plpgsql ADD EVENT TRIGGER fencecache_check_ddl;
+      ALTER EXTENSION plpgsql ADD EVENT TRIGGER fencecache_check_detach;
     END IF;
   ELSIF NOT fencecache.has_ddl_trigger()
         AND current_user = (SELECT pg_get_userbyid(nspowner) FROM pg_namespace WHERE nspname = 'fencecache') THEN
     -- Managed services allow this to their administrator's role.
-    DROP EVENT TRIGGER IF EXISTS fencecache_check_ddl;
+    DROP EVENT TRIGGER IF EXISTS fencecache_check_ddl, fencecache_check_detach;
+    CREATE EVENT TRIGGER fencecache_check_detach ON ddl_command_start WHEN TAG IN ('ALTER TABLE')
+      EXECUTE FUNCTION fencecache.check_ddl();
     CREATE EVENT TRIGGER fencecache_check_ddl ON ddl_command_end EXECUTE FUNCTION fencecache.check_ddl();
   ELSE
     RETURN;
   END IF;
   ALTER EVENT TRIGGER fencecache_check_ddl ENABLE ALWAYS;
+  ALTER EVENT TRIGGER fencecache_check_detach ENABLE ALWAYS;
 EXCEPTION WHEN insufficient_privilege THEN
   NULL;  -- "postgres check" reports the consequence.
 END $$;
@@ -276,6 +295,10 @@ BEGIN
       RAISE read_only_sql_transaction USING MESSAGE = 'this server was promoted and is not confirmed as the primary';
     END IF;
     PERFORM fencecache.confirm_primary();
+  END IF;
+  IF EXISTS (SELECT FROM fencecache.history WHERE is_detached) THEN
+    RAISE read_only_sql_transaction USING MESSAGE =
+      'this copy was confirmed while the primary ran; if it now replaces the primary, run "SELECT fencecache.confirm_primary()"';
   END IF;
   IF to_regproc('pg_catalog.fencecache_check_ddl') IS NULL AND fencecache.is_owner_superuser() THEN
     PERFORM fencecache.restore_ddl_trigger();

@@ -217,6 +217,7 @@ class StandbyMatcherTest {
     standbys =
         matcher.matchStandbys(
             new StandbyRecords(standbys, unpromotableNames, ""),
+            Set.of(),
             new ReplicationSnapshot(statuses, failures),
             0);
   }

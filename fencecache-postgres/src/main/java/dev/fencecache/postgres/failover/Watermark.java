@@ -1,0 +1,48 @@
+package dev.fencecache.postgres.failover;
+
+import dev.fencecache.core.data.Lineage;
+import dev.fencecache.core.data.LogPosition;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A log position that a promoted server must have reached.
+ *
+ * @param ancestorIds histories that precede {@code historyId}
+ */
+public record Watermark(long historyId, long position, List<Long> ancestorIds) {
+  public static final Watermark NONE = new Watermark(LogPosition.NO_HISTORY, 0, List.of());
+  private static final int MAX_ANCESTOR_COUNT = 64;
+
+  public Watermark {
+    ancestorIds = List.copyOf(ancestorIds);
+  }
+
+  static Watermark of(Lineage lineage, long position) {
+    return new Watermark(
+        lineage.historyId(),
+        position,
+        lineage.forks().stream().map(LogPosition::historyId).toList());
+  }
+
+  boolean isAfter(LogPosition head) {
+    return head.historyId() == historyId
+        ? position > head.position()
+        : ancestorIds.contains(head.historyId());
+  }
+
+  /** Returns the later of this and {@code head}. An unknown history counts as later. */
+  Watermark advanceTo(LogPosition head) {
+    if (head.historyId() == LogPosition.NO_HISTORY || isAfter(head)) {
+      return this;
+    }
+    return new Watermark(
+        head.historyId(),
+        head.position(),
+        head.historyId() == historyId || historyId == LogPosition.NO_HISTORY
+            ? ancestorIds
+            : Stream.concat(Stream.of(historyId), ancestorIds.stream())
+                .limit(MAX_ANCESTOR_COUNT)
+                .toList());
+  }
+}
