@@ -20,10 +20,12 @@ import dev.fencecache.postgres.schema.TableOptions;
 import dev.fencecache.postgres.schema.ViewFile;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.FutureTask;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,6 +134,31 @@ class InstallerIT extends PostgresFixture {
 
     assertThat(origin.listInvalidations(start)).containsExactly("page:large");
     assertThatThrownBy(() -> origin.read("page:large")).hasMessageContaining("value_bytes");
+  }
+
+  @Test
+  void waitsForShortTransactionOnOneOfManyTables() throws Exception {
+    var tables = new TableOptions[12];
+    for (int index = 0; index < tables.length; index++) {
+      runSql("CREATE TABLE item_" + index + " (id int PRIMARY KEY)");
+      tables[index] = TableOptions.of("item_" + index);
+    }
+    Connection writer = beginTransaction("INSERT INTO item_5 VALUES (1)");
+    var commit =
+        new FutureTask<Void>(
+            () -> {
+              String waiterQuery =
+                  "SELECT count(*) FROM pg_locks WHERE clock_timestamp() - waitstart > '150 ms'";
+              TestOrigin.waitUntil(() -> queryLong(writer, waiterQuery) > 0);
+              Sql.runStatements(writer, "COMMIT");
+              return null;
+            });
+    Thread.startVirtualThread(commit);
+
+    installTables(tables);
+
+    commit.get();
+    assertThat(startPrimaryOrigin().readText("item_5:1")).isEqualTo("{\"id\":1}");
   }
 
   @Test

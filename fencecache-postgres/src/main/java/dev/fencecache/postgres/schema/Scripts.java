@@ -28,16 +28,24 @@ final class Scripts {
 
   /**
    * Runs {@code LOCK TABLE} statements. Writers lock the same tables in any order, so an attempt
-   * releases its locks before PostgreSQL would abort a writer for a deadlock.
+   * releases its locks before PostgreSQL would abort a writer for a deadlock. The statements of an
+   * attempt share one deadline.
    */
   static String createLockLoop(List<String> statements) {
+    String timeoutUpdate =
+        "PERFORM set_config('lock_timeout',"
+            + " greatest(1, 1000 * extract(epoch FROM deadline - clock_timestamp()))::int::text, true)";
+    List<String> timedStatements =
+        statements.stream().flatMap(statement -> Stream.of(timeoutUpdate, statement)).toList();
     String body =
         """
 
+      DECLARE
+        deadline timestamptz;
       BEGIN
         FOR attempt IN 1 .. 10 LOOP
           BEGIN
-            SET LOCAL lock_timeout = %s;
+            deadline := clock_timestamp() + interval '700 ms';
             %s;
             EXIT;
           EXCEPTION WHEN lock_not_available THEN
@@ -50,7 +58,7 @@ final class Scripts {
         SET LOCAL lock_timeout = '2s';
       END
       """
-            .formatted(Math.max(20, 500 / statements.size()), String.join(";\n      ", statements));
+            .formatted(String.join(";\n      ", timedStatements));
     return "DO " + quoteBody(body) + ";\n";
   }
 
