@@ -2,10 +2,13 @@ package dev.fencecache.cli.cluster;
 
 import dev.fencecache.cli.Console;
 import dev.fencecache.cli.DataDirectoryOption;
+import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.Membership;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,6 +44,13 @@ public final class RestartCommand implements Runnable {
         throw new IllegalStateException(
             "no node is running; start the cluster with `fencecache up`");
       }
+      if (nodeIds == null && cluster.getConfig().postgres() == null) {
+        selectedIds =
+            sortStoreNodes(
+                selectedIds,
+                nodeId -> cluster.getConfig().getMember(nodeId).role(),
+                cluster.findLeader().orElse(null));
+      }
       for (String nodeId : selectedIds) {
         Membership.checkQuorumWithout(cluster.getDeployment(), nodeId);
         cluster.stopNode(nodeId);
@@ -49,5 +59,23 @@ public final class RestartCommand implements Runnable {
         console.printLine("Restarted: %s", nodeId);
       }
     }
+  }
+
+  /**
+   * Returns the order of an upgrade. Replicas must be able to read what the members write, and only
+   * the leader of an earlier release is certain to have the acknowledged writes.
+   */
+  static List<String> sortStoreNodes(
+      List<String> nodeIds, Function<String, Role> roleFunction, @Nullable String leaderId) {
+    return nodeIds.stream()
+        .sorted(
+            Comparator.comparingInt(
+                nodeId ->
+                    switch (roleFunction.apply(nodeId)) {
+                      case REPLICA -> 0;
+                      case PRIMARY_GROUP -> nodeId.equals(leaderId) ? 2 : 1;
+                      default -> 3;
+                    }))
+        .toList();
   }
 }
