@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A {@code MULTI} block whose connection ends before its {@code EXEC}. */
@@ -102,6 +103,51 @@ class InterruptedBlockTest {
     pooled.channel().advanceTimeBy(1, TimeUnit.SECONDS);
 
     assertThat(replies + pooled.receiveText()).isEqualTo(joinLines("+OK", ":1"));
+  }
+
+  @Test
+  void refusesRemainderOfIoredisBlockWithoutWaitingForExec() {
+    interruptBlock("ioredis");
+    Caller reconnected = openConnection("ioredis");
+
+    assertThat(reconnected.sendCommands("DB.PUT b 1", "DB.PUT c 1").lines())
+        .hasSize(2)
+        .allMatch(reply -> reply.startsWith("-INDETERMINATE"));
+    reconnected.channel().advanceTimeBy(200, TimeUnit.MILLISECONDS);
+    reconnected.channel().runPendingTasks();
+    assertThat(reconnected.sendCommands("DB.PUT d 1")).isEqualTo(joinLines(":1"));
+  }
+
+  @Test
+  void commitsWholeIoredisBlockAfterInterruption() {
+    interruptBlock("ioredis");
+
+    assertThat(openConnection("ioredis").sendCommands("MULTI", "DB.PUT a 1", "EXEC"))
+        .endsWith(joinLines("*1", ":1"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Lettuce, ioredis", "ioredis, Lettuce"})
+  void ignoresInterruptedBlockOfOtherLibrary(String interruptedLibrary, String library) {
+    interruptBlock(interruptedLibrary);
+    Caller other = openConnection(library);
+    String replies = other.sendCommands("DB.PUT b 1");
+    other.channel().advanceTimeBy(200, TimeUnit.MILLISECONDS);
+
+    assertThat(replies + other.receiveText()).isEqualTo(joinLines(":1"));
+  }
+
+  private void interruptBlock(String library) {
+    Caller interrupted = openConnection(library);
+    interrupted.sendCommands("MULTI", "DB.PUT a 1");
+    interrupted.channel().pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+  }
+
+  private Caller openConnection(String library) {
+    Caller connection = gateway.openResp(RedisWriteMode.REJECT);
+    connection.channel().freezeTime();
+    connection.sendCommands("CLIENT SETINFO lib-name " + library);
+    return connection;
   }
 
   private void advanceTime(long durationMillis) {

@@ -132,10 +132,62 @@ class ResentWriteTest {
     assertThat(sendAndReset("DB.PUT a 1")).isEqualTo(joinLines(":3"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"DB.PUT a 2 IFVERSION 1", "DB.DELETE a IFVERSION 1", "DB.PUT b 1 IFVERSION 0"})
+  void reportsNoConflictOfResendWithItsOriginal(String command) {
+    editor.sendCommands("DB.PUT a 1");
+    sendAndReset(command);
+
+    assertThat(sendAndClose("other", command)).startsWith("-INDETERMINATE");
+    assertThat(sendAndClose("other", command)).startsWith("-CONFLICT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DB.PUT a 2 IFVERSION 1", "DB.PUT b 1 IFVERSION 0"})
+  void reportsConflictWithIdenticalWriteOfOpenOrClosedConnection(String command) {
+    editor.sendCommands("DB.PUT a 1");
+    Caller winner = openConnection("ioredis");
+    winner.sendCommands(command);
+    assertThat(sendAndClose("ioredis", command)).startsWith("-CONFLICT");
+
+    winner.channel().pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    assertThat(sendAndClose("ioredis", command)).startsWith("-CONFLICT");
+  }
+
+  @Test
+  void repeatsConflictOfOriginal() {
+    sendAndReset("DB.PUT a 1 IFVERSION 7");
+
+    assertThat(sendAndReset("DB.PUT a 1 IFVERSION 7")).startsWith("-CONFLICT");
+  }
+
+  @Test
+  void refusesResendThatWouldRevertOwnConditionalWrite() {
+    sendAndClose("ioredis", "DB.PUT a 1", "DB.PUT a 2 IFVERSION 1");
+
+    assertThat(sendAndClose("ioredis", "DB.PUT a 1")).startsWith("-INDETERMINATE");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DB.PUT a balance=2, -INDETERMINATE", "GET a, :"})
+  void refusesResentPartialUpdatesOnlyIfAnotherWriteWasBetweenThem(
+      String otherCommand, String expectedReply) {
+    gateway.client.hasExactReceipts = false;
+    Caller caller = openConnection("ioredis");
+    caller.sendCommands("DB.PUT a balance=1");
+    editor.sendCommands(otherCommand);
+    caller.sendCommands("DB.PUT a owner=Ann");
+    caller.channel().pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+
+    assertThat(sendAndClose("ioredis", "DB.PUT a balance=1", "DB.PUT a owner=Ann"))
+        .startsWith(expectedReply);
+  }
+
   @Test
   void doesNotRecreateDeletedRow() {
     sendAndReset("DB.PUT a 1 IFVERSION 0");
-    assertThat(sendAndReset("DB.PUT a 1 IFVERSION 0")).startsWith("-CONFLICT");
+    assertThat(sendAndReset("DB.PUT a 1 IFVERSION 0")).startsWith("-INDETERMINATE");
     editor.sendCommands("DB.DELETE a");
 
     assertThat(sendAndReset("DB.PUT a 1 IFVERSION 0")).startsWith("-INDETERMINATE");

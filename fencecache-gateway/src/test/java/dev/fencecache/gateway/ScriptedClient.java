@@ -45,6 +45,7 @@ final class ScriptedClient implements ClusterClient {
   boolean paused;
   boolean pipelinesCommits;
   final Map<RequestId, Long> unknownOutcomeCallerIds = new HashMap<>();
+  boolean hasExactReceipts = true;
   final List<CommitOptions> commitOptions = new ArrayList<>();
   boolean delaysProbeReplies;
   long historyId = 1;
@@ -142,7 +143,7 @@ final class ScriptedClient implements ClusterClient {
           long[] versions = new long[transaction.writes().size()];
           Arrays.fill(versions, ++position);
           transaction.writes().forEach(write -> applyWrite(write.key(), write.value(), position));
-          callback.onResult(new Receipt(historyId, position, true, versions, versions));
+          callback.onResult(new Receipt(historyId, position, hasExactReceipts, versions, versions));
         });
   }
 

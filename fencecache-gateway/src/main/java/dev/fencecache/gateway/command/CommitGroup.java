@@ -45,8 +45,7 @@ final class CommitGroup {
 
   boolean tryAdd(CommitCommand command) {
     List<Write> newWrites = command.getTransaction().writes();
-    UnconfirmedCommit newOriginal =
-        queue.getResendDetector().findOriginal(command.getFingerprint());
+    UnconfirmedCommit newOriginal = queue.getResendDetector().findOriginal(command);
     if (!commands.isEmpty()
         && (original != null
             || newOriginal != null
@@ -111,6 +110,10 @@ final class CommitGroup {
     }
     UnconfirmedCommit resent = original;
     queue.getResendDetector().recordResend(resent);
+    if (ResendDetector.hasVersionCondition(command)) {
+      sendNewCommand(command, options);
+      return;
+    }
     new ResentCommit(
             queue,
             command,
@@ -240,6 +243,12 @@ final class CommitGroup {
     if (unavailable && transaction.callerChosenId()) {
       queue.getClient().recordUnknownOutcome(getCallerId(), transaction);
       command.setError(new CommitOutcomeUnknownException(reason, transaction.requestId().toUuid()));
+    } else if (ErrorKind.of(error) == ErrorKind.CONFLICT
+        && original != null
+        && original.status == LostReply.Status.INTERRUPTED) {
+      command.setError(
+          ErrorKind.createUnknownOutcomeWithoutId(
+              "the condition failed, but an identical write whose reply may have been lost can have committed; read the row to learn the outcome"));
     } else {
       command.setError(
           unavailable && original != null ? ResentCommit.createUnknownOutcome(reason) : error);

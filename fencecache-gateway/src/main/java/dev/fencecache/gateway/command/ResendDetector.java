@@ -1,14 +1,17 @@
 package dev.fencecache.gateway.command;
 
 import dev.fencecache.core.data.Answer;
+import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
+import dev.fencecache.gateway.command.UnconfirmedCommit.RowChange;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * finds those of other connections that it may be resending. Confined to the event loop.
  */
 public final class ResendDetector {
-  /** The fingerprint of a transaction that cannot commit twice. */
+  /** The fingerprint of a transaction with a chosen request id. */
   static final long NO_FINGERPRINT = 0;
 
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
@@ -101,11 +104,7 @@ public final class ResendDetector {
     }
     long hash = 0;
     for (Write write : transaction.writes()) {
-      long expectedVersion = write.expectedVersion();
-      if (expectedVersion != Write.ANY_VERSION && expectedVersion != Answer.NO_VERSION) {
-        return NO_FINGERPRINT;
-      }
-      hash = (hash + write.key().getHash() + expectedVersion) * HASH_MULTIPLIER;
+      hash = (hash + write.key().getHash() + write.expectedVersion()) * HASH_MULTIPLIER;
       byte[] value = write.value();
       if (value != null) {
         var checksum = new CRC32C();
@@ -114,6 +113,12 @@ public final class ResendDetector {
       }
     }
     return hash;
+  }
+
+  /** Returns whether {@code command} expects a row's version, and so cannot commit twice. */
+  static boolean hasVersionCondition(CommitCommand command) {
+    return command.getTransaction().writes().stream()
+        .anyMatch(write -> write.expectedVersion() > Answer.NO_VERSION);
   }
 
   /** Returns the version that each row of {@code writes} has after their commit. */
@@ -137,13 +142,17 @@ public final class ResendDetector {
     return entry.owner.policy == policy && connectionNumber >= entry.minSuccessorNumber;
   }
 
-  /** Returns the latest commit of which a commit with {@code fingerprint} may be a resend. */
-  @Nullable UnconfirmedCommit findOriginal(long fingerprint) {
+  /** Returns the latest commit of which {@code command} may be a resend. */
+  @Nullable UnconfirmedCommit findOriginal(CommitCommand command) {
     if (resendsEnded && policy != ResendPolicy.UNKNOWN) {
       return null;
     }
     UnconfirmedCommit original = null;
-    for (UnconfirmedCommit entry : index.findEntries(fingerprint)) {
+    for (UnconfirmedCommit entry : index.findEntries(command.getFingerprint())) {
+      // Competing compare-and-set loops send identical writes without any fault.
+      if (entry.status != LostReply.Status.INTERRUPTED && hasVersionCondition(command)) {
+        continue;
+      }
       // A library can reconnect while its earlier connection is still open at the gateway.
       if (entry.owner.policy == policy
           && entry.owner.connectionNumber != connectionNumber
@@ -170,7 +179,21 @@ public final class ResendDetector {
   }
 
   void recordReceipt(UnconfirmedCommit entry, CommitCommand command, Receipt receipt) {
-    entry.expectedVersions = computeRowVersions(command.getTransaction().writes(), receipt);
+    List<Write> writes = command.getTransaction().writes();
+    long[] versions = computeRowVersions(writes, receipt);
+    entry.expectedVersions = versions;
+    if (hasVersionCondition(command)) {
+      return;
+    }
+    entry.changes =
+        IntStream.range(0, versions.length)
+            .mapToObj(
+                writeIndex ->
+                    new RowChange(
+                        versions[writeIndex],
+                        receipt.slotSequences()[writeIndex],
+                        receipt.exact() || writes.get(writeIndex).value() == null))
+            .toList();
     index.supersedeEntries(entry);
   }
 
@@ -182,6 +205,7 @@ public final class ResendDetector {
   /** Records the commit of a possible resend, whose own reply can be lost too. */
   void recordResendReceipt(UnconfirmedCommit original, CommitCommand command, Receipt receipt) {
     original.expectedVersions = computeRowVersions(command.getTransaction().writes(), receipt);
+    original.changes = null;
     if (!inputEnded) {
       recordReceipt(addEntry(command), command, receipt);
     }
@@ -202,19 +226,39 @@ public final class ResendDetector {
     return entry;
   }
 
-  /** A library that resends a write also resends the later ones, so it reverts none of those. */
+  /**
+   * A library that resends a write also resends the later ones, so it reverts none of those. It
+   * would revert another writer's edit between them, unless the last one has replaced the row.
+   */
   private void expectFinalVersions() {
-    var finalVersions = new HashMap<Long, Long>();
+    var laterChanges = new HashMap<Long, RowChange>();
     for (UnconfirmedCommit entry : ownEntries.reversed()) {
       long[] versions = entry.expectedVersions;
-      if (versions != null) {
-        Arrays.setAll(
-            versions,
-            writeIndex ->
-                finalVersions.computeIfAbsent(
-                    entry.keyHashes[writeIndex], _ -> versions[writeIndex]));
+      if (versions == null || entry.changes == null) {
+        continue;
+      }
+      for (int writeIndex = 0; writeIndex < versions.length; writeIndex++) {
+        versions[writeIndex] =
+            laterChanges
+                .merge(
+                    entry.keyHashes[writeIndex],
+                    entry.changes.get(writeIndex),
+                    ResendDetector::mergeChanges)
+                .version();
       }
     }
+  }
+
+  /**
+   * Returns the combined change, or {@code earlier} if an edit between the two can have survived.
+   */
+  private static RowChange mergeChanges(RowChange later, RowChange earlier) {
+    boolean adjacent =
+        earlier.slotSequence() != OutboxRecord.UNNUMBERED
+            && earlier.slotSequence() + 1 == later.slotSequence();
+    return adjacent || later.replacesRow()
+        ? new RowChange(later.version(), earlier.slotSequence(), later.replacesRow())
+        : earlier;
   }
 
   private void confirmReplies() {

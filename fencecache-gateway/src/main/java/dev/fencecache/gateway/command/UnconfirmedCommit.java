@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A commit without a caller's request id, whose reply may not reach its caller. */
 final class UnconfirmedCommit {
+  /** {@code replacesRow} is false for a write that may have kept some of the row's columns. */
+  record RowChange(long version, long slotSequence, boolean replacesRow) {}
+
   final ResendDetector owner;
   final long fingerprint;
   final long[] keyHashes;
@@ -14,6 +17,9 @@ final class UnconfirmedCommit {
 
   /** The version condition of each write of a resend, or null while the outcome is unknown. */
   long @Nullable [] expectedVersions;
+
+  /** Null while the outcome is unknown, after a resend, and with a version condition. */
+  @Nullable List<RowChange> changes;
 
   /** Null while its connection is open. */
   LostReply.@Nullable Status status;

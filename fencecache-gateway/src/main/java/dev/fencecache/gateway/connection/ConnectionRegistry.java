@@ -11,8 +11,10 @@ import dev.fencecache.gateway.command.WriteLog;
 import dev.fencecache.transport.AccessPolicy;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
@@ -34,9 +36,9 @@ public final class ConnectionRegistry {
   private final ResendIndex resendIndex = new ResendIndex();
   private final WriteLog writeLog = new WriteLog();
   private final YieldQueue yieldQueue = new YieldQueue();
+  private final Map<String, Integer> interruptedBlockCounts = new HashMap<>();
   private final Counter requestCounter;
   private final Counter acceptedCounter;
-  private int interruptedBlockCount;
   private long bufferedBytes;
   private @Nullable PauseMonitor pauseMonitor;
   private @Nullable Runnable drainListener;
@@ -109,15 +111,19 @@ public final class ConnectionRegistry {
   }
 
   /** Records that a library which resends partial blocks has lost a connection within a block. */
-  public void recordInterruptedBlock(ScheduledExecutorService eventLoop) {
-    interruptedBlockCount++;
+  public void recordInterruptedBlock(String library, ScheduledExecutorService eventLoop) {
+    interruptedBlockCounts.merge(library, 1, Integer::sum);
     var _ =
         eventLoop.schedule(
-            () -> interruptedBlockCount--, RECONNECT_WINDOW_SECONDS, TimeUnit.SECONDS);
+            () ->
+                interruptedBlockCounts.computeIfPresent(
+                    library, (_, count) -> count == 1 ? null : count - 1),
+            RECONNECT_WINDOW_SECONDS,
+            TimeUnit.SECONDS);
   }
 
-  public boolean hasRecentInterruptedBlock() {
-    return interruptedBlockCount > 0;
+  public Set<String> listRecentlyInterruptedLibraries() {
+    return Set.copyOf(interruptedBlockCounts.keySet());
   }
 
   public boolean isDraining() {

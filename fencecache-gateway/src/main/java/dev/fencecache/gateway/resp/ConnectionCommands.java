@@ -39,8 +39,8 @@ final class ConnectionCommands {
     return ResendPolicy.ofLibrary(libraryName);
   }
 
-  boolean isLettuce() {
-    return libraryName.startsWith("Lettuce");
+  boolean hasLibrary(String library) {
+    return libraryName.startsWith(library);
   }
 
   String describeClient() {

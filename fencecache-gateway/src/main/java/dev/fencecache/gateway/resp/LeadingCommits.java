@@ -3,16 +3,21 @@ package dev.fencecache.gateway.resp;
 import dev.fencecache.gateway.command.Command;
 import dev.fencecache.gateway.command.CommandQueue;
 import java.util.ArrayDeque;
+import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Delays the commits with which a Lettuce connection begins. If Lettuce reconnects within a {@code
  * MULTI} block, it sends the remaining commands without {@code MULTI}, and only the {@code EXEC} or
- * {@code DISCARD} that follows distinguishes them from separate commits. Confined to the event
- * loop.
+ * {@code DISCARD} that follows distinguishes them from separate commits. ioredis also omits that
+ * command, so after an interrupted block its leading commits are refused instead. Confined to the
+ * event loop.
  */
 final class LeadingCommits {
+  static final String LETTUCE = "Lettuce";
+  static final String IOREDIS = "ioredis";
+
   private static final long DELAY_MILLIS = 200;
 
   /** Half of Lettuce's default command timeout. */
@@ -21,21 +26,26 @@ final class LeadingCommits {
   private final CommandQueue queue;
   private final ScheduledExecutorService eventLoop;
   private final ArrayDeque<Command> commits = new ArrayDeque<>(0);
-  private boolean followsInterruption;
+  private Set<String> interruptedLibraries;
   private long byteCount;
+  private boolean resolutionScheduled;
   private boolean resolved;
 
-  /** {@code followsInterruption} says whether another connection has just ended within a block. */
+  /** {@code interruptedLibraries} have just lost a connection within a block. */
   LeadingCommits(
-      CommandQueue queue, ScheduledExecutorService eventLoop, boolean followsInterruption) {
-    this.followsInterruption = followsInterruption;
+      CommandQueue queue, ScheduledExecutorService eventLoop, Set<String> interruptedLibraries) {
+    this.interruptedLibraries = interruptedLibraries;
     this.queue = queue;
     this.eventLoop = eventLoop;
-    if (followsInterruption) {
+    if (!interruptedLibraries.isEmpty()) {
       // A pooled connection can send its first commit much later.
       var _ =
           eventLoop.schedule(
-              () -> this.followsInterruption &= !commits.isEmpty(),
+              () -> {
+                if (commits.isEmpty()) {
+                  this.interruptedLibraries = Set.of();
+                }
+              },
               DELAY_AFTER_INTERRUPTION_MILLIS,
               TimeUnit.MILLISECONDS);
     }
@@ -44,6 +54,18 @@ final class LeadingCommits {
   /** Returns whether later commands are known not to belong to an earlier connection's block. */
   boolean isResolved() {
     return resolved;
+  }
+
+  boolean followsInterruption(String library) {
+    return interruptedLibraries.contains(library);
+  }
+
+  /** Ends the refusal of leading commits {@link #DELAY_MILLIS} after the first call. */
+  void scheduleResolution() {
+    if (!resolutionScheduled) {
+      resolutionScheduled = true;
+      var _ = eventLoop.schedule(this::releaseCommits, DELAY_MILLIS, TimeUnit.MILLISECONDS);
+    }
   }
 
   boolean isEmpty() {
@@ -60,7 +82,8 @@ final class LeadingCommits {
 
   void addCommit(Command commit, long commitBytes) {
     if (commits.isEmpty()) {
-      long delayMillis = followsInterruption ? DELAY_AFTER_INTERRUPTION_MILLIS : DELAY_MILLIS;
+      long delayMillis =
+          followsInterruption(LETTUCE) ? DELAY_AFTER_INTERRUPTION_MILLIS : DELAY_MILLIS;
       var _ = eventLoop.schedule(this::releaseCommits, delayMillis, TimeUnit.MILLISECONDS);
     }
     commits.add(commit);
@@ -72,7 +95,7 @@ final class LeadingCommits {
 
   /** Queues the commits, unless they are likely to be the remainder of a block. */
   void handleInputEnd() {
-    if (!followsInterruption) {
+    if (!followsInterruption(LETTUCE)) {
       releaseCommits();
     }
   }

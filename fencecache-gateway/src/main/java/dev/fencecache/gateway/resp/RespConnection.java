@@ -31,7 +31,7 @@ public final class RespConnection extends GatewayConnection {
     super(registry, channel);
     writer = new RespWriter(channel.alloc(), this::writeMessage);
     leadingCommits =
-        new LeadingCommits(queue, channel.eventLoop(), registry.hasRecentInterruptedBlock());
+        new LeadingCommits(queue, channel.eventLoop(), registry.listRecentlyInterruptedLibraries());
     dispatcher =
         new RespDispatcher(
             registry, mode, queue, leadingCommits, resendDetector, writer, this::closeAfterReplies);
@@ -114,8 +114,8 @@ public final class RespConnection extends GatewayConnection {
   protected void releaseInput() {
     releaseBuffer();
     parser = new RespParser();
-    if (dispatcher.hasOpenLettuceBlock() && !channel.eventLoop().isShuttingDown()) {
-      registry.recordInterruptedBlock(channel.eventLoop());
+    if (!channel.eventLoop().isShuttingDown()) {
+      dispatcher.reportOpenBlock(channel.eventLoop());
     }
     dispatcher.abortBlock();
     leadingCommits.discardCommits();

@@ -11,12 +11,15 @@ import dev.fencecache.gateway.command.ReadCommand;
 import dev.fencecache.gateway.command.ResendDetector;
 import dev.fencecache.gateway.connection.ConnectionRegistry;
 import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
 
 /** Authorizes one connection's RESP commands and adds them to its queue. */
 final class RespDispatcher {
   private static final String INTERRUPTED_BLOCK_ERROR =
       "INDETERMINATE the MULTI block began on an earlier connection, which committed all of it or none; repeat the whole block with the same ID";
+  private static final String POSSIBLE_REMAINDER_ERROR =
+      "INDETERMINATE this write may belong to a MULTI block that began on an earlier connection; repeat the whole block, or else the write, with the same ID";
 
   private final ConnectionRegistry registry;
   private final LeadingCommits leadingCommits;
@@ -56,8 +59,13 @@ final class RespDispatcher {
     return multiBlock == null ? leadingCommits.getByteCount() : multiBlock.getByteCount();
   }
 
-  boolean hasOpenLettuceBlock() {
-    return multiBlock != null && connection.isLettuce();
+  /** Reports an open block whose remainder the library may send on its next connection. */
+  void reportOpenBlock(ScheduledExecutorService eventLoop) {
+    for (String library : List.of(LeadingCommits.LETTUCE, LeadingCommits.IOREDIS)) {
+      if (multiBlock != null && connection.hasLibrary(library)) {
+        registry.recordInterruptedBlock(library, eventLoop);
+      }
+    }
   }
 
   boolean hasOpenBlock() {
@@ -173,7 +181,13 @@ final class RespDispatcher {
   }
 
   private boolean canContinueEarlierBlock() {
-    return !leadingCommits.isResolved() && connection.isLettuce();
+    return !leadingCommits.isResolved()
+        && (connection.hasLibrary(LeadingCommits.LETTUCE) || followsIoredisBlock());
+  }
+
+  private boolean followsIoredisBlock() {
+    return connection.hasLibrary(LeadingCommits.IOREDIS)
+        && leadingCommits.followsInterruption(LeadingCommits.IOREDIS);
   }
 
   /** Refuses the leading commits, and returns the reply to the command that ends their block. */
@@ -187,7 +201,12 @@ final class RespDispatcher {
   private void enqueueOperation(Operation operation) {
     Command command = createCommand(operation);
     if (operation instanceof Operation.Commit && canContinueEarlierBlock()) {
-      leadingCommits.addCommit(command, operation.countBytes());
+      if (followsIoredisBlock()) {
+        leadingCommits.scheduleResolution();
+        refuseRequest(POSSIBLE_REMAINDER_ERROR);
+      } else {
+        leadingCommits.addCommit(command, operation.countBytes());
+      }
       return;
     }
     // A block of commits has no other command.
