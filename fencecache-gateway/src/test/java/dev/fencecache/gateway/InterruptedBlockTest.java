@@ -52,6 +52,20 @@ class InterruptedBlockTest {
   }
 
   @Test
+  void commitsNoWriteThatLettuceResendsAfterExecOfItsBlock() {
+    assertThat(caller.sendCommands("DB.PUT b 1", "EXEC", "DB.PUT a 1").lines())
+        .hasSize(3)
+        .allMatch(reply -> reply.startsWith("-INDETERMINATE"));
+    assertThat(gateway.client.transactions).isEmpty();
+  }
+
+  @Test
+  void commitsWholeBlockThatFollowsRemainder() {
+    assertThat(caller.sendCommands("DB.PUT b 1", "EXEC", "MULTI", "DB.PUT c 1", "EXEC"))
+        .endsWith(joinLines("*1", ":1"));
+  }
+
+  @Test
   void reportsUnknownOutcomeForResentExec() {
     assertThat(caller.sendCommands("EXEC")).startsWith("-INDETERMINATE");
     assertThat(caller.sendCommands("EXEC")).startsWith("-ERR EXEC without MULTI");

@@ -59,6 +59,7 @@ public final class RespConnection extends GatewayConnection {
     }
     if (!input.isReadable()) {
       releaseBuffer();
+      dispatcher.recordInputParsed();
     }
     return requestCount;
   }

@@ -31,6 +31,9 @@ final class RespDispatcher {
   private final RedisWriteCommands redisWrites;
   private @Nullable MultiBlock multiBlock;
 
+  // Lettuce can resend a write of a block after that block's EXEC.
+  private boolean followsRefusedBlock;
+
   RespDispatcher(
       ConnectionRegistry registry,
       RedisWriteMode mode,
@@ -66,6 +69,11 @@ final class RespDispatcher {
         registry.recordInterruptedBlock(library, eventLoop);
       }
     }
+  }
+
+  /** Records that all received requests have been dispatched. */
+  void recordInputParsed() {
+    followsRefusedBlock = false;
   }
 
   boolean hasOpenBlock() {
@@ -169,6 +177,7 @@ final class RespDispatcher {
       }
       case "MULTI" -> {
         leadingCommits.releaseCommits();
+        followsRefusedBlock = false;
         multiBlock = new MultiBlock();
         yield Operation.OK;
       }
@@ -195,10 +204,15 @@ final class RespDispatcher {
     for (int count = leadingCommits.discardCommits(); count > 0; count--) {
       refuseRequest(INTERRUPTED_BLOCK_ERROR);
     }
+    followsRefusedBlock = true;
     return new Operation.Refusal(INTERRUPTED_BLOCK_ERROR);
   }
 
   private void enqueueOperation(Operation operation) {
+    if (operation instanceof Operation.Commit && followsRefusedBlock) {
+      refuseRequest(POSSIBLE_REMAINDER_ERROR);
+      return;
+    }
     Command command = createCommand(operation);
     if (operation instanceof Operation.Commit && canContinueEarlierBlock()) {
       if (followsIoredisBlock()) {

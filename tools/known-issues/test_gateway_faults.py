@@ -1,0 +1,68 @@
+import contextlib
+import socket
+import subprocess
+import time
+
+import redis
+from deployment import FENCECACHE, Cluster, Database, expect_failure
+
+
+def connect_as_library(cluster: Cluster, library_name: str) -> redis.Redis:
+    connection = cluster.connect_gateway()
+    connection.execute_command("CLIENT", "SETINFO", "LIB-NAME", library_name)
+    return connection
+
+
+def wait_until_listening(port: int) -> None:
+    for _ in range(1200):
+        with contextlib.suppress(ConnectionError), socket.create_connection(("127.0.0.1", port)):
+            return
+        time.sleep(0.1)
+    raise TimeoutError(f"port={port} is closed")
+
+
+@expect_failure("a reordered block has the same bytes as a block and a separate write")
+def test_reordered_block_is_one_transaction(cluster: Cluster) -> None:
+    cluster.start_nodes("--replicas=0")
+    connection = connect_as_library(cluster, "Lettuce")
+
+    for command in ("MULTI", "DB.PUT account:a 70", "EXEC", "DB.PUT account:b 130"):
+        with contextlib.suppress(redis.ResponseError):
+            connection.execute_command(*command.split())
+
+    versions = {connection.execute_command("DB.GET", key, "PRIMARY")[1] for key in ("account:a", "account:b")}
+    assert len(versions) == 1
+
+
+@expect_failure("the resend has the same bytes as a competing compare-and-set")
+def test_resend_does_not_conflict_with_write_of_open_connection(cluster: Cluster) -> None:
+    cluster.start_nodes("--replicas=0")
+    connections = []
+    for _ in range(20):
+        connections.append(connect_as_library(cluster, "ioredis"))
+        try:
+            connections[-1].execute_command("DB.PUT", "lock:1", "held", "IFVERSION", 0)
+        except redis.ResponseError as error:
+            assert not str(error).startswith("CONFLICT")
+
+
+@expect_failure("a gateway among several commits the roster before its first reply")
+def test_restarted_gateway_reads_while_commits_are_blocked(database: Database, cluster: Cluster) -> None:
+    database.run_sql("CREATE TABLE product (id int PRIMARY KEY, title text)")
+    cluster.run_command("postgres", "install", "--url", database.url, "--table", "product")
+    cluster.run_command("up", "--relays=1", "--caches=1", "--gateways=2", "--postgres-url", database.url)
+    port = cluster.list_nodes("gateway")[0]["resp_port"]
+    cluster.run_command("stop", "gateway-1")
+    database.run_sql("ALTER SYSTEM SET synchronous_standby_names = 'absent'")
+    database.run_sql("SELECT pg_reload_conf()")
+
+    with subprocess.Popen([FENCECACHE, "start", "gateway-1", "--data-dir", cluster.directory]):
+        try:
+            wait_until_listening(port)
+            cluster.connect_gateway().get("product:1")
+        except redis.ResponseError as error:
+            assert "the gateway roster does not confirm" not in str(error)
+            raise
+        finally:
+            database.run_sql("ALTER SYSTEM RESET synchronous_standby_names")
+            database.run_sql("SELECT pg_reload_conf()")
