@@ -9,12 +9,13 @@ from deployment import Cluster, expect_failure
 
 
 @expect_failure("a write counts as the remainder of a block only if EXEC follows within 200 ms")
-def test_slow_remainder_of_interrupted_block_commits_nothing(cluster: Cluster) -> None:
+@pytest.mark.parametrize("library_name", ["Lettuce", "ioredis"])
+def test_slow_remainder_of_interrupted_block_commits_nothing(cluster: Cluster, library_name: str) -> None:
     cluster.start_nodes("--replicas=0")
     connection = cluster.connect_gateway()
 
-    # What Lettuce sends on its new connection, after the one that carried MULTI has closed.
-    connection.execute_command("CLIENT", "SETINFO", "LIB-NAME", "Lettuce")
+    # What the library sends on its new connection, after the one that carried MULTI has closed.
+    connection.execute_command("CLIENT", "SETINFO", "LIB-NAME", library_name)
     for command in (("DB.PUT", "account:b", "130"), ("EXEC",)):
         with contextlib.suppress(redis.ResponseError):
             connection.execute_command(*command)
