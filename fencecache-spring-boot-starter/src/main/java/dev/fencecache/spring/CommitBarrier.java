@@ -5,25 +5,35 @@ import jakarta.servlet.http.HttpServletResponse;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.springframework.http.HttpHeaders;
 
 /**
- * Delays the end of a response whose handler has made a commit that its cookies do not cover, until
- * the staleness bound makes every read reflect that commit. Thread-safe.
+ * Delays the end of a response that follows a commit or a read that its cookies do not cover, until
+ * the staleness bound makes every read reflect that version. Thread-safe.
  */
 final class CommitBarrier {
   private final LongSupplier clock;
-  private volatile @Nullable HttpServletResponse handlerResponse;
+  private final Runnable delayListener;
+  private final AtomicLong maxBodyByteCount = new AtomicLong();
+  private volatile @Nullable HttpServletResponse response;
+  private volatile boolean handlerRunning;
   private volatile @Nullable Thread filterThread;
   private volatile long cookieExpiryNanos;
   private volatile long deadlineNanos;
 
-  CommitBarrier(LongSupplier clock) {
+  // Becomes deadlineNanos with the next output, which can show the version to the user.
+  private volatile long pendingDeadlineNanos;
+
+  CommitBarrier(LongSupplier clock, Runnable delayListener) {
     this.clock = clock;
+    this.delayListener = delayListener;
     cookieExpiryNanos = clock.getAsLong();
     deadlineNanos = cookieExpiryNanos;
+    pendingDeadlineNanos = cookieExpiryNanos;
   }
 
   /** Records that the user's reads observe all commits for {@code maxAge} from now. */
@@ -31,8 +41,12 @@ final class CommitBarrier {
     cookieExpiryNanos = clock.getAsLong() + maxAge.toNanos();
   }
 
-  void recordHandlerStart(HttpServletResponse response) {
-    handlerResponse = response;
+  void setResponse(HttpServletResponse response) {
+    this.response = response;
+  }
+
+  void recordHandlerStart() {
+    handlerRunning = true;
     filterThread = null;
   }
 
@@ -41,15 +55,36 @@ final class CommitBarrier {
     filterThread = Thread.currentThread();
   }
 
-  /** Later commits, such as those of an access log, are not the user's edits. */
+  /** Later commits, such as those of an access log, count only if output follows them. */
   void recordHandlerEnd() {
-    handlerResponse = null;
+    handlerRunning = false;
   }
 
   void recordCommit() {
+    recordAccess();
+    // A response of known length ends with its last byte, so only prepareOutput can delay it.
+    if (handlerRunning
+        && testResponse(target -> !target.containsHeader(HttpHeaders.CONTENT_LENGTH))) {
+      applyPendingDeadline();
+    }
+  }
+
+  /** Records that the request may just have read or written a new version. */
+  synchronized void recordAccess() {
     long visibleAtNanos = clock.getAsLong() + ReadRequirement.MAX_STALENESS_NANOS;
-    if (visibleAtNanos - cookieExpiryNanos > 0 && isHandlerStreaming()) {
-      deadlineNanos = visibleAtNanos;
+    if (visibleAtNanos - cookieExpiryNanos > 0
+        && !Thread.currentThread().equals(filterThread)
+        && testResponse(HttpServletResponse::isCommitted)) {
+      pendingDeadlineNanos = visibleAtNanos;
+    }
+  }
+
+  /** Precedes a write of at most {@code maxByteCount} bytes, and blocks if it can end the body. */
+  void prepareOutput(long maxByteCount) throws InterruptedIOException {
+    applyPendingDeadline();
+    maxBodyByteCount.addAndGet(maxByteCount);
+    if (computeDelayNanos() > 0 && testResponse(this::mayReachContentLength)) {
+      awaitVisibility();
     }
   }
 
@@ -66,14 +101,22 @@ final class CommitBarrier {
     }
   }
 
-  /** A response of known length ends with its last byte, so a delay would have no effect. */
-  private boolean isHandlerStreaming() {
-    HttpServletResponse response = handlerResponse;
+  private synchronized void applyPendingDeadline() {
+    if (deadlineNanos != pendingDeadlineNanos) {
+      deadlineNanos = pendingDeadlineNanos;
+      delayListener.run();
+    }
+  }
+
+  private boolean mayReachContentLength(HttpServletResponse target) {
+    String length = target.getHeader(HttpHeaders.CONTENT_LENGTH);
+    return length != null && maxBodyByteCount.get() >= Long.parseLong(length);
+  }
+
+  private boolean testResponse(Predicate<HttpServletResponse> condition) {
+    HttpServletResponse target = response;
     try {
-      return response != null
-          && !Thread.currentThread().equals(filterThread)
-          && response.isCommitted()
-          && !response.containsHeader(HttpHeaders.CONTENT_LENGTH);
+      return target != null && condition.test(target);
     } catch (RuntimeException e) {
       // A task can outlive its request. The container decides what a recycled response throws.
       return false;

@@ -36,7 +36,11 @@ final class CommitBarrierInterceptor implements AsyncHandlerInterceptor, WebMvcC
             cookies -> {
               cookies.setStreamingHandler(
                   handler instanceof HandlerMethod method && isStreamingHandler(method));
-              cookies.getBarrier().recordHandlerStart(response);
+              cookies.setHandlerKey(
+                  handler instanceof HandlerMethod method
+                      ? method.getMethod()
+                      : handler.getClass());
+              cookies.getBarrier().recordHandlerStart();
             });
     return true;
   }

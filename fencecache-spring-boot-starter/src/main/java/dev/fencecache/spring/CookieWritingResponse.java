@@ -10,7 +10,10 @@ import java.io.Writer;
 import org.jspecify.annotations.Nullable;
 import org.springframework.http.HttpHeaders;
 
-/** Runs {@code cookieWriter} before each call after which the headers may be sent. */
+/**
+ * Runs {@code cookieWriter} before each call after which the headers may be sent, and reports all
+ * output to the {@link CommitBarrier}.
+ */
 final class CookieWritingResponse extends HttpServletResponseWrapper {
   private final Runnable cookieWriter;
   private final SessionCookies cookies;
@@ -74,6 +77,17 @@ final class CookieWritingResponse extends HttpServletResponseWrapper {
     super.sendError(statusCode, message);
   }
 
+  private void prepareOutput(long maxByteCount) throws IOException {
+    cookieWriter.run();
+    cookies.prepareOutput(maxByteCount);
+  }
+
+  /** The two halves of a split surrogate pair are each encoded here as one byte instead of two. */
+  private long computeMaxByteCount(String text) throws IOException {
+    boolean splitsPair = !text.isEmpty() && Character.isLowSurrogate(text.charAt(0));
+    return text.getBytes(getCharacterEncoding()).length + (splitsPair ? 2L : 0L);
+  }
+
   private final class CookieWritingStream extends ServletOutputStream {
     private final ServletOutputStream target;
 
@@ -93,19 +107,19 @@ final class CookieWritingResponse extends HttpServletResponseWrapper {
 
     @Override
     public void write(int value) throws IOException {
-      cookieWriter.run();
+      prepareOutput(1);
       target.write(value);
     }
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-      cookieWriter.run();
+      prepareOutput(length);
       target.write(bytes, offset, length);
     }
 
     @Override
     public void print(String text) throws IOException {
-      cookieWriter.run();
+      prepareOutput(computeMaxByteCount(String.valueOf(text)));
       target.print(text);
     }
 
@@ -131,8 +145,8 @@ final class CookieWritingResponse extends HttpServletResponseWrapper {
     }
 
     @Override
-    public void write(char[] characters, int offset, int length) {
-      cookieWriter.run();
+    public void write(char[] characters, int offset, int length) throws IOException {
+      prepareOutput(computeMaxByteCount(new String(characters, offset, length)));
       target.write(characters, offset, length);
     }
 

@@ -11,6 +11,8 @@ import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.springframework.boot.web.servlet.filter.OrderedFilter;
 import org.springframework.web.context.request.RequestContextHolder;
 import org.springframework.web.context.request.ServletRequestAttributes;
@@ -26,6 +28,7 @@ final class SessionCookieFilter extends OncePerRequestFilter implements OrderedF
   private final FenceCacheClient client;
   private final FenceCacheProperties.Cookie properties;
   private final MarkerLimiter markerLimiter = new MarkerLimiter();
+  private final Set<Object> delayedHandlerKeys = ConcurrentHashMap.newKeySet();
 
   SessionCookieFilter(FenceCacheClient client, FenceCacheProperties.Cookie properties) {
     this.client = client;
@@ -72,8 +75,12 @@ final class SessionCookieFilter extends OncePerRequestFilter implements OrderedF
       throws ServletException, IOException {
     SessionCookies cookies =
         findCookies(request)
-            .orElseGet(() -> new SessionCookies(client, properties, markerLimiter, request));
+            .orElseGet(
+                () ->
+                    new SessionCookies(
+                        client, properties, markerLimiter, delayedHandlerKeys, request));
     request.setAttribute(ATTRIBUTE_NAME, cookies);
+    cookies.getBarrier().setResponse(response);
     Runnable cookieWriter = () -> cookies.writeCookies(response);
     cookieWriter.run();
     try {

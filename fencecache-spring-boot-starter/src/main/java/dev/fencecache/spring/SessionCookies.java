@@ -4,6 +4,7 @@ import dev.fencecache.client.FenceCacheClient;
 import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
+import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,8 +58,14 @@ final class SessionCookies {
   private final List<String> markers;
   private final boolean hasLostToken;
   private final UserSession session;
-  private final CommitBarrier barrier = new CommitBarrier(System::nanoTime);
+  private final CommitBarrier barrier =
+      new CommitBarrier(System::nanoTime, this::recordDelayedHandler);
   private final SingletonSupplier<Boolean> mayAddMarker;
+
+  // Shared by all requests. A handler whose response was once delayed gets cookies from then on.
+  private final Set<Object> delayedHandlerKeys;
+
+  private volatile Object handlerKey;
   private volatile boolean streamingHandler;
   private List<String> commitHeaders = List.of();
   private List<String> sessionHeaders = List.of();
@@ -69,7 +76,10 @@ final class SessionCookies {
       FenceCacheClient client,
       FenceCacheProperties.Cookie properties,
       MarkerLimiter limiter,
+      Set<Object> delayedHandlerKeys,
       HttpServletRequest request) {
+    this.delayedHandlerKeys = delayedHandlerKeys;
+    handlerKey = String.valueOf(request.getHttpServletMapping().getServletName());
     namePrefix = properties.prefix() + "_";
     domain = properties.domain();
     secure = request.isSecure();
@@ -99,7 +109,8 @@ final class SessionCookies {
             () -> client,
             token,
             hasLostToken || !observedId.equals(commitId),
-            barrier::recordCommit);
+            barrier::recordCommit,
+            barrier::recordAccess);
     int requestHash = MarkerLimiter.hashRequest(request);
     mayAddMarker = SingletonSupplier.of(() -> limiter.tryAcquire(requestHash));
     if (!SAFE_METHODS.contains(request.getMethod())) {
@@ -122,13 +133,31 @@ final class SessionCookies {
     this.streamingHandler = streamingHandler;
   }
 
+  void setHandlerKey(Object handlerKey) {
+    this.handlerKey = handlerKey;
+  }
+
+  /** Precedes a write of at most {@code maxByteCount} bytes to the body, and can block. */
+  void prepareOutput(long maxByteCount) throws InterruptedIOException {
+    if (session.hasUnreportedResults()) {
+      barrier.recordAccess();
+    }
+    barrier.prepareOutput(maxByteCount);
+  }
+
+  private void recordDelayedHandler() {
+    delayedHandlerKeys.add(handlerKey);
+  }
+
   /** Sets the cookies that have changed since the request, in place of those of an earlier call. */
   synchronized void writeCookies(HttpServletResponse response) {
     if (response.isCommitted()) {
       return;
     }
     if (commitHeaders.isEmpty()
-        && (session.hasRecordedCommits() || (streamingHandler && !isPubliclyCacheable(response)))) {
+        && (session.hasRecordedCommits()
+            || delayedHandlerKeys.contains(handlerKey)
+            || (streamingHandler && !isPubliclyCacheable(response)))) {
       commitHeaders =
           formatHeaders(
               List.of(

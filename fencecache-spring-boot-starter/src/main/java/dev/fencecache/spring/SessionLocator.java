@@ -24,7 +24,7 @@ final class SessionLocator implements CallerContext {
 
   SessionLocator(
       Supplier<FenceCacheClient> client, Supplier<Optional<UserSession>> requestSession) {
-    this.sharedSession = new UserSession(client, null, false, () -> {});
+    this.sharedSession = new UserSession(client, null, false, () -> {}, () -> {});
     this.requestSession = requestSession;
   }
 

@@ -5,6 +5,7 @@ import dev.fencecache.client.ReadOptions;
 import dev.fencecache.client.Session;
 import dev.fencecache.client.exception.InvalidTokenException;
 import java.time.Duration;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -24,6 +25,7 @@ final class UserSession {
   private final Supplier<FenceCacheClient> client;
   private final @Nullable String token;
   private final Runnable commitListener;
+  private final Runnable resultListener;
   private final AtomicLong commitCount = new AtomicLong();
 
   // Invariant: the session reflects the first observedCount commits. With -1, not even the commits
@@ -32,18 +34,22 @@ final class UserSession {
 
   private volatile long lastCommitNanos;
   private volatile boolean observesBeforeEachCall;
+  private volatile boolean hasUnreportedResults;
   private volatile @Nullable Session session;
 
   /**
    * Resumes a session without I/O.
    *
    * @param hasUnobservedCommits whether the user has commits that {@code token} may not cover
+   * @param resultListener runs when an action of {@link #execute} ends
    */
   UserSession(
       Supplier<FenceCacheClient> client,
       @Nullable String token,
       boolean hasUnobservedCommits,
-      Runnable commitListener) {
+      Runnable commitListener,
+      Runnable resultListener) {
+    this.resultListener = resultListener;
     this.client = client;
     this.token = token;
     this.commitListener = commitListener;
@@ -58,8 +64,14 @@ final class UserSession {
 
   /** Assumes that this request can commit at any time, without a call of {@link #recordCommit}. */
   void markWriting() {
+    hasUnreportedResults = true;
     observeBeforeEachCall();
     recordCommit();
+  }
+
+  /** Returns whether a commit or a read can end without a call of a listener. */
+  boolean hasUnreportedResults() {
+    return hasUnreportedResults;
   }
 
   void observeBeforeEachCall() {
@@ -103,7 +115,15 @@ final class UserSession {
       remaining = current.observeDatabaseCommits(options);
       recordObservation(current, requiredCount);
     }
-    return action.apply(current, remaining);
+    try {
+      T result = action.apply(current, remaining);
+      if (result instanceof CompletionStage) {
+        hasUnreportedResults = true;
+      }
+      return result;
+    } finally {
+      resultListener.run();
+    }
   }
 
   private Session getSession() {

@@ -1,7 +1,9 @@
 package dev.fencecache.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -11,12 +13,13 @@ import org.springframework.mock.web.MockHttpServletResponse;
 
 class CommitBarrierTest {
   private final AtomicLong nowNanos = new AtomicLong();
-  private final CommitBarrier barrier = new CommitBarrier(nowNanos::get);
+  private final CommitBarrier barrier = new CommitBarrier(nowNanos::get, () -> {});
   private final MockHttpServletResponse response = new MockHttpServletResponse();
 
   @BeforeEach
   void sendHeadersInHandler() {
-    barrier.recordHandlerStart(response);
+    barrier.setResponse(response);
+    barrier.recordHandlerStart();
     response.setCommitted(true);
   }
 
@@ -58,6 +61,30 @@ class CommitBarrierTest {
   void ignoresCommitIfResponseHasKnownLength() {
     response.setContentLength(1);
     assertThat(computeDelayAfterCommit()).isZero();
+  }
+
+  @Test
+  void delaysForAccessAfterHandlerOnlyIfOutputFollows() throws InterruptedIOException {
+    barrier.recordHandlerEnd();
+    barrier.recordAccess();
+    assertThat(barrier.computeDelayNanos()).isZero();
+
+    barrier.prepareOutput(1);
+    assertThat(Duration.ofNanos(barrier.computeDelayNanos())).hasSeconds(5);
+  }
+
+  @Test
+  void blocksOnlyOutputThatReachesContentLength() throws InterruptedIOException {
+    response.setContentLength(10);
+    barrier.recordCommit();
+    // With the interrupt flag, a call that would block throws.
+    Thread.currentThread().interrupt();
+    try {
+      barrier.prepareOutput(9);
+      assertThatThrownBy(() -> barrier.prepareOutput(1)).isInstanceOf(InterruptedIOException.class);
+    } finally {
+      Thread.interrupted();
+    }
   }
 
   private Duration computeDelayAfterCommit() {

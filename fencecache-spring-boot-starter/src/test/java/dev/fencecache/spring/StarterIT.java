@@ -87,6 +87,7 @@ import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.context.request.RequestContextHolder;
 import org.springframework.web.context.request.ServletRequestAttributes;
+import org.springframework.web.servlet.ModelAndView;
 import org.springframework.web.servlet.mvc.method.annotation.SseEmitter;
 import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
 
@@ -201,6 +202,23 @@ class StarterIT {
           browser.sendRequest("/edit-after-headers?closesBody=" + closesBody);
 
           assertStalenessBoundHasPassed(startNanos);
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/edit-with-content-length", "/read-after-headers", "/read-in-view"})
+  void delaysResponseWithoutCookieAndSetsCookieForNextOfItsHandler(String path) {
+    webRunner.run(
+        context -> {
+          long startNanos = System.nanoTime();
+          new Browser(context).sendRequest(path);
+          assertStalenessBoundHasPassed(startNanos);
+
+          var browser = new Browser(context);
+          browser.sendRequest("/export?cacheControl=public");
+          assertThat(browser.cookies).isEmpty();
+          browser.sendRequest(path);
+          assertThat(browser.cookies).containsKey("fencecache_writing");
         });
   }
 
@@ -1025,6 +1043,30 @@ class StarterIT {
         response.getWriter().close();
         assertStalenessBoundHasPassed(startNanos);
       }
+    }
+
+    @GetMapping("/edit-with-content-length")
+    void commitEditBeforeLastByte(HttpServletResponse response) throws IOException {
+      response.setCharacterEncoding("UTF-8");
+      response.setContentLength(3);
+      exportRows("public", response);
+      long startNanos = System.nanoTime();
+      commitEdit();
+      response.getWriter().print("€");
+      if (!response.containsHeader("Set-Cookie")) {
+        assertStalenessBoundHasPassed(startNanos);
+      }
+    }
+
+    @GetMapping("/read-after-headers")
+    void readCountAfterHeaders(HttpServletResponse response) throws IOException {
+      exportRows("public", response);
+      response.getOutputStream().print(readCount());
+    }
+
+    @GetMapping("/read-in-view")
+    ModelAndView readCountInView() {
+      return new ModelAndView((model, request, response) -> readCountAfterHeaders(response));
     }
 
     @GetMapping("/export")
