@@ -103,6 +103,26 @@ class HistoryErrorTest {
   }
 
   @Test
+  void keepsErrorPendingAfterManyUnusedCompositions() {
+    for (int callCount = 0; callCount < 20; callCount++) {
+      var unused = CompletableFuture.completedFuture("a").thenCompose(session::getAsync);
+      cluster.advanceMillis(500);
+    }
+
+    assertErrorIsPending();
+  }
+
+  @Test
+  void continuesAfterFallbackInsideComposition() {
+    var unused =
+        CompletableFuture.completedFuture("a")
+            .thenCompose(key -> session.getAsync(key).exceptionally(error -> null));
+    cluster.advanceMillis(100);
+
+    assertThat(cluster.readText(session, "a")).isNull();
+  }
+
+  @Test
   void continuesOnceErrorIsReceivedBySecondWait() {
     CompletableFuture<?> future = session.getAsync("a");
     expireWait(future);
