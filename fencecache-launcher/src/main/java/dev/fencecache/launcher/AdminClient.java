@@ -94,6 +94,14 @@ public final class AdminClient implements AutoCloseable {
                     .join());
   }
 
+  /** Returns the node's {@link ClusterDirectory#readDirectoryId}, or "" without an answer. */
+  String fetchDirectoryId(MemberConfig member) {
+    return sendRequest(createRequest(member, "/directory-id", monitoringCredential))
+        .thenApply(body -> new String(body, UTF_8).strip())
+        .exceptionally(error -> "")
+        .join();
+  }
+
   /** Returns the combined key statistics of those members that answer. */
   public KeyStatistics fetchKeyStatistics(List<MemberConfig> members) {
     var requests =

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.Objects;
 
 /** The files of a local cluster under its data directory. */
 public record ClusterDirectory(Path root) {
@@ -35,6 +37,25 @@ public record ClusterDirectory(Path root) {
   public static boolean isStartedFrom(Path configFile) {
     return configFile.endsWith(ConfigFile.DEFAULT_NAME)
         && Files.exists(ofConfigFile(configFile).getProcessListFile());
+  }
+
+  /**
+   * Returns the device and inode of this directory, which are the same in every namespace, or an
+   * empty string unless {@code up} has started nodes in it.
+   */
+  public String readDirectoryId() {
+    try {
+      return Files.exists(getProcessListFile())
+          ? Objects.toString(Files.readAttributes(root, BasicFileAttributes.class).fileKey(), "")
+          : "";
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The inverse of {@link #getNodeDirectory}. */
+  public static ClusterDirectory ofNodeDirectory(Path nodeDirectory) {
+    return new ClusterDirectory(nodeDirectory.resolve("../..").normalize());
   }
 
   public Path getNodeDirectory(String nodeId) {

@@ -3,6 +3,10 @@ package dev.fencecache.launcher;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.server.admin.NodeStatus;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
@@ -40,9 +44,16 @@ public final class CopyCheck {
         .getOrDefault(true, List.of())
         .forEach(node -> suspectIds.remove(node.nodeId()));
     Deployment deployment = Deployment.load(directory.getConfigFile());
+    // The nodes of another PID or mount namespace are not among the suspects.
+    String directoryId = directory.readDirectoryId();
+    boolean comparesDirectories =
+        !directoryId.isEmpty() && nodesByOwnership.getOrDefault(true, List.of()).isEmpty();
     List<MemberConfig> members =
         deployment.config().members().stream()
-            .filter(member -> suspectIds.contains(member.id()))
+            .filter(
+                member ->
+                    suspectIds.contains(member.id())
+                        || (comparesDirectories && hasLocalListener(member)))
             .toList();
     // A directory without this credential is no copy of one in which nodes have run.
     if (members.isEmpty() || !deployment.secrets().hasMonitoringCredential()) {
@@ -57,7 +68,29 @@ public final class CopyCheck {
               "node_id=%s runs from data_directory=%s, which has the same ports and credentials as data_directory=%s; stop that cluster first"
                   .formatted(status.id(), node.getClusterDirectory().root(), directory.root()));
         }
+        if (comparesDirectories) {
+          String nodeDirectoryId =
+              adminClient.fetchDirectoryId(deployment.config().getMember(status.id()));
+          if (!nodeDirectoryId.isEmpty() && !nodeDirectoryId.equals(directoryId)) {
+            throw new IllegalStateException(
+                "node_id=%s runs from another data directory, which has the same ports and credentials as data_directory=%s; stop that cluster first"
+                    .formatted(status.id(), directory.root()));
+          }
+        }
       }
+    }
+  }
+
+  /** Returns whether the member's admin port is open on this machine. */
+  private static boolean hasLocalListener(MemberConfig member) {
+    try (var socket = new Socket(Proxy.NO_PROXY)) {
+      // Fails for another machine's address.
+      socket.bind(new InetSocketAddress(member.host(), 0));
+      socket.connect(
+          new InetSocketAddress(member.host(), member.adminPort()), (int) TIMEOUT.toMillis());
+      return true;
+    } catch (IOException e) {
+      return false;
     }
   }
 }

@@ -69,6 +69,6 @@ record RunningNode(
 
   /** Returns the directory for which {@link #belongsTo} holds. */
   ClusterDirectory getClusterDirectory() {
-    return new ClusterDirectory(Path.of(nodeDirectory, "..", "..").normalize());
+    return ClusterDirectory.ofNodeDirectory(Path.of(nodeDirectory));
   }
 }

@@ -265,6 +265,23 @@ class LocalCommandsIT {
   }
 
   @Test
+  void refusesCommandsOnACopyIfTheOriginalDirectoryIsNotVisible() throws IOException {
+    cluster.loadDeployment().copyTo(scratchDirectory.resolve("fencecache.json"));
+    Files.writeString(scratchDirectory.resolve("cluster.json"), "{\"nodes\": []}");
+    Path configFile = cluster.directory().resolve("fencecache.json");
+    // As in a container, the list of processes then shows no other cluster.
+    Path movedFile = Files.move(configFile, cluster.directory().resolve("moved.json"));
+
+    try {
+      new TestCluster(scratchDirectory)
+          .runCommand("delete", "product:3")
+          .assertError(1, "another data directory", "same ports and credentials");
+    } finally {
+      Files.move(movedFile, configFile);
+    }
+  }
+
+  @Test
   void needsNoSecretsToCheckAFileWhileAnotherClusterRuns() {
     ConfigFile.write(
         scratchDirectory.resolve("fencecache.json"), cluster.loadDeployment().config());

@@ -4,6 +4,7 @@ import dev.fencecache.core.codec.MessageCodec;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.gateway.shared.GatewayMessageCodec;
+import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.status.ClusterMonitor;
@@ -39,6 +40,7 @@ final class Node implements AutoCloseable {
   private final AtomicReference<NodeState> state = new AtomicReference<>(NodeState.STARTING);
   private final Deployment deployment;
   private final MemberConfig member;
+  private final Path dataDirectory;
   private final NettyRuntime runtime;
   private final RoleServer server;
   private final ClusterMonitor monitor;
@@ -52,6 +54,7 @@ final class Node implements AutoCloseable {
       Function<NodeEnvironment, RoleServer> serverFactory,
       MessageCodec codec) {
     this.deployment = deployment;
+    this.dataDirectory = dataDirectory;
     member = deployment.config().getMember(nodeId);
     monitor = new ClusterMonitor(deployment.configFile());
     runtime =
@@ -137,6 +140,7 @@ final class Node implements AutoCloseable {
     routes.add(Route.ofGet("/livez", Route.Access.PUBLIC, () -> Route.Response.ofText(200, "ok")));
     routes.add(Route.ofGet("/readyz", Route.Access.PUBLIC, this::reportReadiness));
     routes.add(Route.ofGet("/status", Route.Access.MONITORING, this::reportStatus));
+    routes.add(Route.ofGet("/directory-id", Route.Access.MONITORING, this::reportDirectoryId));
     if (deployment.config().faultInjection()) {
       routes.add(new Route("PUT", "/faults", Route.Access.ADMIN, this::replaceFaults));
     }
@@ -157,6 +161,11 @@ final class Node implements AutoCloseable {
             getState(),
             Duration.ofNanos(System.nanoTime() - startNanos),
             runtime.getMetrics()));
+  }
+
+  private Route.Response reportDirectoryId() {
+    return Route.Response.ofText(
+        200, ClusterDirectory.ofNodeDirectory(dataDirectory).readDirectoryId());
   }
 
   private Route.Response replaceFaults(byte[] body) {
