@@ -43,6 +43,16 @@ record ColumnMapping(@Nullable String keyColumn, String keyPrefix, @Nullable Str
     return index;
   }
 
+  /**
+   * Returns whether the default choice of a value, {@code name}, is a column of the key's table.
+   */
+  boolean isTableColumn(
+      @Nullable PostgresTarget target, long lineNumber, String keyText, String name) {
+    return valueColumn == null
+        && target != null
+        && target.findColumn(createRow(lineNumber, keyText, "").key(), name) != null;
+  }
+
   InputException createMissingKeyError(long lineNumber, List<String> names) {
     return new InputException(
         lineNumber,

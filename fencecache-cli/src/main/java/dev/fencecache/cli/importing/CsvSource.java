@@ -118,7 +118,7 @@ final class CsvSource implements RowSource {
               + key
               + " with empty cells looks like a summary row; delete the row, or fill its cells");
     }
-    if (valueColumn != null) {
+    if (valueColumn != null && !mapping.isTableColumn(target, lineNumber, key, valueColumn)) {
       return mapping.createRow(lineNumber, key, cellsByName.getOrDefault(valueColumn, ""));
     }
     var fields = new LinkedHashMap<String, Object>(cellsByName);

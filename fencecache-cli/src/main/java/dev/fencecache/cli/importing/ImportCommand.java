@@ -162,7 +162,7 @@ public final class ImportCommand implements Callable<Integer> {
     var mapping =
         new ColumnMapping(keyColumn, Objects.requireNonNullElse(keyPrefix, ""), valueColumn);
     if ((format == null ? inferFormat(file) : format) == Format.JSONL) {
-      return new JsonLinesSource(file, mapping);
+      return new JsonLinesSource(file, mapping, target);
     }
     CsvHeader header = CsvHeader.find(file, mapping, delimiter);
     if (header.lineNumber() > 1) {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Reads rows from a sequence of JSON objects: one per line, indented over several lines, or within
  * one array. Numbers keep their exact spelling.
  */
-record JsonLinesSource(TextFile file, ColumnMapping mapping) implements RowSource {
+record JsonLinesSource(TextFile file, ColumnMapping mapping, @Nullable PostgresTarget target)
+    implements RowSource {
   private static final JsonFactory FACTORY =
       JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
@@ -104,6 +105,10 @@ record JsonLinesSource(TextFile file, ColumnMapping mapping) implements RowSourc
           lineNumber, "the key field \"" + key.name() + "\" must be a string or an integer");
     }
     int valueIndex = mapping.findValueIndex(lineNumber, names);
+    if (valueIndex != ColumnMapping.NOT_FOUND
+        && mapping.isTableColumn(target, lineNumber, key.text(), names.get(valueIndex))) {
+      valueIndex = ColumnMapping.NOT_FOUND;
+    }
     if (mapping.valueColumn() == null) {
       shapeCheck.checkValue(lineNumber, names, valueIndex);
     }

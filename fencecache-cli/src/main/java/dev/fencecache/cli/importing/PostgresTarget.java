@@ -35,12 +35,7 @@ final class PostgresTarget implements AutoCloseable {
 
   /** Returns the field for a CSV cell, which it reads as {@code COPY} does. */
   Object convertCell(long lineNumber, String key, String columnName, @Nullable String cell) {
-    WriteValidator.Column column;
-    try {
-      column = validator.findColumns(Key.of(key)).get(columnName);
-    } catch (SQLException e) {
-      throw createError(e);
-    }
+    WriteValidator.Column column = findColumn(key, columnName);
     if (cell == null && column != null && column.isNullable()) {
       return new RawValue("null");
     }
@@ -60,6 +55,15 @@ final class PostgresTarget implements AutoCloseable {
               + "\"; leave the cell empty for SQL NULL");
     }
     return new RawValue(text);
+  }
+
+  /** Returns null unless the values of the key's table are rows as JSON that have this column. */
+  WriteValidator.@Nullable Column findColumn(String key, String columnName) {
+    try {
+      return validator.findColumns(Key.of(key)).get(columnName);
+    } catch (SQLException e) {
+      throw createError(e);
+    }
   }
 
   /** Throws {@link InputException} for the first row that its table would refuse. */

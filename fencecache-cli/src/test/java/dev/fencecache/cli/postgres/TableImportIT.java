@@ -58,6 +58,22 @@ class TableImportIT extends DatabaseFixture {
   }
 
   @Test
+  void storesFieldNamedValueInColumnOfThatName() throws IOException {
+    cluster.runCommand("down").assertSuccess();
+    server.runSql("ALTER TABLE product RENAME attributes TO value");
+    CommandResult.runCommand("postgres", "install", "--url", server.getUrl(), "--table=product")
+        .assertSuccess();
+    server.runSql("ALTER TABLE product ADD CHECK (value IS NOT DISTINCT FROM '{\"value\": 10}')");
+    cluster.runCommand("up").assertSuccess();
+    Path jsonFile =
+        Files.writeString(
+            directory.resolve("rows.jsonl"), "{\"id\": 2, \"value\": {\"value\": 10}}");
+
+    importText("id,value\n1,\"{\"\"value\"\": 10}\"\n").assertSuccess();
+    cluster.runCommand("import", jsonFile, "--key-prefix=product:", "--timeout=60").assertSuccess();
+  }
+
+  @Test
   void readsJsonAndNullCellsAsCopyDoes() throws IOException {
     importText("id,sku,attributes,note,title\n1,,\"{\"\"a\"\": 1}\",\"\",\n2,5,,,x\n")
         .assertSuccess();
