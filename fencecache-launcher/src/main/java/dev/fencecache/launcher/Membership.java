@@ -32,11 +32,13 @@ public final class Membership {
   private Membership() {}
 
   /**
-   * Publishes the view of {@code config} unless it is the current one, and then saves {@code
-   * config}. Fails if the row was last published from another copy of the configuration file, whose
-   * changes this call would undo. Returns once its uncached prefixes apply to every client.
+   * Publishes the view of {@code requestedConfig} unless it is the current one, and then saves it.
+   * Fails if the row was last published from another copy of the configuration file, whose changes
+   * this call would undo. Returns once its uncached prefixes apply to every client.
+   *
+   * <p>The prefixes in the row of a backup or of another cluster are added to the configuration.
    */
-  public static Deployment publishConfig(Deployment deployment, ClusterConfig config) {
+  public static Deployment publishConfig(Deployment deployment, ClusterConfig requestedConfig) {
     byte[] rowKey = ClusterView.ROW_KEY.getBytes();
     try (FenceCacheClient client =
         deployment
@@ -48,7 +50,9 @@ public final class Membership {
       byte[] value = row.getValue();
       ClusterView stored = value == null ? ClusterView.EMPTY : ClusterViewCodec.decodeView(value);
       long version = stored.version();
-      boolean isStored = stored.equals(createView(config, version));
+      ClusterConfig config = addRestoredPrefixes(requestedConfig, value, deployment.secrets());
+      boolean isStored =
+          config.equals(requestedConfig) && stored.equals(createView(config, version));
       // The row of a backup has only prefixes.
       boolean keepsRestoredRow =
           stored.members().isEmpty()
@@ -174,6 +178,27 @@ public final class Membership {
     return new IllegalStateException(
         "the cluster's member list has version=%d, but %s has published_version=%d; use the latest copy of the file, or set published_version=%d to overwrite the list"
             .formatted(version, deployment.configFile(), config.publishedVersion(), version));
+  }
+
+  /** The version of a restored row does not show whether the file's author knew its prefixes. */
+  private static ClusterConfig addRestoredPrefixes(
+      ClusterConfig config, byte @Nullable [] row, Secrets secrets) {
+    if (row == null) {
+      return config;
+    }
+    ClusterView stored = ClusterViewCodec.decodeView(row);
+    boolean isRestored =
+        stored.members().isEmpty()
+            || ClusterViewCodec.isForeignRow(row, computeFingerprint(secrets));
+    if (!isRestored
+        || stored.version() > config.publishedVersion()
+        || config.uncachedPrefixes().containsAll(stored.uncachedPrefixes())) {
+      return config;
+    }
+    return config.toBuilder()
+        .uncachedPrefixes(
+            config.toView().addUncachedPrefixes(stored.uncachedPrefixes()).uncachedPrefixes())
+        .build();
   }
 
   /** A publication needs only the admin credential. */

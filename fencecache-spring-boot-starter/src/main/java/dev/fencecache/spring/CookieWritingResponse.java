@@ -7,6 +7,7 @@ import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.nio.charset.Charset;
 import org.jspecify.annotations.Nullable;
 import org.springframework.http.HttpHeaders;
 
@@ -85,7 +86,7 @@ final class CookieWritingResponse extends HttpServletResponseWrapper {
   /** The two halves of a split surrogate pair are each encoded here as one byte instead of two. */
   private long computeMaxByteCount(String text) throws IOException {
     boolean splitsPair = !text.isEmpty() && Character.isLowSurrogate(text.charAt(0));
-    return text.getBytes(getCharacterEncoding()).length + (splitsPair ? 2L : 0L);
+    return text.getBytes(Charset.forName(getCharacterEncoding())).length + (splitsPair ? 2L : 0L);
   }
 
   private final class CookieWritingStream extends ServletOutputStream {

@@ -32,12 +32,16 @@ public final class ConfigCommand {
           "Apply the file's members, copy_count and uncached_prefixes to the running cluster and its clients.")
   void publishConfig(@Mixin ConfigOptions options) {
     options.changeDeployment(
-        deployment ->
+        deployment -> {
+          ClusterConfig published =
+              Membership.publishConfig(deployment, deployment.config()).config();
+          if (!published.uncachedPrefixes().equals(deployment.config().uncachedPrefixes())) {
             console.printLine(
-                "The published version is %d",
-                Membership.publishConfig(deployment, deployment.config())
-                    .config()
-                    .publishedVersion()));
+                "Added the restored database's prefixes to the file: uncached_prefixes=%s",
+                published.uncachedPrefixes());
+          }
+          console.printLine("The published version is %d", published.publishedVersion());
+        });
   }
 
   @Command(

@@ -126,6 +126,24 @@ class ViewPublicationIT {
   }
 
   @Test
+  void keepsPrefixOfBackupInClusterThatHasPublished(@TempDir Path directory) {
+    try (var cluster = TestCluster.start(directory, SMALL_CLUSTER);
+        FenceCacheClient client = connectClient(cluster)) {
+      publishPrefixes(cluster.loadDeployment());
+      client.commitValue(
+          ROW_KEY,
+          ClusterViewCodec.encodeView(new ClusterView(1, List.of(), 2, List.of("stock:"))));
+
+      cluster.runCommand("up").assertSuccess();
+
+      assertThat(cluster.loadDeployment().config().uncachedPrefixes()).containsExactly("stock:");
+      assertStockIsUncached(cluster);
+      publishPrefixes(cluster.loadDeployment());
+      assertThat(Polling.waitUntil(TIMEOUT, () -> isCached(client, "stock:1"))).isTrue();
+    }
+  }
+
+  @Test
   void appliesPrefixOfFileAfterRollingRestartUntilItsRemoval(@TempDir Path directory) {
     try (var cluster = TestCluster.start(directory, SMALL_CLUSTER)) {
       Deployment published = publishPrefixes(cluster.loadDeployment());
