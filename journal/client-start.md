@@ -41,3 +41,11 @@ A client with `connectTimeout(ZERO)`, such as a gateway, has no warm-up by defau
 ## All clients at once
 
 The 0.17% of failed reads in the deploy of `daily_events.json` did not recur on one 32-vCPU machine. Three runs used `--scale 0.1 --client-count 16`, a preload of 12 s, a warm-up of 5 s and a deploy phase of 18 s in which all clients were killed together. In each, 0.000% of that phase's 365,000 to 380,000 reads failed, and no answer was wrong. The cause of the failures with 100 clients and 80 nodes is still unknown.
+
+## Starts on shared processors
+
+One run had 6 cache nodes, 4 clients, 4,000 reads/s and 250 writes/s, confined with `taskset` to 8 vCPUs of a busy machine. No read failed when all clients restarted together, nor when all cache nodes did. 0.17% and 0.59% of those phases' writes took over 100 ms, against none before. All 277,689 answers were right, and no write was lost.
+
+A gateway was started three times on one vCPU under about 4,800 reads/s. None of the 71,800 reads in the first 5 s after it opened its ports failed: it [listens only once it is ready](bugs/gateway-listened-before-it-was-ready.md).
+
+The promises allow a slow commit and an explicit timeout, so these are limits of speed. The runs do not explain the failures at full size.

@@ -7,3 +7,4 @@
 - **Test:** `HistoryErrorTest`, `StarterIT.keepsUnreceivedHistoryErrorInCookie`.
 - **Reproduction:** those of the repeated key and the timed-out call lose an acknowledged commit by promoting a candidate, which is no longer possible. Their copies declare the standby unpromotable, and then promote and confirm it. Both show the bug on 26d684c and pass on bbeeee7.
 - **Cost:** concurrent calls all get the error, and a session whose outcomes nobody examines keeps failing. That includes a fallback handler on another future that ignores its argument: the client cannot distinguish it from a wait that timed out.
+- **Not fixable:** `other.thenCompose(client::getAsync)` makes the same calls on the client, its future and its exception whether a fallback follows or nobody uses the result. If the session continued after N such calls, N unused ones would lose the error (`keepsErrorPendingAfterManyUnusedCompositions`).

@@ -30,8 +30,8 @@ record StreamingShop(FenceCacheTemplate cache, JdbcTemplate jdbc) {
   @GetMapping("/edit")
   void commitEditAfterHeaders(HttpServletResponse response) throws IOException {
     response.setHeader("Cache-Control", "public");
-    response.setContentLength(1);
     response.flushBuffer();
     response.getWriter().print(jdbc.update("UPDATE product SET edit_count = edit_count + 1"));
+    response.flushBuffer();
   }
 }

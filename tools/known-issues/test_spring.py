@@ -42,8 +42,8 @@ def read_port(server: subprocess.Popen[str]) -> int:
     raise RuntimeError("the shop exited before it opened its port")
 
 
-@expect_failure("the response has no cookie, and its last byte is not delayed", is_race=True)
-def test_user_sees_edit_after_headers_of_cacheable_response(shop_url: str, cluster: Cluster) -> None:
+@expect_failure("the response has no cookie, and only its end is delayed", is_race=True)
+def test_user_sees_edit_before_end_of_cacheable_response(shop_url: str, cluster: Cluster) -> None:
     browser = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPCookieProcessor())
 
     def fetch_number(path: str) -> int:
@@ -51,8 +51,11 @@ def test_user_sees_edit_after_headers_of_cacheable_response(shop_url: str, clust
             return int(response.read())
 
     cluster.run_command("stop", "relay-1")
-    for edit_count in range(1, 21):
-        for path in ("/count", "/count", "/count", "/edit"):
-            fetch_number(path)
+    for _ in range(50):
+        fetch_number("/count")
 
-        assert fetch_number("/count") == edit_count
+    with browser.open(shop_url + "/edit", timeout=120) as edit_response:
+        if edit_response.read(1) != b"1":
+            raise RuntimeError("the edit changed no row")
+
+        assert fetch_number("/count") == 1
