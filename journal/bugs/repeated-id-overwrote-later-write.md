@@ -5,6 +5,6 @@
 - **Cause:** An epoch ends a call's attempts, but the id still had no outcome.
 - **Fix:** `UnresolvedCommits` keeps the ids of such commits by caller and key. Before it sends B, the client sends a delete that always conflicts under A's id. Either A had committed and keeps its receipt, or the id is used up and every repeat is rejected, through any process. A repeat keeps the rank of its first call, so repeating in order cancels nothing. No format changes.
 - **Rejected:** Committing A just before B needs no refusal, but A could then overwrite what its caller had committed through another gateway in between.
-- **Limits:** A caller is a gateway connection, an opened session, or a thread of the default session. A client keeps 16,384 such keys for 10 minutes. An id that got `OVERLOADED` is not cancelled: that reply says that nothing changed, so its repeat is a new send. By reading, a library that loses that reply and B's, and resends both, therefore still reverses them; cancelling would double the commits of an overloaded database and refuse ordinary retries.
+- **Limits:** A caller is a gateway connection, an opened session, or a thread of the default session. A client keeps 16,384 such keys for 10 minutes. An id that got `OVERLOADED` is [not cancelled](resent-pipeline-overtook-overloaded-write.md).
 - **Test:** `UnresolvedCommitTest`, `GatewayFaultIT.rejectsRepeatOfUnresolvedWriteAfterLaterWriteOfItsConnection`, `model/commits.pml`.
 - **Cost:** One more commit and retained id per unknown outcome whose key its caller writes again. Independent tasks that share a connection, or commit asynchronously in one session, count as one caller: one's write can cancel another's, which must then be sent under a new id.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.client.engine.commit.CommitOptions;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
+import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.gateway.EmbeddedGateway.Caller;
 import dev.fencecache.gateway.command.ResendIndex;
@@ -269,6 +270,37 @@ class ResentWriteTest {
     assertThat(gateway.client.unknownOutcomeCallerIds.values())
         .hasSize(2)
         .containsOnly(gateway.client.commitOptions.getLast().callerId());
+  }
+
+  @Test
+  void refusesPipelinedSuccessorOfOverloadedCommitOfItsKey() {
+    gateway.client.paused = true;
+    editor.sendCommands("DB.PUT a 1 ID first", "DB.PUT a 2 ID second", "DB.PUT b 1 ID third");
+    gateway.client.errorForKey = key -> new OverloadedException("full", Duration.ofMillis(1));
+    gateway.client.pendingCalls.removeFirst().run();
+    gateway.client.errorForKey = key -> null;
+    gateway.client.resume();
+
+    assertThat(editor.receiveText().lines().map(reply -> reply.split(" ", 2)[0]))
+        .containsExactly("-OVERLOADED", "-OVERLOADED", ":1");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ioredis, true, -OVERLOADED", "ioredis, false, :2", "jedis, true, :2"})
+  void repeatsOverloadOnceIfItsReplyMayHaveBeenLost(
+      String library, boolean reconnects, String expectedReply) {
+    Caller caller = openConnection(library);
+    gateway.client.errorForKey = key -> new OverloadedException("full", Duration.ofMillis(1));
+    caller.sendCommands("DB.PUT a 1 ID first");
+    gateway.client.errorForKey = key -> null;
+    caller.sendCommands("DB.PUT a 2 ID second");
+    Caller resender = reconnects ? openConnection(library) : caller;
+
+    assertThat(resender.sendCommands("DB.PUT a 1 ID first", "DB.PUT a 2 ID second").lines())
+        .satisfiesExactly(
+            reply -> assertThat(reply).startsWith(expectedReply),
+            reply -> assertThat(reply).startsWith(":"));
+    assertThat(resender.sendCommands("DB.PUT a 1 ID first")).startsWith(":");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.fencecache.gateway.command;
 
 import dev.fencecache.client.engine.freshness.ReadRequirement;
+import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.view.ViewExpansion;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
@@ -166,13 +167,14 @@ public final class CommandQueue {
    * Marks the waiting commits of {@code keys} that have chosen ids. If they committed, a repeat of
    * the pipeline would return their recorded results and apply only their unresolved predecessor.
    */
-  void markSuccessors(Set<Key> keys) {
+  void markSuccessors(Set<Key> keys, FenceCacheException error) {
     for (Command command : waiting) {
       if (command instanceof CommitCommand commit
-          && !commit.followsUnresolvedCommit
-          && commit.getTransaction().callerChosenId()) {
-        commit.followsUnresolvedCommit =
-            commit.getTransaction().writes().stream().anyMatch(write -> keys.contains(write.key()));
+          && commit.predecessorError == null
+          && commit.getTransaction().callerChosenId()
+          && commit.getTransaction().writes().stream()
+              .anyMatch(write -> keys.contains(write.key()))) {
+        commit.predecessorError = error;
       }
     }
   }

@@ -28,8 +28,8 @@ public final class CommitCommand extends Command {
   private @Nullable List<WriteResult> results;
   private @Nullable FenceCacheException error;
 
-  /** Whether an earlier commit of one of its keys ended without an outcome while it was queued. */
-  boolean followsUnresolvedCommit;
+  /** Set if an earlier commit of one of its keys ended without an outcome while it was queued. */
+  @Nullable FenceCacheException predecessorError;
 
   /**
    * Creates a commit, or throws {@link IllegalArgumentException} if it exceeds a limit.

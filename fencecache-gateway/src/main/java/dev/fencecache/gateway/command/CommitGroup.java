@@ -64,11 +64,18 @@ final class CommitGroup {
   }
 
   void start() {
-    if (commands.getFirst().followsUnresolvedCommit) {
-      failCommands(new UnavailableException("an earlier pipelined commit of the key has failed"));
-      return;
+    CommitCommand first = commands.getFirst();
+    FenceCacheException lostOverload =
+        queue.getResendDetector().takeLostOverload(first.getTransaction().requestId());
+    if (lostOverload != null) {
+      // Its successors can have committed on the earlier connection, so they are not marked.
+      first.setError(lostOverload);
+      queue.advance();
+    } else if (first.predecessorError != null) {
+      failCommands(first.predecessorError);
+    } else {
+      queue.getCommitGate().admitCommits(this::verifyToken, this::failCommands);
     }
-    queue.getCommitGate().admitCommits(this::verifyToken, this::failCommands);
   }
 
   private void verifyToken() {
@@ -235,7 +242,11 @@ final class CommitGroup {
     queue.getCommitGate().recordFailure(error);
     Transaction transaction = command.getTransaction();
     if (transaction.callerChosenId() && UNRESOLVED_KINDS.contains(ErrorKind.of(error))) {
-      queue.markSuccessors(keys);
+      queue.markSuccessors(
+          keys, new UnavailableException("an earlier pipelined commit of the key has failed"));
+    } else if (transaction.callerChosenId() && ErrorKind.of(error) == ErrorKind.OVERLOADED) {
+      queue.markSuccessors(keys, error);
+      queue.getResendDetector().recordOverload(transaction.requestId(), error);
     }
     // UNAVAILABLE would deny the effect of an earlier copy of the request.
     boolean unavailable = ErrorKind.of(error) == ErrorKind.UNAVAILABLE;

@@ -1,8 +1,10 @@
 package dev.fencecache.gateway.command;
 
+import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.UnconfirmedCommit.RowChange;
@@ -209,6 +211,19 @@ public final class ResendDetector {
     if (!inputEnded) {
       recordReceipt(addEntry(command), command, receipt);
     }
+  }
+
+  void recordOverload(RequestId requestId, FenceCacheException error) {
+    if (policy == ResendPolicy.MULTIPLEXED || policy == ResendPolicy.SYNCHRONOUS) {
+      index.addOverload(requestId, error, connectionNumber + 1);
+    }
+  }
+
+  /**
+   * Returns, at most once, an earlier connection's {@code OVERLOADED} reply to {@code requestId}.
+   */
+  @Nullable FenceCacheException takeLostOverload(RequestId requestId) {
+    return index.takeOverload(requestId, resendsEnded ? 0 : connectionNumber);
   }
 
   /** Removes the entry of a commit that has changed nothing. */

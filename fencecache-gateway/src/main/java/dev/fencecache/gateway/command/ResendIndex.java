@@ -2,6 +2,8 @@ package dev.fencecache.gateway.command;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.LostReply.Status;
 import java.time.Duration;
@@ -11,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -28,10 +31,14 @@ public final class ResendIndex {
   /** An entry for the gateway's next process, with the elapsed part of its retention. */
   public record SavedEntry(LostReply reply, Duration age) {}
 
+  /** An {@code OVERLOADED} reply, which the database does not record under its request id. */
+  private record Overload(FenceCacheException error, long minResenderNumber) {}
+
   private final Map<Long, Map<ResendDetector, UnconfirmedCommit>> entriesByFingerprint =
       new HashMap<>();
   private final Map<Long, Set<UnconfirmedCommit>> closedEntriesByKeyHash = new HashMap<>();
   private final SequencedSet<UnconfirmedCommit> entries = new LinkedHashSet<>();
+  private final SequencedMap<RequestId, Overload> overloads = new LinkedHashMap<>();
   private long nextConnectionNumber = 1;
 
   // The values of nextConnectionNumber at the last two calls of expireEntries.
@@ -109,6 +116,21 @@ public final class ResendIndex {
         removeEntry(entry);
       }
     }
+  }
+
+  void addOverload(RequestId requestId, FenceCacheException error, long minResenderNumber) {
+    overloads.putLast(requestId, new Overload(error, minResenderNumber));
+    if (overloads.size() > MAX_WRITE_COUNT) {
+      overloads.pollFirstEntry();
+    }
+  }
+
+  /** Removes the reply to {@code requestId}, and returns it if this connection can be resending. */
+  @Nullable FenceCacheException takeOverload(RequestId requestId, long connectionNumber) {
+    Overload overload = overloads.remove(requestId);
+    return overload != null && connectionNumber >= overload.minResenderNumber()
+        ? overload.error()
+        : null;
   }
 
   long allocateConnectionNumber() {
