@@ -2,6 +2,7 @@ import contextlib
 import socket
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import redis
 from deployment import FENCECACHE, Cluster, Database, expect_failure
@@ -66,3 +67,30 @@ def test_restarted_gateway_reads_while_commits_are_blocked(database: Database, c
         finally:
             database.run_sql("ALTER SYSTEM RESET synchronous_standby_names")
             database.run_sql("SELECT pg_reload_conf()")
+
+
+@expect_failure("only the gateway that sent OVERLOADED can repeat it", is_race=True)
+def test_resent_writes_keep_order_after_overload_and_restart(database: Database, cluster: Cluster) -> None:
+    def put_balances(*balances: int) -> None:
+        connection = connect_as_library(cluster, "ioredis")
+        for balance in balances:
+            with contextlib.suppress(redis.ResponseError):
+                connection.execute_command("DB.PUT", "account:1", f'{{"balance":{balance}}}', "ID", f"edit{balance}")
+
+    database.run_sql("""
+        CREATE TABLE account (id int PRIMARY KEY, balance int);
+        INSERT INTO account VALUES (1, 0);
+        CREATE FUNCTION delay_write() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN PERFORM pg_sleep(2.8); RETURN NULL; END';
+        CREATE TRIGGER delay_write AFTER UPDATE ON account FOR EACH ROW WHEN (NEW.balance < 0) EXECUTE FUNCTION delay_write()""")
+    database.serve_table("account", cluster)
+    put_balances(0)
+    with ThreadPoolExecutor() as executor:
+        # A commit that waits behind this one for 2 s gets OVERLOADED.
+        executor.submit(put_balances, -1)
+        time.sleep(0.2)
+        put_balances(1, 2)
+    cluster.run_command("restart", "gateway-1")
+
+    put_balances(1, 2)
+
+    assert database.run_sql("SELECT balance FROM account") != [(1,)]
