@@ -48,10 +48,10 @@ class Cluster:
     def read_credential(self, name: str) -> str:
         return (self.directory / "secrets" / f"{name}.credential").read_text().strip()
 
-    def connect_gateway(self, is_authenticated: bool = True) -> redis.Redis:
+    def connect_gateway(self) -> redis.Redis:
         return redis.Redis(
             host="127.0.0.1", port=self.list_nodes("gateway")[0]["resp_port"], socket_timeout=60,
-            password=self.read_credential("commit") if is_authenticated else None, single_connection_client=True)
+            password=self.read_credential("commit"), single_connection_client=True)
 
 
 class Database:
