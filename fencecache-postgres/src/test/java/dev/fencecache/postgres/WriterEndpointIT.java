@@ -188,6 +188,29 @@ class WriterEndpointIT extends PostgresFixture {
   }
 
   @Test
+  void endsExclusionOfStalledStandbyOnceItHasCaughtUp() throws Exception {
+    var endpoint = registerResource(new EndpointProxy(server, true));
+    TestOrigin origin =
+        startOrigin(PRIMARY_ID, Mode.PRIMARY, listInstances(endpoint).subList(0, 1));
+    waitForGuardedStandbys(1);
+    waitUntil(() -> canCommit(origin));
+    long receiverPid =
+        queryLong(
+            registerResource(standby.openConnection()), "SELECT pid FROM pg_stat_wal_receiver");
+
+    runShell("kill -STOP " + receiverPid);
+    try {
+      assertThat(canCommit(origin)).isFalse();
+      runSql("UPDATE fencecache.unlisted_standby SET is_excluded = true");
+      waitUntil(() -> canCommit(origin));
+    } finally {
+      runShell("kill -CONT " + receiverPid);
+    }
+
+    waitForGuardedStandbys(1);
+  }
+
+  @Test
   void doesNotWaitForUnpromotableReader() throws Exception {
     TestOrigin origin =
         startOrigin(

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,9 @@ final class AcknowledgementChecker {
   private final NodeContext context;
   private final Map<String, SqlExecutor> executorsByNodeId;
   private final SqlExecutor primary;
+
+  /** The senders of each standby whose last check timed out, by the id of its record. */
+  private final Map<String, Set<String>> stalledSenderIds = new HashMap<>();
 
   AcknowledgementChecker(
       NodeContext context, Map<String, SqlExecutor> executorsByNodeId, SqlExecutor primary) {
@@ -57,6 +61,10 @@ final class AcknowledgementChecker {
       List<UnlistedStandby> standbys, WalPosition position, Consumer<@Nullable String> handler) {
     var check = new Check(standbys, position.timeline(), PromotionGuard.FLUSH_TIMEOUT, handler);
     check.fetchSenders(senders -> check.compareSenders(senders, senders, _ -> position.lsn()));
+  }
+
+  boolean isStalled(UnlistedStandby standby) {
+    return standby.senderIds().equals(stalledSenderIds.get(standby.id()));
   }
 
   private final class Check {
@@ -107,6 +115,7 @@ final class AcknowledgementChecker {
             continue;
           }
           if (elapsedNanos > timeout.toNanos()) {
+            stalledSenderIds.put(standby.id(), standby.senderIds());
             reportProblem(
                 standby,
                 "it acknowledges no WAL that is recent enough within timeout="
@@ -119,6 +128,7 @@ final class AcknowledgementChecker {
           }
           return;
         }
+        stalledSenderIds.remove(standby.id());
       }
       handler.accept(null);
     }

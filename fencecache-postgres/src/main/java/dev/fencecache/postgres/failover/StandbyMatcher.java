@@ -211,10 +211,17 @@ final class StandbyMatcher {
                                 .anyMatch(receiver -> receiver.mayBeClientOf(sender)))
                 .toList());
     // Any ambiguous sender may be the unlisted one, so a record gets an unpromotable name last.
+    // It gets that of a disconnected record first, because it can replace only one with its name.
+    Set<String> disconnectedNames =
+        standbys.stream()
+            .filter(standby -> !standby.isConnected())
+            .map(UnlistedStandby::name)
+            .collect(Collectors.toSet());
     newSenders.stream()
         .sorted(
             Comparator.comparing((Sender sender) -> ambiguousIds.contains(sender.id()))
-                .thenComparing(sender -> records.unpromotableNames().contains(sender.name())))
+                .thenComparing(sender -> records.unpromotableNames().contains(sender.name()))
+                .thenComparing(sender -> !disconnectedNames.contains(sender.name())))
         .limit(Math.max(0, unmatchedCount - undecidedCount))
         .forEach(
             sender ->

@@ -62,7 +62,7 @@ public record StandbyRecords(
       Exclusion.wrapStatements(
           """
           LOCK fencecache.unlisted_standby IN EXCLUSIVE MODE;
-          UPDATE fencecache.unlisted_standby SET is_excluded = true WHERE id = ?
+          UPDATE fencecache.unlisted_standby SET is_excluded = ? WHERE id = ?
           """);
   private static final String DELETE_RETIRED_SQL =
       Exclusion.wrapStatements(
@@ -136,7 +136,11 @@ public record StandbyRecords(
   }
 
   static void storeExclusion(Connection connection, String id) throws SQLException {
-    Sql.runStatements(connection, EXCLUDE_SQL, id);
+    Sql.runStatements(connection, EXCLUDE_SQL, true, id);
+  }
+
+  static void deleteExclusion(Connection connection, String id) throws SQLException {
+    Sql.runStatements(connection, EXCLUDE_SQL, false, id);
   }
 
   static void storeUnpromotableName(Connection connection, String name) throws SQLException {

@@ -8,9 +8,11 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,7 @@ final class UnlistedStandbyMonitor {
   private final StandbyMatcher matcher = new StandbyMatcher();
   private final SlotTracker slotTracker = new SlotTracker();
   private final Map<String, Promotion> unrecordedPromotionsByNodeId = new HashMap<>();
+  private final Set<String> returningIds = new HashSet<>();
   private volatile List<UnlistedStandby> candidates = List.of();
   private List<Waiter> waiters = new ArrayList<>();
   private List<String> scannedSenderIds = List.of();
@@ -143,6 +146,7 @@ final class UnlistedStandbyMonitor {
           recordsTimeline = poll.timeline;
           setCandidates(poll.records.listCandidates());
           guardTracker.updateState(poll.guardState, candidates);
+          endExclusions(poll);
           slotTracker.updatePositions(poll.lsnsBySlotName);
           if (canScan
               && (!poll.senderIds.equals(scannedSenderIds) || startNanos - nextScanNanos >= 0)) {
@@ -191,6 +195,41 @@ final class UnlistedStandbyMonitor {
     } else {
       checker.verifyFlush(candidates, position, handler);
     }
+  }
+
+  /** A platform can promote a standby that was excluded for a stall, once it has caught up. */
+  private void endExclusions(Poll poll) {
+    WalPosition position = poll.guardState.position();
+    if (!hasWriterEndpoint || position == null) {
+      return;
+    }
+    for (UnlistedStandby standby : poll.records.standbys()) {
+      if (standby.isExcluded() && checker.isStalled(standby) && returningIds.add(standby.id())) {
+        checker.verifyFlush(
+            List.of(standby),
+            position,
+            problem -> {
+              returningIds.remove(standby.id());
+              if (problem == null) {
+                deleteExclusion(standby.id());
+              }
+            });
+      }
+    }
+  }
+
+  private void deleteExclusion(String id) {
+    primary.submitTask(
+        connection -> {
+          StandbyRecords.deleteExclusion(connection, id);
+          return id;
+        },
+        _ -> pollPrimary(),
+        exception ->
+            LOGGER.warn(
+                "Ending the exclusion of standby={} failed: {}",
+                id,
+                Sql.describeFailure(exception)));
   }
 
   private void awaitRecords(Runnable nextAction, Consumer<@Nullable String> failureHandler) {

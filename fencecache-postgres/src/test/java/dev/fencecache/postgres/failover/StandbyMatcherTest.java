@@ -50,6 +50,19 @@ class StandbyMatcherTest {
   }
 
   @Test
+  void namesAmbiguousSenderAfterDisconnectedRecord() {
+    namesBySenderId.putAll(Map.of("first", "unlisted@host", "second", "unlisted@host"));
+    scanWithFailure(Failure.STOPPED, "first");
+    scanWithFailure(Failure.STOPPED);
+
+    scanWithFailure(Failure.STARTING, "listed", "second");
+
+    assertThat(standbys)
+        .extracting(UnlistedStandby::name)
+        .containsExactly("unlisted@host", "unlisted@host");
+  }
+
+  @Test
   void recordsSenderWhileListedHostStaysUnreachable() {
     scanWithFailure(Failure.UNREACHABLE);
     scanWithFailure(Failure.UNREACHABLE, "unlisted");
