@@ -92,9 +92,13 @@ record ReplicationStatus(
       String senderHost,
       String address,
       StartTime startTime) {
-    boolean mayBeClientOf(Sender sender) {
+    boolean hasNameOf(Sender sender) {
       return slotName.equals(sender.slotName)
-          && (applicationName == null || applicationName.equals(sender.applicationName))
+          && (applicationName == null || applicationName.equals(sender.applicationName));
+    }
+
+    boolean mayBeClientOf(Sender sender) {
+      return hasNameOf(sender)
           && (startLsn == sender.startLsn
               || startLsn == HIDDEN_LSN
               || sender.startLsn == HIDDEN_LSN);

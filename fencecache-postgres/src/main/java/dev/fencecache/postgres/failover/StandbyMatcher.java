@@ -34,6 +34,7 @@ final class StandbyMatcher {
   private @Nullable ReplicationSnapshot baseline;
 
   private Map<String, Failure> previousFailures = Map.of();
+  private final Map<String, Receiver> lastReceiversByNodeId = new HashMap<>();
   private Set<String> recordedSenderIds = Set.of();
 
   /** Returns {@code records} as updated by {@code snapshot}, which covers every listed instance. */
@@ -73,6 +74,14 @@ final class StandbyMatcher {
                         || disconnectedNames.add(standby.name()))));
     recordedSenderIds = collectRecordedIds(standbys);
     previousFailures = snapshot.failures();
+    snapshot
+        .statuses()
+        .forEach(
+            (nodeId, status) -> {
+              if (status.receiver() != null) {
+                lastReceiversByNodeId.put(nodeId, status.receiver());
+              }
+            });
     return List.copyOf(standbys);
   }
 
@@ -199,7 +208,7 @@ final class StandbyMatcher {
             surplusCount - countConnected(standbys));
     long undecidedCount =
         snapshot.failures().entrySet().stream()
-            .filter(entry -> isUndecided(entry.getKey(), entry.getValue()))
+            .filter(entry -> isUndecided(entry.getKey(), entry.getValue(), newSenders))
             .count();
     Set<String> ambiguousIds =
         collectIds(
@@ -235,11 +244,13 @@ final class StandbyMatcher {
     return unmatchedCount <= 0 || undecidedCount == 0;
   }
 
-  /** An instance that stays unreachable must not hide every later standby. */
-  private boolean isUndecided(String nodeId, Failure failure) {
+  /** An instance that stays unreachable or starting must not hide every later standby. */
+  private boolean isUndecided(String nodeId, Failure failure, List<Sender> newSenders) {
+    Receiver lastReceiver = lastReceiversByNodeId.get(nodeId);
     return switch (failure) {
       case STOPPED -> false;
-      case STARTING -> true;
+      case STARTING ->
+          lastReceiver == null || newSenders.stream().anyMatch(lastReceiver::hasNameOf);
       case UNREACHABLE -> previousFailures.get(nodeId) != Failure.UNREACHABLE;
     };
   }

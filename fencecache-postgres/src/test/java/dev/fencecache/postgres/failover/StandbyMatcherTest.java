@@ -19,6 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** One listed standby, and senders that by default differ only in their ids. */
 class StandbyMatcherTest {
   private final StandbyMatcher matcher = new StandbyMatcher();
+  private String senderSlotName = "";
   private final Map<String, String> namesBySenderId = new HashMap<>();
   private long receiverStartLsn;
   private long walLsn;
@@ -47,6 +48,18 @@ class StandbyMatcherTest {
     scanWithReceiver("receiver", "unlisted", "listed");
 
     assertThat(listSenderIds()).containsExactly(Set.of("unlisted", "listed"));
+  }
+
+  @Test
+  void recordsSenderWhoseNameStartingInstanceHasNotUsed() {
+    scanWithReceiver("receiver", "listed");
+    scanWithFailure(Failure.STARTING, "restarted");
+    assertThat(standbys).isEmpty();
+    senderSlotName = "other";
+
+    scanWithFailure(Failure.STARTING, "unlisted");
+
+    assertThat(listSenderIds()).containsExactly(Set.of("unlisted"));
   }
 
   @Test
@@ -249,7 +262,7 @@ class StandbyMatcherTest {
                         ClientKind.STANDBY,
                         namesBySenderId.getOrDefault(id, "walreceiver@host"),
                         "walreceiver",
-                        "",
+                        senderSlotName,
                         0,
                         walLsn,
                         id.equals("orphan") ? 0 : walLsn,
