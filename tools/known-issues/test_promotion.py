@@ -60,6 +60,34 @@ def test_unconfirmed_server_refuses_ddl_without_event_trigger(
     assert is_refused(copy, statement)
 
 
+@expect_failure("the audit trigger fails under fencecache's search_path, so the partition gets no trigger")
+def test_unconfirmed_server_refuses_truncate_with_audit_trigger(database: Database, copy: Database, cluster: Cluster) -> None:
+    database.run_sql("CREATE TABLE product (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE ddl_log (tag text);"
+                     " CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql"
+                     " AS 'BEGIN INSERT INTO ddl_log VALUES (TG_TAG); END';"
+                     " CREATE EVENT TRIGGER log_ddl ON ddl_command_end EXECUTE FUNCTION log_ddl()")
+    cluster.run_command("postgres", "install", "--url", database.url, "--table", "product")
+    database.run_sql("CREATE TABLE product_1 PARTITION OF product FOR VALUES IN (1); INSERT INTO product VALUES (1)")
+    start_copy(database, copy, "--write-recovery-conf")
+    copy.run_program("pg_ctl", "promote")
+
+    assert is_refused(copy, "TRUNCATE product_1")
+
+
+@expect_failure("the dump has the event trigger")
+def test_ordinary_role_restores_dump_of_superuser_installation(database: Database, cluster: Cluster) -> None:
+    install_table(database, cluster)
+    database.run_sql("CREATE ROLE shop LOGIN")
+    database.run_sql("CREATE DATABASE shop OWNER shop")
+    database.run_program("pg_dump", "--format=custom", "--file=all.dump")
+
+    result = database.run_program(
+        "pg_restore", "--single-transaction", "--no-owner", "--username=shop", "--dbname=shop", "all.dump", check=False)
+
+    assert "fencecache_check_ddl" not in result.stderr
+    result.check_returncode()
+
+
 @expect_failure("before the first round, the promoted standby looks like the restored dump")
 def test_promoted_standby_of_restored_dump_refuses_write(database: Database, copy: Database, cluster: Cluster) -> None:
     install_table(database, cluster)

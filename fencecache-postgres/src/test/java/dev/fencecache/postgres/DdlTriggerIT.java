@@ -2,16 +2,17 @@ package dev.fencecache.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.postgres.jdbc.Sql;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The event trigger is in no dump, returns after a restore, and ends with the schema. */
+/** The event triggers survive an administrator's operations, and make none of them fail. */
 class DdlTriggerIT extends PostgresFixture {
-  private Path dumpFile;
-
   @BeforeEach
   void installPartitionedTable() throws SQLException {
     runSql(
@@ -20,41 +21,31 @@ class DdlTriggerIT extends PostgresFixture {
         CREATE TABLE sale_1 PARTITION OF sale FOR VALUES IN (1)
         """);
     installTable("sale");
-    dumpFile = server.getDirectory().resolve("dump");
   }
 
   @Test
-  void ordinaryRoleRestoresDump() {
-    server.runSql("CREATE ROLE shop", "CREATE DATABASE shop OWNER shop");
-    server.runProgram("pg_dump", "--format=custom", "--file=" + dumpFile);
+  void servesRestoredDumpWithAuditTriggerAndCatalogGrant() throws SQLException {
+    runSql(
+        """
+        INSERT INTO sale VALUES (1);
+        GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA pg_catalog TO pg_monitor;
+        CREATE TABLE ddl_log (tag text);
+        CREATE FUNCTION log_ddl() RETURNS event_trigger LANGUAGE plpgsql
+        AS 'BEGIN INSERT INTO ddl_log VALUES (TG_TAG); END';
+        CREATE EVENT TRIGGER log_ddl ON ddl_command_end EXECUTE FUNCTION log_ddl()
+        """);
+    server.runProgram("pg_dump", "--file=dump.sql");
+    runSql(
+        """
+        DROP EVENT TRIGGER log_ddl; DROP FUNCTION log_ddl;
+        DROP SCHEMA fencecache CASCADE; DROP TABLE product, sale, ddl_log
+        """);
 
     server.runProgram(
-        "pg_restore",
-        "--single-transaction",
-        "--no-owner",
-        "--role=shop",
-        "--dbname=shop",
-        dumpFile.toString());
-
-    assertThat(server.runProgram("pg_dump", "--dbname=shop")).contains("fencecache_record_write");
-  }
-
-  @Test
-  void roundCreatesTriggerAfterCleanRestore() {
-    server.runProgram("pg_dump", "--format=custom", "--file=" + dumpFile);
-    server.runSql("DROP TABLE sale");
-    server.runProgram(
-        "pg_restore",
-        "--clean",
-        "--if-exists",
-        "--exit-on-error",
-        "--dbname=postgres",
-        dumpFile.toString());
-    assertThat(hasDdlTrigger()).isFalse();
-
-    startPrimaryOrigin();
+        "psql", "--quiet", "--single-transaction", "--set=ON_ERROR_STOP=1", "--file=dump.sql");
 
     assertThat(hasDdlTrigger()).isTrue();
+    assertThat(startPrimaryOrigin().readText("sale:1")).isEqualTo("{\"id\":1}");
   }
 
   @Test
@@ -79,8 +70,9 @@ class DdlTriggerIT extends PostgresFixture {
   }
 
   @Test
-  void dropOfSchemaRemovesTriggerAndKeepsOtherFunctions() throws SQLException {
+  void dropOfSchemaRemovesDisabledTriggerAndKeepsOtherFunctions() throws SQLException {
     runSql("CREATE FUNCTION get_one() RETURNS integer LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'");
+    runSql("ALTER EVENT TRIGGER fencecache_check_ddl DISABLE");
 
     runSql("DROP SCHEMA fencecache CASCADE");
 
@@ -90,39 +82,59 @@ class DdlTriggerIT extends PostgresFixture {
   }
 
   @Test
-  void dumpHasNoPrivilegeOfOmittedFunction() throws SQLException {
-    installAsSuperuser("installer");
-    runSql("REASSIGN OWNED BY installer TO CURRENT_USER");
+  void acceptsDdlThatWaitedForDropOfSchema() throws Exception {
+    Connection uninstaller = beginTransaction("DROP SCHEMA fencecache CASCADE");
+    var migration = new FutureTask<Void>(() -> server.runSql("CREATE TABLE review ()"), null);
+    Thread.startVirtualThread(migration);
+    TestOrigin.waitUntil(
+        () -> queryLong(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted") > 0);
 
-    assertThat(server.runProgram("pg_dump", "--binary-upgrade", "--schema-only").lines())
-        .noneMatch(line -> line.matches("(GRANT|REVOKE) .*fencecache_check_ddl.*"));
+    Sql.runStatements(uninstaller, "COMMIT");
+
+    migration.get();
+    assertThat(queryLong(connection, "SELECT count(*) FROM review")).isZero();
   }
 
   @Test
-  void runsNoCodeOfOwnerThatIsNoLongerSuperuser() throws SQLException {
-    installAsSuperuser("demoted");
-
+  void acceptsDetachIfOtherEventTriggerRefusesDrops() throws SQLException {
     runSql(
         """
-        ALTER ROLE demoted NOSUPERUSER; SET ROLE demoted;
-        CREATE OR REPLACE FUNCTION fencecache.needs_confirmation() RETURNS boolean LANGUAGE plpgsql
-        AS $$ BEGIN RAISE 'called as role=%', current_user; END $$
+        CREATE FUNCTION refuse_drop() RETURNS event_trigger LANGUAGE plpgsql
+        AS $$ BEGIN RAISE 'tag=% is refused', TG_TAG; END $$;
+        CREATE EVENT TRIGGER refuse_drop ON sql_drop WHEN TAG IN ('DROP TABLE', 'DROP TRIGGER')
+        EXECUTE FUNCTION refuse_drop()
         """);
 
-    assertThat(queryLong(connection, "SELECT count(*) FROM pg_event_trigger")).isZero();
+    runSql("ALTER TABLE sale DETACH PARTITION sale_1");
+
+    assertThat(queryLong(connection, "SELECT count(*) FROM pg_partition_tree('sale')")).isOne();
   }
 
-  private void installAsSuperuser(String roleName) throws SQLException {
+  @Test
+  void installCreatesDroppedTrigger() throws SQLException {
+    runSql("DROP EVENT TRIGGER fencecache_check_ddl");
+
+    installTable("sale");
+
+    assertThat(hasDdlTrigger()).isTrue();
+  }
+
+  @Test
+  void keepsTriggerOfOwnerThatIsNoLongerSuperuser() throws SQLException {
+    runSql("DROP SCHEMA fencecache CASCADE; CREATE ROLE demoted SUPERUSER; SET ROLE demoted");
+    installTable("sale");
     runSql(
         """
-        DROP SCHEMA fencecache CASCADE; CREATE ROLE %1$s SUPERUSER; SET ROLE %1$s;
-        ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC;
-        ALTER DEFAULT PRIVILEGES GRANT EXECUTE ON FUNCTIONS TO pg_monitor
-        """
-            .formatted(roleName));
-    installTable("sale");
-    runSql("RESET ROLE");
+        CREATE OR REPLACE FUNCTION fencecache.needs_confirmation() RETURNS boolean LANGUAGE sql
+        AS $$ SELECT set_config('test.role_name', current_user, false) IS NULL $$;
+        RESET ROLE; ALTER ROLE demoted NOSUPERUSER; SET test.role_name = ''
+        """);
+
+    runSql("CREATE TABLE review ()");
+
     assertThat(hasDdlTrigger()).isTrue();
+    assertThat(queryLong(connection, "(current_setting('test.role_name') = 'demoted')::integer"))
+        .isOne();
   }
 
   private boolean hasDdlTrigger() {

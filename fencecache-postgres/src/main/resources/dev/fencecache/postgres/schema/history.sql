@@ -69,23 +69,10 @@ BEGIN
 END $$;
 
 -- Refuses DDL that can change a cached value on an unconfirmed server, and guards new partitions.
--- Its copy in pg_catalog (see create_ddl_trigger) drops itself once this schema is gone or is no
--- longer a superuser's. That condition must call no function of this schema.
 CREATE OR REPLACE FUNCTION fencecache.check_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
-  IF to_regproc('pg_catalog.fencecache_check_ddl') IS NOT NULL AND coalesce(
-    (SELECT NOT rolsuper FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner WHERE nspname = 'fencecache'),
-    TG_TAG IN ('DROP SCHEMA', 'DROP OWNED')) THEN
-    ALTER EVENT TRIGGER fencecache_check_ddl DISABLE;
-    ALTER EVENT TRIGGER fencecache_check_detach DISABLE;
-    ALTER EXTENSION plpgsql DROP EVENT TRIGGER fencecache_check_detach;
-    ALTER EXTENSION plpgsql DROP EVENT TRIGGER fencecache_check_ddl;
-    ALTER EXTENSION plpgsql DROP FUNCTION pg_catalog.fencecache_check_ddl();
-    DROP EVENT TRIGGER fencecache_check_ddl, fencecache_check_detach;
-    DROP FUNCTION pg_catalog.fencecache_check_ddl();
-    RETURN;
-  ELSIF current_setting('fencecache.is_own_write', true) = 'on' THEN
+  IF current_setting('fencecache.is_own_write', true) = 'on' THEN
     RETURN;
   ELSIF TG_EVENT = 'ddl_command_start' THEN
     -- DETACH PARTITION CONCURRENTLY commits before its end. It can only be a top-level statement.
@@ -106,78 +93,39 @@ BEGIN
      WHERE CASE WHEN object_type = 'table' THEN pg_partition_root(objid) IS NOT NULL END) THEN
     PERFORM fencecache.update_truncate_triggers();
   END IF;
-EXCEPTION WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR object_in_use THEN
-  NULL;  -- A damaged installation or another role's partition must not block the database's DDL.
-END $$;
-
-CREATE OR REPLACE FUNCTION fencecache.is_owner_superuser() RETURNS boolean LANGUAGE plpgsql STABLE AS $$
-BEGIN
-  RETURN (SELECT rolsuper FROM pg_roles WHERE oid = (SELECT nspowner FROM pg_namespace WHERE nspname = 'fencecache'));
+EXCEPTION
+  WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR object_in_use OR raise_exception THEN
+    NULL;  -- A damaged installation, another role's partition or another event trigger must not block the DDL.
+  WHEN internal_error THEN
+    -- A sequence that was dropped while this waited for its lock gives this error.
+    IF to_regclass('fencecache.confirmed_timeline') IS NOT NULL THEN
+      RAISE;
+    END IF;
 END $$;
 
 CREATE OR REPLACE FUNCTION fencecache.has_ddl_trigger() RETURNS boolean LANGUAGE sql STABLE AS $$
   SELECT count(DISTINCT evtevent) = 2 FROM pg_event_trigger
-   WHERE evtfoid IN (to_regproc('fencecache.check_ddl'),
-                     CASE WHEN fencecache.is_owner_superuser() THEN to_regproc('pg_catalog.fencecache_check_ddl') END)
+   WHERE evtfoid = to_regproc('fencecache.check_ddl')
      AND evtenabled = 'A' AND CASE evtevent WHEN 'ddl_command_end' THEN evttags IS NULL
                                             WHEN 'ddl_command_start' THEN 'ALTER TABLE' = ANY (evttags) END
 $$;
 
 -- The trigger runs the code of the schema's owner in every role's DDL, so that owner must itself have
--- the right to create it. An ordinary role cannot restore a dump that has an event trigger, and
--- pg_dump omits only one that belongs to an extension. Dropping its function would then cascade to
--- the extension, so that function is a member too, and is outside of this schema.
+-- the right to create it, which managed services give to their administrator's role.
 CREATE OR REPLACE FUNCTION fencecache.create_ddl_trigger() RETURNS void LANGUAGE plpgsql AS $$
-DECLARE
-  bootstrap_superuser CONSTANT regrole := 10;
 BEGIN
-  IF fencecache.is_owner_superuser() THEN
-    EXECUTE replace(pg_get_functiondef('fencecache.check_ddl'::regproc),
-                    'fencecache.check_ddl()', 'pg_catalog.fencecache_check_ddl()');
-    IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtfoid = to_regproc('pg_catalog.fencecache_check_ddl')) THEN
-      DROP EVENT TRIGGER IF EXISTS fencecache_check_ddl, fencecache_check_detach;
-      CREATE EVENT TRIGGER fencecache_check_detach ON ddl_command_start WHEN TAG IN ('ALTER TABLE')
-        EXECUTE FUNCTION pg_catalog.fencecache_check_ddl();
-      CREATE EVENT TRIGGER fencecache_check_ddl ON ddl_command_end EXECUTE FUNCTION pg_catalog.fencecache_check_ddl();
-      -- pg_dump includes a member's privileges unless they are the default. REASSIGN OWNED, which
-      -- would change them, refuses this owner.
-      EXECUTE format('ALTER FUNCTION pg_catalog.fencecache_check_ddl() OWNER TO %1$s;
-                      ALTER EVENT TRIGGER fencecache_check_detach OWNER TO %1$s;
-                      ALTER EVENT TRIGGER fencecache_check_ddl OWNER TO %1$s', bootstrap_superuser);
-      PERFORM fencecache.restrict_trigger_function(to_regproc('pg_catalog.fencecache_check_ddl'), NULL);
-      EXECUTE format('GRANT EXECUTE ON FUNCTION pg_catalog.fencecache_check_ddl() TO PUBLIC, %s', bootstrap_superuser);
-      ALTER EXTENSION plpgsql ADD FUNCTION pg_catalog.fencecache_check_ddl();
-      ALTER EXTENSION plpgsql ADD EVENT TRIGGER fencecache_check_ddl;
-      ALTER EXTENSION plpgsql ADD EVENT TRIGGER fencecache_check_detach;
-    END IF;
-  ELSIF NOT fencecache.has_ddl_trigger()
-        AND current_user = (SELECT pg_get_userbyid(nspowner) FROM pg_namespace WHERE nspname = 'fencecache') THEN
-    -- Managed services allow this to their administrator's role.
+  IF NOT fencecache.has_ddl_trigger() AND EXISTS (
+    SELECT FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner
+     WHERE nspname = 'fencecache' AND (rolsuper OR rolname = current_user)) THEN
     DROP EVENT TRIGGER IF EXISTS fencecache_check_ddl, fencecache_check_detach;
     CREATE EVENT TRIGGER fencecache_check_detach ON ddl_command_start WHEN TAG IN ('ALTER TABLE')
       EXECUTE FUNCTION fencecache.check_ddl();
     CREATE EVENT TRIGGER fencecache_check_ddl ON ddl_command_end EXECUTE FUNCTION fencecache.check_ddl();
-  ELSE
-    RETURN;
+    ALTER EVENT TRIGGER fencecache_check_ddl ENABLE ALWAYS;
+    ALTER EVENT TRIGGER fencecache_check_detach ENABLE ALWAYS;
   END IF;
-  ALTER EVENT TRIGGER fencecache_check_ddl ENABLE ALWAYS;
-  ALTER EVENT TRIGGER fencecache_check_detach ENABLE ALWAYS;
 EXCEPTION WHEN insufficient_privilege THEN
   NULL;  -- "postgres check" reports the consequence.
-END $$;
-
--- Creates the event trigger that a dump or pg_upgrade has omitted. It first waits for the tables'
--- triggers, because a running restore fails if one of them is created or dropped by another session.
-CREATE OR REPLACE FUNCTION fencecache.restore_ddl_trigger() RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '5ms' AS $$
-BEGIN
-  IF NOT EXISTS (SELECT FROM fencecache.cached_table WHERE fencecache.find_problem(fingerprint) IS NOT NULL)
-     AND NOT EXISTS (SELECT FROM fencecache.plan_truncate_triggers() statement WHERE statement ^@ 'CREATE') THEN
-    PERFORM fencecache.create_ddl_trigger();
-    PERFORM fencecache.update_truncate_triggers();
-  END IF;
-EXCEPTION WHEN lock_not_available THEN
-  NULL;  -- The next round tries again.
 END $$;
 
 -- Returns the statements that give check_truncate to exactly the user's tables whose writes are
@@ -299,9 +247,6 @@ BEGIN
   IF EXISTS (SELECT FROM fencecache.history WHERE is_detached) THEN
     RAISE read_only_sql_transaction USING MESSAGE =
       'this copy was confirmed while the primary ran; if it now replaces the primary, run "SELECT fencecache.confirm_primary()"';
-  END IF;
-  IF to_regproc('pg_catalog.fencecache_check_ddl') IS NULL AND fencecache.is_owner_superuser() THEN
-    PERFORM fencecache.restore_ddl_trigger();
   END IF;
   IF head.history_id = (SELECT id FROM fencecache.history) AND fencecache.has_current_history()
      AND (known_history_id <> head.history_id OR known_position <= head.position) THEN

@@ -156,5 +156,3 @@ BEGIN
 EXCEPTION WHEN insufficient_privilege THEN
   NULL;  -- "postgres check" names the statement for an administrator.
 END $$;
-
-SELECT fencecache.create_ddl_trigger();
