@@ -10,4 +10,4 @@
 - **Rejected:** refusing to start, because the old process and its memory are gone by then. Adopting the old leader's downloaded state, because it has no log index.
 - **Not recoverable:** the earlier release loses these writes itself at each change of leader, so the leader must stop last, and `restart` now uses that order. If no condition names a shifted version, the files equal those of a member without the shift. The member then has the state that the log defines, with the unshifted versions.
 - **Test:** `ShiftedVersionsIT`, `ConflictLogTest`, `RestartCommandTest`.
-- **Cost:** a member whose log could have been shifted loads its state up to four times, until its next snapshot. In a rolling upgrade, each follower reads the table from the leader once. If both followers differ, commits stop while the leader restarts: 15 s with 100 MiB of data on a loaded machine.
+- **Cost:** a member whose log could have been shifted loads its state up to five times, until its next snapshot. In a rolling upgrade, each follower reads the table from the leader once. If both followers differ, commits stop while the leader restarts: 15 s with 100 MiB of data on a loaded machine.

@@ -1,11 +1,13 @@
 package dev.fencecache.store.disk;
 
 import dev.fencecache.store.disk.LogVerifier.VerifiedSegment;
+import dev.fencecache.store.state.AppliedEntry;
 import dev.fencecache.store.state.LogEntry;
 import dev.fencecache.store.state.StoreState;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +80,7 @@ public final class RecoveryPlan {
    */
   public StoreState loadState(LongConsumer memoryListener) throws IOException {
     StoreState state = snapshot == null ? new StoreState() : snapshot.readState(memoryListener);
-    replaySegments(state, committedSegments, memoryListener);
+    replaySegments(state, committedSegments, memoryListener, _ -> {});
     return state;
   }
 
@@ -88,7 +90,10 @@ public final class RecoveryPlan {
 
   /** Applies the entries of {@code segments} that follow the log index of {@code state}. */
   static void replaySegments(
-      StoreState state, List<VerifiedSegment> segments, LongConsumer memoryListener)
+      StoreState state,
+      List<VerifiedSegment> segments,
+      LongConsumer memoryListener,
+      Consumer<AppliedEntry> entryListener)
       throws IOException {
     long snapshotIndex = state.getLogIndex();
     var reader = new SegmentReader();
@@ -99,7 +104,7 @@ public final class RecoveryPlan {
         // The first segment can start before the snapshot's index.
         if (entry.hasStateMachineLogEntry() && entry.getIndex() > snapshotIndex) {
           state.beginEntry(entry.getTerm(), entry.getIndex());
-          state.applyEntry(decodeEntry(entry), outcome -> {});
+          entryListener.accept(state.applyEntry(decodeEntry(entry), outcome -> {}));
         }
       }
       if (reader.getOffset() != segment.byteCount()) {

@@ -1,14 +1,20 @@
 package dev.fencecache.store.disk;
 
 import dev.fencecache.store.disk.LogVerifier.VerifiedSegment;
+import dev.fencecache.store.state.AppliedEntry;
 import dev.fencecache.store.state.ConflictLog;
 import dev.fencecache.store.state.LogEntry;
+import dev.fencecache.store.state.RowVersion;
 import dev.fencecache.store.state.Snapshot;
 import dev.fencecache.store.state.StoreState;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.jspecify.annotations.Nullable;
@@ -28,26 +34,46 @@ record ShiftedStateRecovery(
     SnapshotFile snapshot, List<VerifiedSegment> segments, LongConsumer memoryListener) {
   private static final Logger LOG = LoggerFactory.getLogger(ShiftedStateRecovery.class);
 
-  /** Returns whether the log's conditions name shifted versions. Loads one state at a time. */
+  private static final int MAX_REJECTED_VERSION_COUNT = 262_144;
+
+  /**
+   * Returns whether the shifted state has fewer conflicts, and a condition names a version that
+   * only it has created. A stale condition can hold in the shifted state by coincidence, but names
+   * a version of the unshifted one. Loads one state at a time.
+   */
   boolean isShifted() throws IOException {
     if (snapshot.readFormatVersion() >= 3) {
       return false;
     }
     OptionalLong minTerm = findFirstShiftableTerm();
-    ConflictLog shifted = minTerm.isEmpty() ? null : replayShiftedState();
-    if (shifted == null) {
+    var rejectedVersions = new LinkedHashSet<RowVersion>();
+    ConflictLog unshifted =
+        minTerm.isEmpty()
+            ? null
+            : replayUnshiftedState(applied -> addRejectedVersions(applied, rejectedVersions));
+    if (unshifted == null || rejectedVersions.isEmpty()) {
       return false;
     }
-    StoreState state = snapshot.readState(memoryListener);
-    RecoveryPlan.replaySegments(state, segments, memoryListener);
-    return shifted.compareConflicts(state.getConflictLog(), minTerm.getAsLong()) < 0;
+    var shiftedVersions = new HashSet<RowVersion>();
+    ConflictLog shifted =
+        replayShiftedState(
+            applied ->
+                RowVersion.listWrittenVersions(applied).stream()
+                    .filter(rejectedVersions::contains)
+                    .forEach(shiftedVersions::add));
+    if (shifted == null || shifted.compareConflicts(unshifted, minTerm.getAsLong()) >= 0) {
+      return false;
+    }
+    replayUnshiftedState(
+        applied -> RowVersion.listWrittenVersions(applied).forEach(shiftedVersions::remove));
+    return !shiftedVersions.isEmpty();
   }
 
   /** Replaces the snapshot with the shifted state at the end of the first segment. */
   void saveShiftedState(DataDirectory directory) throws IOException, InterruptedException {
     StoreState state = snapshot.readState(memoryListener);
-    repeatSnapshotEntries(state);
-    RecoveryPlan.replaySegments(state, segments.subList(0, 1), memoryListener);
+    repeatSnapshotEntries(state, _ -> {});
+    RecoveryPlan.replaySegments(state, segments.subList(0, 1), memoryListener, _ -> {});
     SnapshotFile file = directory.resolveSnapshot(snapshot.term(), segments.getFirst().endIndex());
     Files.deleteIfExists(directory.getPartialSnapshotPath());
     try (Snapshot source = state.openSnapshot(true)) {
@@ -79,25 +105,42 @@ record ShiftedStateRecovery(
     return OptionalLong.empty();
   }
 
-  /** Returns null if a shift changes nothing, or if the log already continues in format 3. */
-  private @Nullable ConflictLog replayShiftedState() throws IOException {
-    StoreState state = snapshot.readState(memoryListener);
-    long snapshotDigest = state.computeDigest();
-    repeatSnapshotEntries(state);
-    if (state.computeDigest() == snapshotDigest) {
-      return null;
+  private static void addRejectedVersions(AppliedEntry applied, SequencedSet<RowVersion> versions) {
+    RowVersion.listRejectedVersions(applied).forEach(versions::addLast);
+    while (versions.size() > MAX_REJECTED_VERSION_COUNT) {
+      versions.removeFirst();
     }
-    RecoveryPlan.replaySegments(state, segments, memoryListener);
+  }
+
+  /** Returns null if the log already continues in format 3. */
+  private @Nullable ConflictLog replayUnshiftedState(Consumer<AppliedEntry> entryListener)
+      throws IOException {
+    StoreState state = snapshot.readState(memoryListener);
+    RecoveryPlan.replaySegments(state, segments, memoryListener, entryListener);
     return state.hasFormat3() ? null : state.getConflictLog();
   }
 
-  private void repeatSnapshotEntries(StoreState state) throws IOException {
+  /** Returns null if a shift changes nothing. */
+  private @Nullable ConflictLog replayShiftedState(Consumer<AppliedEntry> entryListener)
+      throws IOException {
+    StoreState state = snapshot.readState(memoryListener);
+    long snapshotDigest = state.computeDigest();
+    repeatSnapshotEntries(state, entryListener);
+    if (state.computeDigest() == snapshotDigest) {
+      return null;
+    }
+    RecoveryPlan.replaySegments(state, segments, memoryListener, entryListener);
+    return state.getConflictLog();
+  }
+
+  private void repeatSnapshotEntries(StoreState state, Consumer<AppliedEntry> entryListener)
+      throws IOException {
     var reader = new SegmentReader();
     reader.openSegment(segments.getFirst().path(), segments.getFirst().byteCount());
     while (reader.advanceEntry()) {
       LogEntryProto entry = reader.parseEntry();
       if (entry.hasStateMachineLogEntry() && entry.getIndex() <= snapshot.index()) {
-        state.applyEntry(RecoveryPlan.decodeEntry(entry), _ -> {});
+        entryListener.accept(state.applyEntry(RecoveryPlan.decodeEntry(entry), _ -> {}));
       }
     }
   }

@@ -34,6 +34,7 @@ import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,6 +76,23 @@ class ShiftedVersionsIT {
     group.startAll();
     assertWriteSurvives();
     assertThat(listDivergedMembers()).isEmpty();
+  }
+
+  @Test
+  void staleConditionDoesNotShiftState() throws Exception {
+    appendFirstTerm(/* pageCount= */ 96);
+    appendStartEntry(2);
+    // A shifted state would reject this write, and so give "acknowledged" the version of "first".
+    appendWrite(2, createConditionalPut("claim", "second", Answer.NO_VERSION));
+    appendWrite(2, createPut("key", "first"));
+    long staleVersion = readVersion(/* shifted= */ false);
+    appendWrite(2, createPut("key", "acknowledged"));
+    appendWrite(2, createConditionalPut("key", "rejected", staleVersion));
+    writeDirectory("primary-1", SNAPSHOT_INDEX, /* shifted= */ false, "primary-1");
+
+    group.startAll();
+
+    assertWriteSurvives();
   }
 
   @ParameterizedTest
@@ -150,6 +168,16 @@ class ShiftedVersionsIT {
 
   /** The leader of term 2, which has restarted if {@code shifted}, commits a conditional write. */
   private void createLog(boolean shifted, int pageCount) {
+    appendFirstTerm(pageCount);
+    appendStartEntry(2);
+    appendWrite(2, createConditionalPut("key", "acknowledged", readVersion(shifted)));
+  }
+
+  private long readVersion(boolean shifted) {
+    return createState(log.size() - 1, shifted).readRow(Key.of("key")).version();
+  }
+
+  private void appendFirstTerm(int pageCount) {
     appendStartEntry(1);
     appendWrite(1, createPut("claim", "accepted"));
     appendWrite(1, createConditionalPut("claim", "rejected", Answer.NO_VERSION));
@@ -158,9 +186,6 @@ class ShiftedVersionsIT {
     for (int index = 0; index < pageCount; index++) {
       appendWrite(1, createPut("page", "x".repeat(1_000_000)));
     }
-    long version = createState(log.size() - 1, shifted).readRow(Key.of("key")).version();
-    appendStartEntry(2);
-    appendWrite(2, createConditionalPut("key", "acknowledged", version));
   }
 
   private void appendStartEntry(long term) {
