@@ -90,14 +90,6 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
         : new Session(engine, guard, engine.resumeSession(token));
   }
 
-  /**
-   * Makes the default session reflect the commits of each calling user, and report its own. Other
-   * sessions are unaffected.
-   */
-  public void setCallerContext(CallerContext caller) {
-    callerContext = caller;
-  }
-
   /** Returns the counts of all sessions of this client. */
   public ClientStatistics getStatistics() {
     ClientCounters counters = engine.getCounters();

@@ -38,7 +38,7 @@ public sealed class Session permits FenceCacheClient {
   final EventLoopGuard guard;
   private final SessionState state;
   private final SessionReader reader;
-  volatile @Nullable CallerContext callerContext;
+  private volatile @Nullable CallerContext callerContext;
 
   Session(ClientEngine engine, EventLoopGuard guard, SessionState state) {
     this.engine = engine;
@@ -240,6 +240,14 @@ public sealed class Session permits FenceCacheClient {
    */
   public boolean hasInvalidToken() {
     return state.isTokenRefused();
+  }
+
+  /**
+   * Makes this session reflect the commits of each calling user, and report its own. Other sessions
+   * are unaffected.
+   */
+  public void setCallerContext(CallerContext caller) {
+    callerContext = caller;
   }
 
   private ReadRequirement selectRequirement(ReadOptions options) {

@@ -61,7 +61,7 @@ final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
     return aliases;
   }
 
-  private static String toColumnName(String alias) {
+  static String toColumnName(String alias) {
     String name = PropertyNamingStrategies.SnakeCaseStrategy.INSTANCE.translate(alias);
     return name.equals(alias) ? DIGIT_SEPARATOR.matcher(alias).replaceAll("") : name;
   }
@@ -75,8 +75,15 @@ final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
     }
     String javaName = getPropertyName(member);
     String columnName = PropertyNamingStrategies.SnakeCaseStrategy.INSTANCE.translate(javaName);
-    return Stream.of(javaName, columnName.replaceAll("(?<=[a-z])(?=[0-9])", "_"))
-        .filter(alias -> !alias.equals(columnName) && !shadowedAliases.contains(alias))
+    // Jackson derives xcoord instead of x_coord from setXCoord.
+    boolean needsColumnAlias =
+        member instanceof AnnotatedMethod
+            && javaName.length() > 1
+            && Character.isUpperCase(javaName.charAt(1));
+    return Stream.of(javaName, columnName, columnName.replaceAll("(?<=[a-z])(?=[0-9])", "_"))
+        .distinct()
+        .filter(alias -> needsColumnAlias || !alias.equals(columnName))
+        .filter(alias -> !shadowedAliases.contains(alias))
         .map(PropertyName::construct)
         .toList();
   }

@@ -41,8 +41,12 @@ final class CommitBarrier {
     cookieExpiryNanos = clock.getAsLong() + maxAge.toNanos();
   }
 
-  void setResponse(HttpServletResponse response) {
+  synchronized void setResponse(HttpServletResponse response) {
     this.response = response;
+    // A response appears committed from sendError() until its error dispatch, which sets cookies.
+    if (!response.isCommitted()) {
+      pendingDeadlineNanos = deadlineNanos;
+    }
   }
 
   void recordHandlerStart() {

@@ -110,6 +110,11 @@ public final class FenceCacheAutoConfiguration {
     }
 
     @Bean
+    EarlySessionFilter.Registration fenceCacheEarlySessionFilter(SessionCookieFilter cookieFilter) {
+      return new EarlySessionFilter.Registration(cookieFilter);
+    }
+
+    @Bean
     @Role(BeanDefinition.ROLE_INFRASTRUCTURE)
     static SessionLocator fenceCacheRequestSessionLocator(ObjectProvider<FenceCacheClient> client) {
       return new SessionLocator(client::getObject, SessionCookieFilter::findRequestSession);

@@ -1,5 +1,6 @@
 package dev.fencecache.spring;
 
+import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.sql.Connection;
 import java.util.Arrays;
@@ -7,9 +8,12 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
+import org.springframework.aop.Advisor;
 import org.springframework.aop.RawTargetAccess;
 import org.springframework.aop.framework.ProxyFactory;
+import org.springframework.aop.scope.ScopedObject;
 import org.springframework.aop.support.DelegatingIntroductionInterceptor;
+import org.springframework.aop.support.StaticMethodMatcherPointcutAdvisor;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.core.InfrastructureProxy;
 import org.springframework.core.PriorityOrdered;
@@ -41,7 +45,8 @@ final class JdbcWriteRecorder implements BeanPostProcessor, PriorityOrdered {
 
   @Override
   public Object postProcessAfterInitialization(Object bean, String beanName) {
-    if (!(bean instanceof DataSource)) {
+    // Each target of a scoped proxy is a bean too, and gets its own proxy.
+    if (!(bean instanceof DataSource) || bean instanceof ScopedObject) {
       return bean;
     }
     SessionLocator locator = sessions.get();
@@ -60,6 +65,7 @@ final class JdbcWriteRecorder implements BeanPostProcessor, PriorityOrdered {
               : result;
         };
     var factory = new ProxyFactory(bean);
+    factory.addAdvisor(createConnectionClassAdvisor(locator));
     factory.addAdvice(interceptor);
     // Spring binds a transaction to its data source's identity, which all proxies must share.
     Object transactionKey = TransactionSynchronizationUtils.unwrapResourceIfNecessary(bean);
@@ -68,6 +74,26 @@ final class JdbcWriteRecorder implements BeanPostProcessor, PriorityOrdered {
     // A subclass can still be injected as the pool's own type.
     factory.setProxyTargetClass(canOverrideMethods(ClassUtils.getUserClass(bean)));
     return factory.getProxy();
+  }
+
+  /**
+   * Removes the recording proxy from a connection whose declared type is a class. Unlike an
+   * interceptor, a pointcut distinguishes such a method from its bridge, which returns {@link
+   * Connection}.
+   */
+  private static Advisor createConnectionClassAdvisor(SessionLocator locator) {
+    MethodInterceptor interceptor =
+        invocation -> {
+          locator.recordCommitStart();
+          return RecordingConnection.unwrapProxy(invocation.proceed());
+        };
+    return new StaticMethodMatcherPointcutAdvisor(interceptor) {
+      @Override
+      public boolean matches(Method method, Class<?> targetClass) {
+        Class<?> type = method.getReturnType();
+        return Connection.class.isAssignableFrom(type) && !type.isInterface();
+      }
+    };
   }
 
   private static boolean canOverrideMethods(Class<?> type) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import java.io.IOException;
 import java.util.List;
@@ -56,6 +57,8 @@ final class RowDecoder {
         .addModules(discoveredModules)
         .addModule(new JdbcTimeModule())
         .addModules(moduleBeans)
+        .addModule(
+            new SimpleModule().setDeserializerModifier(new ShadowedAliasModifier(shadowedAliases)))
         .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .disable(
             DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,

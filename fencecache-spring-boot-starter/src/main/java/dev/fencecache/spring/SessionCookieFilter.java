@@ -1,13 +1,9 @@
 package dev.fencecache.spring;
 
 import dev.fencecache.client.FenceCacheClient;
-import jakarta.servlet.AsyncContext;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
-import jakarta.servlet.ServletRequest;
-import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServletRequest;
-import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.Optional;
@@ -70,22 +66,19 @@ final class SessionCookieFilter extends OncePerRequestFilter implements OrderedF
   }
 
   @Override
+  @SuppressWarnings("try")
   protected void doFilterInternal(
       HttpServletRequest request, HttpServletResponse response, FilterChain chain)
       throws ServletException, IOException {
-    SessionCookies cookies =
-        findCookies(request)
-            .orElseGet(
-                () ->
-                    new SessionCookies(
-                        client, properties, markerLimiter, delayedHandlerKeys, request));
-    request.setAttribute(ATTRIBUTE_NAME, cookies);
+    SessionCookies cookies = getOrCreateCookies(request);
+    cookies.setSecure(request.isSecure());
     cookies.getBarrier().setResponse(response);
-    Runnable cookieWriter = () -> cookies.writeCookies(response);
+    HttpServletResponse cookieTarget = EarlySessionFilter.removeResponseWrapper(request, response);
+    Runnable cookieWriter = () -> cookies.writeCookies(cookieTarget);
     cookieWriter.run();
-    try {
+    try (var binding = SessionLocator.bindSession(cookies.getSession())) {
       chain.doFilter(
-          new CookieWritingRequest(request, cookieWriter),
+          new CookieWritingRequest(request, cookieWriter, cookies),
           new CookieWritingResponse(response, cookieWriter, cookies));
     } finally {
       if (!request.isAsyncStarted()) {
@@ -97,25 +90,14 @@ final class SessionCookieFilter extends OncePerRequestFilter implements OrderedF
     }
   }
 
-  /** The context that {@code startAsync()} returns has the container's own response. */
-  private static final class CookieWritingRequest extends HttpServletRequestWrapper {
-    private final Runnable cookieWriter;
-
-    CookieWritingRequest(HttpServletRequest request, Runnable cookieWriter) {
-      super(request);
-      this.cookieWriter = cookieWriter;
-    }
-
-    @Override
-    public AsyncContext startAsync() {
-      cookieWriter.run();
-      return super.startAsync();
-    }
-
-    @Override
-    public AsyncContext startAsync(ServletRequest request, ServletResponse response) {
-      cookieWriter.run();
-      return super.startAsync(request, response);
-    }
+  SessionCookies getOrCreateCookies(HttpServletRequest request) {
+    SessionCookies cookies =
+        findCookies(request)
+            .orElseGet(
+                () ->
+                    new SessionCookies(
+                        client, properties, markerLimiter, delayedHandlerKeys, request));
+    request.setAttribute(ATTRIBUTE_NAME, cookies);
+    return cookies;
   }
 }

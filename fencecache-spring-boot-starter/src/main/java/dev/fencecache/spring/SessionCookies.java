@@ -1,16 +1,17 @@
 package dev.fencecache.spring;
 
 import dev.fencecache.client.FenceCacheClient;
-import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ import org.springframework.util.function.SingletonSupplier;
  */
 final class SessionCookies {
   private static final String NO_OBSERVED_ID = "none";
-  private static final Pattern VALUE_SYNTAX = Pattern.compile("[\\w.-]{1,1024}");
+  private static final Pattern COOKIE_SYNTAX = Pattern.compile("([^=]+)=\"?([\\w.-]{1,1024})\"?");
   private static final int MARKER_LENGTH = 12;
   private static final Pattern MARKER_SYNTAX = Pattern.compile("[0-9a-f]{" + MARKER_LENGTH + "}");
   private static final Set<String> SAFE_METHODS = Set.of("GET", "HEAD", "OPTIONS", "TRACE");
@@ -50,9 +51,10 @@ final class SessionCookies {
   // the same ones. It matches no token and is never deleted.
   private static final String OVERFLOW_MARKER = "0".repeat(MARKER_LENGTH);
 
+  private record Cookie(String name, String value) {}
+
   private final String namePrefix;
   private final @Nullable String domain;
-  private final boolean secure;
   private final String commitId;
   private final List<String> sessionValues;
   private final List<String> markers;
@@ -66,6 +68,7 @@ final class SessionCookies {
   private final Set<Object> delayedHandlerKeys;
 
   private volatile Object handlerKey;
+  private volatile boolean secure;
   private volatile boolean streamingHandler;
   private List<String> commitHeaders = List.of();
   private List<String> sessionHeaders = List.of();
@@ -83,12 +86,7 @@ final class SessionCookies {
     namePrefix = properties.prefix() + "_";
     domain = properties.domain();
     secure = request.isSecure();
-    List<Cookie> cookies =
-        Stream.ofNullable(request.getCookies())
-            .flatMap(Stream::of)
-            .filter(cookie -> cookie.getName().startsWith(namePrefix))
-            .filter(cookie -> VALUE_SYNTAX.matcher(cookie.getValue()).matches())
-            .toList();
+    List<Cookie> cookies = parseCookies(request);
     // After a change of domain, a name has one value per scope, in an order that proves nothing.
     commitId = String.join("-", findValues(cookies, "commit"));
     sessionValues = findValues(cookies, "session");
@@ -98,7 +96,7 @@ final class SessionCookies {
     String token = sessionValue.substring(separatorIndex + 1);
     markers =
         cookies.stream()
-            .map(cookie -> cookie.getName().substring(namePrefix.length()))
+            .map(cookie -> cookie.name().substring(namePrefix.length()))
             .filter(MARKER_SYNTAX.asMatchPredicate())
             .toList();
     hasLostToken =
@@ -118,6 +116,22 @@ final class SessionCookies {
     } else if (!findValues(cookies, "writing").isEmpty()) {
       session.observeBeforeEachCall();
     }
+  }
+
+  /** Undertow's {@code getCookies()} returns only one cookie of each name. */
+  private List<Cookie> parseCookies(HttpServletRequest request) {
+    return Collections.list(request.getHeaders(HttpHeaders.COOKIE)).stream()
+        .flatMap(header -> Stream.of(header.split(";")))
+        .map(pair -> COOKIE_SYNTAX.matcher(pair.strip()))
+        .filter(Matcher::matches)
+        .map(match -> new Cookie(match.group(1), match.group(2)))
+        .filter(cookie -> cookie.name().startsWith(namePrefix))
+        .toList();
+  }
+
+  /** A filter for forwarded headers can change {@code isSecure()} after the constructor. */
+  void setSecure(boolean secure) {
+    this.secure = secure;
   }
 
   UserSession getSession() {
@@ -240,8 +254,8 @@ final class SessionCookies {
 
   private List<String> findValues(List<Cookie> cookies, String nameSuffix) {
     return cookies.stream()
-        .filter(cookie -> cookie.getName().equals(namePrefix + nameSuffix))
-        .map(Cookie::getValue)
+        .filter(cookie -> cookie.name().equals(namePrefix + nameSuffix))
+        .map(Cookie::value)
         .toList();
   }
 

@@ -43,9 +43,12 @@ final class SessionLocator implements CallerContext {
   }
 
   /** Returns {@code task} bound to the session of the calling thread. */
-  @SuppressWarnings("try")
   Runnable bindTask(Runnable task) {
-    UserSession session = findUserSession().orElse(null);
+    return bindTask(task, findUserSession().orElse(null));
+  }
+
+  @SuppressWarnings("try")
+  static Runnable bindTask(Runnable task, @Nullable UserSession session) {
     return () -> {
       try (Binding binding = bindSession(session)) {
         task.run();

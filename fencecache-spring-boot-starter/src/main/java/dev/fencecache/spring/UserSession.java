@@ -1,5 +1,6 @@
 package dev.fencecache.spring;
 
+import dev.fencecache.client.CallerContext;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.ReadOptions;
 import dev.fencecache.client.Session;
@@ -140,7 +141,7 @@ final class UserSession {
         observedCount.set(-1);
         current = owner.openSession();
       }
-      session = current;
+      setSession(current);
     }
     return current;
   }
@@ -163,7 +164,23 @@ final class UserSession {
   private synchronized void replaceSession(Session failed) {
     if (failed.equals(session)) {
       observedCount.set(-1);
-      session = client.get().openSession();
+      setSession(client.get().openSession());
     }
+  }
+
+  /** Makes the reads within an action of {@link #execute} reflect that action's SQL commits. */
+  private void setSession(Session newSession) {
+    newSession.setCallerContext(
+        new CallerContext() {
+          @Override
+          public boolean hasRecentCommit() {
+            return observedCount.get() < commitCount.get() && UserSession.this.hasRecentCommit();
+          }
+
+          // The token covers a session's own commits.
+          @Override
+          public void recordCommitStart() {}
+        });
+    session = newSession;
   }
 }

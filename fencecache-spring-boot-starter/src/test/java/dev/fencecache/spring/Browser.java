@@ -3,9 +3,12 @@ package dev.fencecache.spring;
 import static org.springframework.test.web.servlet.request.MockMvcRequestBuilders.asyncDispatch;
 import static org.springframework.test.web.servlet.request.MockMvcRequestBuilders.request;
 
+import jakarta.servlet.Filter;
 import jakarta.servlet.http.Cookie;
 import java.util.HashMap;
 import java.util.Map;
+import org.springframework.boot.web.servlet.FilterRegistrationBean;
+import org.springframework.boot.web.servlet.ServletContextInitializerBeans;
 import org.springframework.http.HttpMethod;
 import org.springframework.mock.web.MockHttpServletResponse;
 import org.springframework.test.web.servlet.MockMvc;
@@ -23,10 +26,16 @@ final class Browser {
   private final MockMvc mvc;
 
   Browser(WebApplicationContext context) {
-    mvc =
-        MockMvcBuilders.webAppContextSetup(context)
-            .addFilters(context.getBean(SessionCookieFilter.class))
-            .build();
+    mvc = MockMvcBuilders.webAppContextSetup(context).addFilters(findFilters(context)).build();
+  }
+
+  /** Returns the filters that Spring Boot registers, in its order. */
+  static Filter[] findFilters(WebApplicationContext context) {
+    return new ServletContextInitializerBeans(context)
+        .stream()
+            .filter(FilterRegistrationBean.class::isInstance)
+            .map(registration -> ((FilterRegistrationBean<?>) registration).getFilter())
+            .toArray(Filter[]::new);
   }
 
   int readCount() throws Exception {

@@ -87,6 +87,17 @@ class CommitBarrierTest {
     }
   }
 
+  @Test
+  void ignoresCommitBetweenSendErrorAndErrorDispatch() throws InterruptedIOException {
+    barrier.recordHandlerEnd();
+    barrier.recordCommit();
+    response.setCommitted(false);
+    barrier.setResponse(response);
+
+    barrier.prepareOutput(1);
+    assertThat(barrier.computeDelayNanos()).isZero();
+  }
+
   private Duration computeDelayAfterCommit() {
     barrier.recordCommit();
     return Duration.ofNanos(barrier.computeDelayNanos());

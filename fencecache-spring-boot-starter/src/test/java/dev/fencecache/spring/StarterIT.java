@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
@@ -19,7 +22,12 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.launcher.node.InProcessServer;
 import dev.fencecache.launcher.process.PortReservation;
 import dev.fencecache.postgres.local.LocalServer;
+import jakarta.servlet.AsyncContext;
+import jakarta.servlet.Filter;
+import jakarta.servlet.GenericServlet;
 import jakarta.servlet.ServletOutputStream;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpServletResponseWrapper;
@@ -46,7 +54,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import javax.sql.DataSource;
+import org.aopalliance.intercept.MethodInterceptor;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +64,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.ds.PGSimpleDataSource;
+import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.beans.factory.DisposableBean;
 import org.springframework.beans.factory.config.BeanPostProcessor;
 import org.springframework.boot.actuate.health.HealthIndicator;
@@ -66,11 +77,14 @@ import org.springframework.boot.test.context.FilteredClassLoader;
 import org.springframework.boot.test.context.runner.ApplicationContextRunner;
 import org.springframework.boot.test.context.runner.ReactiveWebApplicationContextRunner;
 import org.springframework.boot.test.context.runner.WebApplicationContextRunner;
+import org.springframework.boot.web.servlet.FilterRegistrationBean;
+import org.springframework.context.annotation.Bean;
 import org.springframework.core.Ordered;
 import org.springframework.core.task.TaskDecorator;
 import org.springframework.dao.TypeMismatchDataAccessException;
 import org.springframework.http.HttpMethod;
 import org.springframework.http.ResponseEntity;
+import org.springframework.mock.web.MockFilterChain;
 import org.springframework.mock.web.MockHttpServletRequest;
 import org.springframework.mock.web.MockHttpServletResponse;
 import org.springframework.scheduling.annotation.Async;
@@ -85,8 +99,11 @@ import org.springframework.transaction.support.TransactionTemplate;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PostMapping;
 import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.context.WebApplicationContext;
+import org.springframework.web.context.annotation.RequestScope;
 import org.springframework.web.context.request.RequestContextHolder;
 import org.springframework.web.context.request.ServletRequestAttributes;
+import org.springframework.web.filter.ForwardedHeaderFilter;
 import org.springframework.web.servlet.ModelAndView;
 import org.springframework.web.servlet.mvc.method.annotation.SseEmitter;
 import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
@@ -347,6 +364,236 @@ class StarterIT {
 
           assertThat(response.getHeaders("Set-Cookie")).hasSize(2);
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Ordered.HIGHEST_PRECEDENCE, -100})
+  void showsEditOfFilterToItsUserInFilter(int order) {
+    var registration = new FilterRegistrationBean<Filter>();
+    webRunner
+        .withBean(FilterRegistrationBean.class, () -> registration)
+        .run(
+            context -> {
+              CounterController counter = context.getBean(CounterController.class);
+              registration.setOrder(order);
+              registration.setFilter(
+                  (request, response, chain) ->
+                      response
+                          .getWriter()
+                          .print(
+                              request.getParameter("edit") == null
+                                  ? Integer.toString(counter.readCount())
+                                  : counter.commitEdit()));
+              var browser = new Browser(context);
+              for (int count = 1; count <= EDIT_COUNT; count++) {
+                assertThat(browser.sendRequest("/?edit=true").getCookie("fencecache_commit"))
+                    .isNotNull();
+                assertThat(browser.readCount()).isEqualTo(count);
+              }
+            });
+  }
+
+  @Test
+  void bindsSessionWithoutRequestContextFilter() {
+    webRunner.run(
+        context -> {
+          var response = new MockHttpServletResponse();
+          context
+              .getBean(SessionCookieFilter.class)
+              .doFilter(
+                  new MockHttpServletRequest("GET", "/"),
+                  response,
+                  (request, wrapper) -> context.getBean(CounterController.class).commitEdit());
+
+          assertThat(response.getCookie("fencecache_commit")).isNotNull();
+          assertThat(context.getBean(SessionLocator.class).findUserSession()).isEmpty();
+        });
+  }
+
+  @Test
+  void setsSecureCookieBehindForwardedHeaderFilter() {
+    var registration = new FilterRegistrationBean<>(new ForwardedHeaderFilter());
+    registration.setOrder(Ordered.HIGHEST_PRECEDENCE);
+    var request = new MockHttpServletRequest("POST", "/");
+    request.addHeader("X-Forwarded-Proto", "https");
+    webRunner
+        .withBean(FilterRegistrationBean.class, () -> registration)
+        .run(
+            context ->
+                assertThat(runServlet(context, request, (wrapper, response) -> {}).getCookies())
+                    .hasSize(2)
+                    .allMatch(Cookie::getSecure));
+  }
+
+  @Test
+  void setsCookieWhenAsyncContextCompletesWithoutBody() {
+    var request = new MockHttpServletRequest("GET", "/");
+    request.setAsyncSupported(true);
+    webRunner.run(
+        context -> {
+          var asyncContext = new CompletableFuture<AsyncContext>();
+          MockHttpServletResponse response =
+              runServlet(
+                  context,
+                  request,
+                  (wrapper, unused) -> asyncContext.complete(wrapper.startAsync()));
+
+          asyncContext.join().start(context.getBean(CounterController.class)::commitEdit);
+          asyncContext.join().complete();
+
+          assertThat(response.getCookie("fencecache_commit")).isNotNull();
+        });
+  }
+
+  @Test
+  void deletesHostOnlyTokenIfContainerReturnsOneCookiePerName() {
+    var request = new MockHttpServletRequest("GET", "/");
+    request.setCookies(new Cookie("fencecache_session", "first"));
+    request.addHeader("Cookie", "flag; fencecache_session=\"second\"");
+    webRunner
+        .withPropertyValues("fencecache.cookie.domain=shop.example")
+        .run(
+            context -> {
+              CounterController counter = context.getBean(CounterController.class);
+
+              assertThat(
+                      runServlet(context, request, (wrapper, response) -> counter.readCount())
+                          .getCookie("fencecache_session"))
+                  .extracting(Cookie::getDomain, Cookie::getMaxAge)
+                  .containsExactly(null, 0);
+            });
+  }
+
+  /** Runs {@code handler} behind the filters, without Spring MVC. */
+  private static MockHttpServletResponse runServlet(
+      WebApplicationContext context,
+      MockHttpServletRequest request,
+      BiConsumer<ServletRequest, ServletResponse> handler)
+      throws Exception {
+    var servlet =
+        new GenericServlet() {
+          @Override
+          public void service(ServletRequest filteredRequest, ServletResponse filteredResponse) {
+            handler.accept(filteredRequest, filteredResponse);
+          }
+        };
+    var response = new MockHttpServletResponse();
+    new MockFilterChain(servlet, Browser.findFilters(context)).doFilter(request, response);
+    return response;
+  }
+
+  @Test
+  void setsCookieDuringInclude() {
+    webRunner.run(
+        context -> {
+          BiConsumer<ServletRequest, ServletResponse> handler =
+              (request, response) -> {
+                // Tomcat inserts a wrapper that ignores headers below all others.
+                var innermost = (HttpServletResponseWrapper) response;
+                while (innermost.getResponse() instanceof HttpServletResponseWrapper next) {
+                  innermost = next;
+                }
+                innermost.setResponse(new MockHttpServletResponse());
+                context.getBean(CounterController.class).commitEdit();
+              };
+
+          assertThat(
+                  runServlet(context, new MockHttpServletRequest("GET", "/"), handler)
+                      .getCookie("fencecache_commit"))
+              .isNotNull();
+        });
+  }
+
+  @Test
+  void showsEditWithinExecute() {
+    webRunner.run(
+        context -> {
+          CounterController counter = context.getBean(CounterController.class);
+          for (int count = 1; count <= EDIT_COUNT; count++) {
+            counter.readCount();
+            byte[] value =
+                counter
+                    .cache()
+                    .execute(
+                        session -> {
+                          counter.commitEdit();
+                          return session.get("count").getValue();
+                        });
+
+            assertThat(value).asString().isEqualTo(Integer.toString(count));
+          }
+        });
+  }
+
+  @Test
+  void recordsWriteThroughRequestScopedDataSource() {
+    webRunner
+        .withUserConfiguration(ScopedPoolConfiguration.class)
+        .withBean(PoolController.class)
+        .run(
+            context ->
+                assertThat(
+                        new Browser(context)
+                            .sendRequest("/pooled-connection")
+                            .getCookie("fencecache_commit"))
+                    .isNotNull());
+  }
+
+  @Test
+  void countsRequestAsWritingOnlyIfItsConnectionCannotHaveProxy() {
+    webRunner
+        .withBean(CovariantPool.class)
+        .withBean(PoolController.class)
+        .run(
+            context -> {
+              assertThat(new Browser(context).sendRequest("/connection").getCookies()).isEmpty();
+              assertThat(
+                      new Browser(context)
+                          .sendRequest("/pooled-connection")
+                          .getCookie("fencecache_commit"))
+                  .isNotNull();
+            });
+  }
+
+  @Test
+  void decodesAliasThatIsShadowedOnlyInAnotherObject() {
+    record Address(String line1, Map<String, String> metadata) {}
+    @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
+    @JsonTypeName("parcel")
+    record Parcel(String line1, BigDecimal price, byte count) {}
+    String row =
+        "{'type':'parcel','line_1':'a','price':1.10,'count':1,'metadata':{'line_1':'b','line1':'c'}}"
+            .replace('\'', '"');
+    writer.commitValue("row", row, Codec.UTF_8);
+    writer.commitValue("overflow", row.replace(":1,", ":200,"), Codec.UTF_8);
+    writer.commitValue("list", "[" + row + ",{\"line1\":\"d\",\"line_1\":\"e\"}]", Codec.UTF_8);
+    webRunner.run(
+        context -> {
+          FenceCacheTemplate cache = context.getBean(FenceCacheTemplate.class);
+
+          assertThat(cache.getList("list", Address.class))
+              .containsExactly(
+                  new Address("a", Map.of("line_1", "b", "line1", "c")), new Address("d", null));
+          assertThat(cache.get("row", Parcel.class))
+              .contains(new Parcel("a", new BigDecimal("1.10"), (byte) 1));
+          assertThat(cache.get("row", Customer.class).orElseThrow().street.line1).isEqualTo("a");
+          assertThatThrownBy(() -> cache.get("overflow", Parcel.class))
+              .isInstanceOf(TypeMismatchDataAccessException.class);
+        });
+  }
+
+  @Test
+  void decodesSetterWhoseFirstWordIsOneLetter() {
+    writer.commitValue("point", "{\"x_coord\":7}", Codec.UTF_8);
+    webRunner.run(
+        context ->
+            assertThat(
+                    context
+                        .getBean(FenceCacheTemplate.class)
+                        .get("point", Point.class)
+                        .orElseThrow()
+                        .xCoord)
+                .isEqualTo(7));
   }
 
   private static long getHighestFloor(String cookieValue) {
@@ -980,6 +1227,56 @@ class StarterIT {
     @SuppressWarnings("ReferenceEquality")
     public boolean ownsConnection(Connection candidate) {
       return candidate == connection;
+    }
+  }
+
+  static final class Street {
+    public String line1;
+  }
+
+  static final class Customer {
+    @JsonUnwrapped public Street street;
+  }
+
+  static final class Point {
+    private int xCoord;
+
+    public void setXCoord(int xCoord) {
+      this.xCoord = xCoord;
+    }
+  }
+
+  abstract static class PooledConnection implements Connection {}
+
+  /** Declares a class as the type of its connections, as Druid does. */
+  static class CovariantPool extends PGSimpleDataSource {
+    @Override
+    public PooledConnection getConnection() {
+      var factory = new ProxyFactory();
+      factory.setTargetClass(PooledConnection.class);
+      factory.addAdvice((MethodInterceptor) invocation -> null);
+      return (PooledConnection) factory.getProxy();
+    }
+  }
+
+  static class ScopedPoolConfiguration {
+    @Bean
+    @RequestScope
+    CovariantPool createPool() {
+      return new CovariantPool();
+    }
+  }
+
+  @RestController
+  record PoolController(CovariantPool pool, DataSource dataSource) {
+    @GetMapping("/connection")
+    void openConnection() throws SQLException {
+      dataSource.getConnection().close();
+    }
+
+    @GetMapping("/pooled-connection")
+    void openPooledConnection() throws SQLException {
+      pool.getConnection().close();
     }
   }
 
