@@ -108,19 +108,19 @@ final class MemberChange {
     console.printLine("%s is removed%s", nodeId, isLocal() ? "" : "; stop its process");
   }
 
-  void replaceMember(MemberConfig replacement, Duration timeout) {
+  /** With {@code hasHostOption}, an interrupted call may already have saved the new host. */
+  void replaceMember(MemberConfig replacement, boolean hasHostOption, Duration timeout) {
     String nodeId = replacement.id();
     MemberConfig member = deployment.config().getMember(nodeId);
     ClusterConfig newConfig = deployment.config().withMember(replacement);
-    boolean isMoved = !replacement.host().equals(member.host());
-    if (isMoved) {
+    if (hasHostOption) {
       deployment.checkMemberSecrets(replacement);
     }
     Membership.checkQuorumWithout(deployment, nodeId);
     runIfLocal(cluster -> cluster.stopNode(nodeId));
     Membership.checkStopped(deployment, member);
     publishConfig(newConfig);
-    if (isMoved) {
+    if (hasHostOption) {
       deployment.writeMemberFiles(replacement);
     }
     runIfLocal(

@@ -193,7 +193,8 @@ public final class MemberCommand {
                 "--host=%s has another primary group member, so its loss would lose acknowledged writes; choose another host"
                     .formatted(replacement.host()));
           }
-          new MemberChange(deployment, console).replaceMember(replacement, timeout);
+          new MemberChange(deployment, console)
+              .replaceMember(replacement, address.host != null, timeout);
         });
   }
 

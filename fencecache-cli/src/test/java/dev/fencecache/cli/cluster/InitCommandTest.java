@@ -56,6 +56,20 @@ class InitCommandTest {
   }
 
   @Test
+  void reissuesOnlyTheCertificateOfAMovedMember() throws GeneralSecurityException, IOException {
+    Path configFile = directory.resolve("fencecache.json");
+    String key = Files.readString(directory.resolve("secrets/primary-1.tls.key"));
+    Files.writeString(configFile, Files.readString(configFile).replace("b.example", "d.example"));
+
+    CommandResult.runCommand("config", "generate", "--config", configFile).assertSuccess();
+
+    Path certificateFile = directory.resolve("hosts/d.example/secrets/primary-2.tls.pem");
+    assertThat(PemReader.readCertificates(certificateFile).getFirst().getSubjectAlternativeNames())
+        .containsExactly(List.of(2, "d.example"));
+    assertThat(directory.resolve("secrets/primary-1.tls.key")).hasContent(key);
+  }
+
+  @Test
   void givesAHostOnlyTheSecretsOfItsNodes() throws IOException {
     Path secrets = directory.resolve("hosts/gateway.example/secrets");
 

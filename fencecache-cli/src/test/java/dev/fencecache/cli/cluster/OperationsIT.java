@@ -195,6 +195,24 @@ class OperationsIT {
   }
 
   @Test
+  void issuesTheCertificateThatAnInterruptedReplacementLacks() throws IOException {
+    Deployment deployment = cluster.loadDeployment();
+    Path certificateFile = deployment.secrets().getCertificateFile("primary-2");
+    Files.delete(certificateFile);
+
+    cluster
+        .runCommand(
+            "member",
+            "replace",
+            "primary-2",
+            "--host",
+            deployment.config().getMember("primary-2").host())
+        .assertSuccess();
+
+    assertThat(certificateFile).exists();
+  }
+
+  @Test
   void recognizesRunningMembersAfterTheMonitoringCredentialIsReplaced(@TempDir Path directory) {
     cluster.loadDeployment().copyTo(directory.resolve("fencecache.json"));
     Deployment deployment = Deployment.load(directory.resolve("fencecache.json"));

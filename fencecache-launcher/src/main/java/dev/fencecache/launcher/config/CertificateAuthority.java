@@ -43,7 +43,10 @@ record CertificateAuthority(Secrets secrets) {
   private static final Duration NODE_VALIDITY = Duration.ofDays(5 * 365);
   private static final Duration CLOCK_SKEW_ALLOWANCE = Duration.ofDays(7);
 
-  /** Issues a certificate to each member that has none, creating the authority on first use. */
+  /**
+   * Issues a certificate to each member that has none, creating the authority on first use. With
+   * the authority's key, it also replaces a certificate for another host.
+   */
   void issueMissing(List<MemberConfig> members) {
     List<MemberConfig> uncertifiedMembers =
         members.stream()
@@ -57,6 +60,9 @@ record CertificateAuthority(Secrets secrets) {
               .formatted(secrets.getAuthorityCertificateFile()));
     }
     issueCertificates(uncertifiedMembers);
+    if (hasAuthorityKey()) {
+      members.forEach(this::certifyHost);
+    }
   }
 
   /** Issues a certificate to the member, unless it has one for its host. */
@@ -68,10 +74,8 @@ record CertificateAuthority(Secrets secrets) {
 
   /** Throws if {@link #certifyHost} would lack a file. Changes nothing. */
   void checkCertifiable(MemberConfig member) {
-    X509Certificate authority =
-        PemReader.readCertificates(secrets.getAuthorityCertificateFile()).getFirst();
-    if (!hasCertificateForHost(member)
-        && !hasMatchingKey(secrets.getAuthorityKeyFile(), authority)) {
+    boolean canIssue = hasAuthorityKey();
+    if (!hasCertificateForHost(member) && !canIssue) {
       throw new IllegalArgumentException(
           "node_id=%s has no certificate and key for host=%s, and ca.key is missing or does not match ca.pem; supply %s and %s"
               .formatted(
@@ -80,6 +84,12 @@ record CertificateAuthority(Secrets secrets) {
                   secrets.getCertificateFile(member.id()),
                   secrets.getKeyFile(member.id())));
     }
+  }
+
+  private boolean hasAuthorityKey() {
+    return hasMatchingKey(
+        secrets.getAuthorityKeyFile(),
+        PemReader.readCertificates(secrets.getAuthorityCertificateFile()).getFirst());
   }
 
   private boolean hasCertificateForHost(MemberConfig member) {
