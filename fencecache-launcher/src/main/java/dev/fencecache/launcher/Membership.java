@@ -39,6 +39,19 @@ public final class Membership {
    * <p>The prefixes in the row of a backup or of another cluster are added to the configuration.
    */
   public static Deployment publishConfig(Deployment deployment, ClusterConfig requestedConfig) {
+    return publishView(deployment, requestedConfig, /* waitsForStoredPrefixes= */ false);
+  }
+
+  /**
+   * Like {@link #publishConfig} for the file's configuration. It also waits for prefixes that the
+   * row already has, because an interrupted call may just have committed them.
+   */
+  public static Deployment publishFile(Deployment deployment) {
+    return publishView(deployment, deployment.config(), /* waitsForStoredPrefixes= */ true);
+  }
+
+  private static Deployment publishView(
+      Deployment deployment, ClusterConfig requestedConfig, boolean waitsForStoredPrefixes) {
     byte[] rowKey = ClusterView.ROW_KEY.getBytes();
     try (FenceCacheClient client =
         deployment
@@ -57,7 +70,10 @@ public final class Membership {
       boolean keepsRestoredRow =
           stored.members().isEmpty()
               && config.uncachedPrefixes().containsAll(stored.uncachedPrefixes());
-      if (!isStored && !keepsRestoredRow && version > config.publishedVersion()) {
+      if (!isStored
+          && !keepsRestoredRow
+          && version > config.publishedVersion()
+          && !isUnusedForeignRow(deployment, config, value)) {
         throw createOutdatedFileError(deployment, config, version);
       }
       // After a restore, the file and the running nodes can be ahead of the row.
@@ -66,7 +82,8 @@ public final class Membership {
         // Only a probe reveals every prefix that the primary takes from its own files.
         running.add(ViewCheck.awaitPrimaryView(deployment, config, /* minVersion= */ 0));
       }
-      boolean addsPrefix = false;
+      boolean addsPrefix =
+          waitsForStoredPrefixes && isStored && !config.uncachedPrefixes().isEmpty();
       if (!isStored
           || version < config.publishedVersion()
           || running.stream()
@@ -79,7 +96,7 @@ public final class Membership {
             && !config.uncachedPrefixes().containsAll(primaryView.uncachedPrefixes())) {
           throw createOutdatedFileError(deployment, config, primaryView.version());
         }
-        addsPrefix = !primaryView.uncachedPrefixes().containsAll(config.uncachedPrefixes());
+        addsPrefix |= !primaryView.uncachedPrefixes().containsAll(config.uncachedPrefixes());
         running.add(primaryView);
         version =
             running.stream()
@@ -199,6 +216,20 @@ public final class Membership {
         .uncachedPrefixes(
             config.toView().addUncachedPrefixes(stored.uncachedPrefixes()).uncachedPrefixes())
         .build();
+  }
+
+  /** Returns whether {@code row} is another cluster's, and the primary uses the file's view. */
+  private static boolean isUnusedForeignRow(
+      Deployment deployment, ClusterConfig config, byte @Nullable [] row) {
+    if (row == null
+        || !ClusterViewCodec.isForeignRow(row, computeFingerprint(deployment.secrets()))) {
+      return false;
+    }
+    ClusterView fileView = deployment.config().toView();
+    ClusterView primaryView = ViewCheck.awaitPrimaryView(deployment, config, /* minVersion= */ 0);
+    return primaryView.members().equals(fileView.members())
+        && primaryView.copyCount() == fileView.copyCount()
+        && config.uncachedPrefixes().containsAll(primaryView.uncachedPrefixes());
   }
 
   /** A publication needs only the admin credential. */

@@ -33,8 +33,7 @@ public final class ConfigCommand {
   void publishConfig(@Mixin ConfigOptions options) {
     options.changeDeployment(
         deployment -> {
-          ClusterConfig published =
-              Membership.publishConfig(deployment, deployment.config()).config();
+          ClusterConfig published = Membership.publishFile(deployment).config();
           if (!published.uncachedPrefixes().equals(deployment.config().uncachedPrefixes())) {
             console.printLine(
                 "Added the restored database's prefixes to the file: uncached_prefixes=%s",

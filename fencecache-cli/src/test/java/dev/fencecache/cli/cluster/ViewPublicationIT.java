@@ -163,6 +163,46 @@ class ViewPublicationIT {
     }
   }
 
+  @Test
+  void publishesOverUnusedMembersOfEarlierCluster(@TempDir Path directory) {
+    try (var cluster = TestCluster.start(directory, SMALL_CLUSTER)) {
+      Deployment original = cluster.loadDeployment();
+      Membership.publishConfig(original, original.config().toBuilder().copyCount(3).build());
+      ConfigFile.write(original.configFile(), original.config());
+      original.secrets().writeSecret("signing.secret", "0".repeat(64));
+      cluster.runCommand("config", "publish").assertError(1, "published_version=1 to overwrite");
+      cluster.runCommand("down").assertSuccess();
+      cluster.runCommand("up").assertSuccess();
+
+      cluster.runCommand("config", "publish").assertSuccess();
+
+      assertThat(cluster.loadDeployment().config().publishedVersion()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void waitsForPrefixThatInterruptedPublicationCommitted(@TempDir Path directory) {
+    try (var cluster = TestCluster.start(directory, SMALL_CLUSTER);
+        FenceCacheClient client = connectClient(cluster)) {
+      Deployment deployment = cluster.loadDeployment();
+      List<String> prefixes = List.of("stock:");
+      ClusterView view = deployment.config().toView();
+      ConfigFile.write(
+          deployment.configFile(),
+          deployment.config().toBuilder().uncachedPrefixes(prefixes).publishedVersion(1).build());
+      long startNanos = System.nanoTime();
+      client.commitValue(
+          ROW_KEY,
+          ClusterViewCodec.encodeView(
+              new ClusterView(1, view.members(), view.copyCount(), prefixes)));
+
+      cluster.runCommand("config", "publish").assertSuccess();
+
+      assertThat(System.nanoTime() - startNanos)
+          .isGreaterThanOrEqualTo(Duration.ofSeconds(5).toNanos());
+    }
+  }
+
   private static void assertStockIsUncached(TestCluster cluster) {
     try (FenceCacheClient client = connectClient(cluster)) {
       assertThat(Polling.waitUntil(TIMEOUT, () -> isCached(client, "title:1"))).isTrue();

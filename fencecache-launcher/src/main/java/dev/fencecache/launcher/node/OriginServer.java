@@ -58,6 +58,7 @@ final class OriginServer implements RoleServer {
           origin.retainPrefixes(prefixFile.getPrefixes());
           origin.retainPrefixes(
               new RetainedPrefixes(config.publishedVersion(), config.uncachedPrefixes()));
+          origin.setConfiguredVersion(config.publishedVersion());
           if (config.postgres() == null) {
             origin.requireSharedMajority();
           }

@@ -105,6 +105,11 @@ public final class Origin implements ConnectionHandler {
     viewPublisher.retainPrefixes(retained);
   }
 
+  /** Records the last publication that the initial view includes. Must precede {@link #start}. */
+  public void setConfiguredVersion(long version) {
+    viewPublisher.setConfiguredVersion(version);
+  }
+
   /**
    * Ignores stored members that lack a majority of the primary group's current addresses. A group
    * that adopted them could not commit their correction.

@@ -24,6 +24,7 @@ import dev.fencecache.server.control.ControlService;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -49,6 +50,7 @@ final class ViewPublisher implements ConnectionHandler {
   private final AdmissionController admission;
   private final ControlService control;
   private final List<String> configuredPrefixes;
+  private final List<Member> configuredOrigins;
   private final long clusterFingerprint;
   // The latest version of the view that is known to have had each configured prefix.
   private final Map<String, Long> retainedVersions = new HashMap<>();
@@ -62,6 +64,8 @@ final class ViewPublisher implements ConnectionHandler {
   private boolean loading;
   private boolean loadRequired;
   private int minSharedMemberCount = 1;
+  // The published_version of the configuration file.
+  private long configuredVersion;
   private long commitCount;
   private long loadedCommitCount;
   // The row as first read after the latest commit of it through this origin.
@@ -85,6 +89,10 @@ final class ViewPublisher implements ConnectionHandler {
     this.admission = admission;
     this.control = control;
     this.configuredPrefixes = control.getView().uncachedPrefixes();
+    this.configuredOrigins =
+        control.getView().members().stream()
+            .filter(member -> member.role() == Role.PRIMARY_GROUP || member.role() == Role.REPLICA)
+            .toList();
     this.clusterFingerprint = clusterFingerprint;
     this.hashedView = HashedView.of(control.getView());
   }
@@ -94,6 +102,10 @@ final class ViewPublisher implements ConnectionHandler {
         .prefixes()
         .forEach(prefix -> retainedVersions.merge(prefix, retained.version(), Math::max));
     updateHashedView();
+  }
+
+  void setConfiguredVersion(long version) {
+    configuredVersion = version;
   }
 
   void requireSharedMajority() {
@@ -225,10 +237,33 @@ final class ViewPublisher implements ConnectionHandler {
   }
 
   private void adoptView(ClusterView view) {
-    if (control.updateView(view)) {
+    if (control.updateView(applyConfiguredOrigins(view))) {
       updateHashedView();
       updateWatchedMembers();
     }
+  }
+
+  /**
+   * Gives {@code view} the origins that were moved or added in the file after its publication.
+   * Publishing that change needs a primary, which can depend on those origins.
+   */
+  private ClusterView applyConfiguredOrigins(ClusterView view) {
+    if (view.version() > configuredVersion) {
+      return view;
+    }
+    var membersById = new LinkedHashMap<String, Member>();
+    view.members().forEach(member -> membersById.put(member.id(), member));
+    for (Member origin : configuredOrigins) {
+      membersById.merge(
+          origin.id(),
+          origin,
+          (listed, _) -> new Member(origin.id(), listed.role(), origin.host(), origin.port()));
+    }
+    return new ClusterView(
+        view.version(),
+        List.copyOf(membersById.values()),
+        view.copyCount(),
+        view.uncachedPrefixes());
   }
 
   @Override
@@ -289,10 +324,11 @@ final class ViewPublisher implements ConnectionHandler {
               .toList();
       var prefixes = new ArrayList<>(configuredPrefixes);
       prefixes.removeAll(removedPrefixes);
-      if (ClusterViewCodec.isForeignRow(row, clusterFingerprint) && !stored.equals(committedView)) {
+      boolean isForeign = ClusterViewCodec.isForeignRow(row, clusterFingerprint);
+      if (isForeign && !stored.equals(committedView)) {
         prefixes.addAll(control.getView().uncachedPrefixes());
       }
-      adoptView(replaceForeignMembers(stored).addUncachedPrefixes(prefixes));
+      adoptView(replaceForeignMembers(stored, isForeign).addUncachedPrefixes(prefixes));
       updateHashedView();
     } catch (MalformedMessageException | IllegalArgumentException e) {
       // Commits are validated, so the row was edited directly. The current view stays in use.
@@ -302,16 +338,18 @@ final class ViewPublisher implements ConnectionHandler {
 
   /**
    * Copied or moved data comes with a row that has too few of this primary group's addresses. Its
-   * members would lead this cluster's clients to another cluster. The uncached prefixes of both
-   * apply.
+   * members would lead this cluster's clients to another cluster. The row of an earlier cluster at
+   * the same addresses, or one that is older than the file, can lack the primary's origin. The
+   * uncached prefixes of both views apply.
    */
-  private ClusterView replaceForeignMembers(ClusterView stored) {
+  private ClusterView replaceForeignMembers(ClusterView stored, boolean isForeign) {
     ClusterView current = control.getView();
+    long sharedMemberCount =
+        current.getMembers(Role.PRIMARY_GROUP).stream().filter(stored.members()::contains).count();
     if ((stored.equals(committedView) && !stored.members().isEmpty())
-        || current.getMembers(Role.PRIMARY_GROUP).stream()
-                .filter(stored.members()::contains)
-                .count()
-            >= minSharedMemberCount) {
+        || (!isForeign
+            && stored.version() >= configuredVersion
+            && sharedMemberCount >= minSharedMemberCount)) {
       return stored;
     }
     return new ClusterView(

@@ -15,6 +15,7 @@ import dev.fencecache.core.message.ControlMessage.ProbeReply;
 import dev.fencecache.core.message.ControlMessage.ProbeRequest;
 import dev.fencecache.core.message.OriginMessage.CommitRequest;
 import dev.fencecache.simulatedruntime.database.PositionModel;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -111,6 +112,58 @@ class ViewPublisherTest {
     assertThat(probeViews()).containsExactly(published);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2})
+  void keepsConfiguredOriginUnlessRowIsNewerThanFile(long configuredVersion) {
+    ClusterView stored = createViewWithout("replica-1");
+    restartPrimary(ClusterViewCodec.encodeView(stored), List.of());
+    cluster.origins.get("primary-1").setConfiguredVersion(configuredVersion);
+
+    ClusterView expected = configuredVersion == 0 ? stored : published;
+    assertThat(probeViews().getFirst().members())
+        .containsExactlyInAnyOrderElementsOf(expected.members());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void keepsConfiguredRelayOnlyIfRowIsOlderThanFile(long configuredVersion) {
+    ClusterView stored = createViewWithout("relay-2");
+    restartPrimary(ClusterViewCodec.encodeView(stored), List.of());
+    cluster.origins.get("primary-1").setConfiguredVersion(configuredVersion);
+
+    assertThat(probeViews()).containsExactly(configuredVersion == 1 ? stored : published);
+  }
+
+  @Test
+  void ignoresMembersOfAnotherClusterAtSameAddresses() {
+    restartPrimary(
+        ClusterViewCodec.encodeRow(
+            createViewWithout("replica-1"), List.of(), cluster.signer.computeFingerprint() + 2),
+        List.of());
+
+    assertThat(probeViews()).containsExactly(published);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1})
+  void keepsConfiguredAddressUnlessPeerViewIsNewerThanFile(long configuredVersion) {
+    restartPrimary(ClusterViewCodec.encodeView(published), List.of());
+    assertThat(probeViews()).containsExactly(published);
+    var members = new ArrayList<>(published.members());
+    members.set(1, new Member("primary-2", Role.PRIMARY_GROUP, "moved", 1));
+
+    cluster.network.findProcess("primary-3").kill();
+    cluster.startOrigin(members.get(2), new ClusterView(0, members, 1, List.of()));
+    cluster.origins.get("primary-3").setConfiguredVersion(configuredVersion);
+    cluster.runMillis(5000);
+
+    assertThat(cluster.origins.get("primary-3").getView())
+        .isEqualTo(
+            configuredVersion == 0
+                ? published
+                : new ClusterView(1, members, 1, published.uncachedPrefixes()));
+  }
+
   @Test
   void appliesPrefixesOfBackupFromEarlierRelease() {
     restartPrimary(
@@ -132,6 +185,12 @@ class ViewPublisherTest {
 
       assertThat(probeViews().getFirst().uncachedPrefixes()).isEqualTo(prefixes);
     }
+  }
+
+  private ClusterView createViewWithout(String nodeId) {
+    List<Member> members =
+        published.members().stream().filter(member -> !member.id().equals(nodeId)).toList();
+    return new ClusterView(1, members, 1, published.uncachedPrefixes());
   }
 
   private void restartPrimary(byte[] row, List<String> configuredPrefixes) {
