@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.FutureTask;
@@ -159,6 +160,43 @@ class InstallerIT extends PostgresFixture {
 
     commit.get();
     assertThat(startPrimaryOrigin().readText("item_5:1")).isEqualTo("{\"id\":1}");
+  }
+
+  @Test
+  void sharesLockDeadlineAmongPartitions() throws Exception {
+    runSql("CREATE TABLE sale (id int PRIMARY KEY) PARTITION BY LIST (id)");
+    var writers = new ArrayDeque<Connection>();
+    for (int id = 0; id < 6; id++) {
+      runSql("CREATE TABLE sale_%1$d PARTITION OF sale FOR VALUES IN (%1$d)".formatted(id));
+      writers.add(beginTransaction("LOCK TABLE sale_" + id + " IN ROW EXCLUSIVE MODE"));
+    }
+    Connection observer = registerResource(server.openConnection());
+    var installation =
+        new FutureTask<Void>(
+            () -> {
+              installTable("sale");
+              return null;
+            });
+    Thread.startVirtualThread(installation);
+    String waiterQuery = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+    TestOrigin.waitUntil(() -> queryLong(observer, waiterQuery) > 0);
+    var insert = new FutureTask<Void>(() -> server.runSql("INSERT INTO sale VALUES (0)"), null);
+    Thread.startVirtualThread(insert);
+
+    // Each partition's wait is below the attempt's timeout, but two waits exceed it.
+    String longWaiterQuery =
+        waiterQuery + " AND mode ^@ 'ShareRow' AND clock_timestamp() - waitstart > '400 ms'";
+    while (!insert.isDone() && writers.size() > 1) {
+      TestOrigin.waitUntil(() -> insert.isDone() || queryLong(observer, longWaiterQuery) > 0);
+      writers.remove().close();
+    }
+    boolean isInserted = insert.isDone();
+    for (Connection writer : writers) {
+      writer.close();
+    }
+
+    installation.get();
+    assertThat(isInserted).isTrue();
   }
 
   @Test

@@ -46,7 +46,7 @@ final class ScriptPlanner {
   private final TableCatalog catalog;
   private final List<Definition> definitions;
   private final boolean isSchemaAltered;
-  private final List<String> locks = new ArrayList<>();
+  private final List<Scripts.TableLock> locks = new ArrayList<>();
   private final List<String> triggerStatements = new ArrayList<>();
   private final List<String> columnStatements = new ArrayList<>();
 
@@ -208,8 +208,7 @@ final class ScriptPlanner {
     // A transaction that has written the table under the old function must end first.
     if (hasTable && triggerStatements.size() > statementCount) {
       locks.add(
-          "LOCK TABLE %s IN %s EXCLUSIVE MODE"
-              .formatted(table.toSql(), mustDrop ? "ACCESS" : "SHARE ROW"));
+          new Scripts.TableLock(table, mustDrop ? "ACCESS EXCLUSIVE" : "SHARE ROW EXCLUSIVE"));
     }
     if (function.isNeeded()) {
       triggerStatements.add(Scripts.restrictFunction(table));

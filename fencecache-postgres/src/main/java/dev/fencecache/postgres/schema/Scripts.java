@@ -26,27 +26,55 @@ final class Scripts {
         .formatted(quoteLiteral(definitionId));
   }
 
+  /** The {@code mode} is spelled as in {@code LOCK TABLE}. */
+  record TableLock(TableName table, String mode) {}
+
   /**
-   * Runs {@code LOCK TABLE} statements. Writers lock the same tables in any order, so an attempt
-   * releases its locks before PostgreSQL would abort a writer for a deadlock. The statements of an
-   * attempt share one deadline.
+   * Takes {@code locks}. Writers lock the same tables in any order, so an attempt releases its
+   * locks before PostgreSQL would abort a writer for a deadlock. The locks of an attempt share one
+   * deadline. {@code lock_timeout} restarts for each partition, so each that the role may lock gets
+   * its own statement.
    */
-  static String createLockLoop(List<String> statements) {
-    String timeoutUpdate =
-        "PERFORM set_config('lock_timeout',"
-            + " greatest(1, 1000 * extract(epoch FROM deadline - clock_timestamp()))::int::text, true)";
-    List<String> timedStatements =
-        statements.stream().flatMap(statement -> Stream.of(timeoutUpdate, statement)).toList();
+  static String createLockLoop(List<TableLock> locks) {
+    String lockRows =
+        locks.stream()
+            .map(lock -> "(%s, '%s')".formatted(quoteLiteral(lock.table().toSql()), lock.mode()))
+            .collect(Collectors.joining(", "));
     String body =
         """
 
       DECLARE
         deadline timestamptz;
+        table_name text;
+        lock_mode text;
+        target text;
       BEGIN
         FOR attempt IN 1 .. 10 LOOP
           BEGIN
             deadline := clock_timestamp() + interval '700 ms';
-            %s;
+            FOR table_name, lock_mode IN VALUES %s LOOP
+              -- pg_partition_tree would itself wait for locks.
+              FOREACH target IN ARRAY ARRAY(
+                WITH RECURSIVE member (oid, depth) AS (
+                  SELECT to_regclass(table_name)::oid, 0
+                  UNION ALL SELECT inhrelid, depth + 1 FROM pg_inherits JOIN member ON oid = inhparent)
+                SELECT 'ONLY ' || oid::regclass FROM member JOIN pg_class USING (oid)
+                 WHERE relkind <> 'f' AND has_table_privilege(oid, 'UPDATE')
+                   AND has_schema_privilege(relnamespace, 'USAGE')
+                 ORDER BY depth, oid) || table_name
+              LOOP
+                PERFORM set_config('lock_timeout',
+                  greatest(1, 1000 * extract(epoch FROM deadline - clock_timestamp()))::int::text, true);
+                BEGIN
+                  EXECUTE concat_ws(' ', 'LOCK TABLE', target, 'IN', lock_mode, 'MODE');
+                EXCEPTION WHEN undefined_table THEN
+                  -- A partition can have been dropped or renamed during an earlier wait.
+                  IF target = table_name THEN
+                    RAISE;
+                  END IF;
+                END;
+              END LOOP;
+            END LOOP;
             EXIT;
           EXCEPTION WHEN lock_not_available THEN
             IF attempt = 10 THEN
@@ -58,7 +86,7 @@ final class Scripts {
         SET LOCAL lock_timeout = '2s';
       END
       """
-            .formatted(String.join(";\n      ", timedStatements));
+            .formatted(lockRows);
     return "DO " + quoteBody(body) + ";\n";
   }
 
