@@ -276,6 +276,19 @@ class PromotionIT extends PostgresFixture {
   }
 
   @Test
+  void endsRestoredExclusionOfRunningStandby() throws Exception {
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    TestOrigin.waitUntil(origin::canProbe);
+    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+    assertThat(countExclusions()).isOne();
+
+    // A restored dump has the identity of its source.
+    server.runSql("UPDATE fencecache.history SET database_identity = 'source'");
+
+    TestOrigin.waitUntil(() -> origin.canProbe() && countExclusions() == 0);
+  }
+
+  @Test
   void endsExclusionAfterOutageWithoutRestart() throws Exception {
     new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
     startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);

@@ -285,6 +285,10 @@ BEGIN
   DELETE FROM fencecache.crash_marker;
   INSERT INTO fencecache.crash_marker VALUES (appended.history_id);
   DELETE FROM fencecache.unlisted_standby WHERE NOT history.is_same_database;
+  -- A dump can have an exclusion that has since ended. Without the server's start time, it ends once
+  -- that server has caught up as a standby.
+  UPDATE fencecache.reserved_row SET value = ''
+   WHERE starts_with(name, 'excluded/') AND value <> '' AND history.id <> 0 AND NOT history.is_same_database;
 END $$;
 
 -- A copy that is taken before the first round needs a confirmation too.
