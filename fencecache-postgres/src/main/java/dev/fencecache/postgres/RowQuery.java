@@ -59,6 +59,19 @@ final class RowQuery {
 
   private record ReadStatement(String fingerprintId, String sql) {}
 
+  /** The bytes that the statements of one query may still read. The last value can exceed it. */
+  private static final class ByteBudget {
+    long remainingBytes;
+
+    ByteBudget(long maxBytes) {
+      remainingBytes = maxBytes;
+    }
+
+    boolean isExceeded() {
+      return remainingBytes < 0;
+    }
+  }
+
   private static final String ROW_WRITES =
       """
       SELECT write_number, 0 AS write_count, false AS is_collectable,
@@ -108,9 +121,10 @@ final class RowQuery {
     this.statementTimeout = statementTimeout;
   }
 
-  Map<Key, Result> readRows(Connection connection, Collection<Key> keys) throws SQLException {
+  /** Omits the remaining keys once the values exceed {@code maxBytes}. */
+  Map<Key, Result> readRows(Connection connection, Collection<Key> keys, long maxBytes) throws SQLException {
     TableCatalog catalog = catalogCache.getCatalog();
-    var primaryKeysByDefinition = new HashMap<Definition, Map<Key, @Nullable String>>();
+    var primaryKeysByDefinition = new LinkedHashMap<Definition, Map<Key, @Nullable String>>();
     for (Key key : keys) {
       // For a key that names no row, a lookup of NULL yields a position and verifies the catalog.
       Definition definition = catalog.findDefinition(key);
@@ -121,10 +135,14 @@ final class RowQuery {
           .put(key, primaryKey);
     }
     var results = new HashMap<Key, Result>();
+    var budget = new ByteBudget(maxBytes);
     for (var entry : primaryKeysByDefinition.entrySet()) {
       var remaining =
-          queryKeys(connection, catalog, entry.getKey(), entry.getValue().values()).iterator();
+          queryKeys(connection, catalog, entry.getKey(), entry.getValue().values(), budget).iterator();
       for (Key key : entry.getValue().keySet()) {
+        if (!remaining.hasNext()) {
+          return results;
+        }
         Result result = remaining.next();
         results.put(
             key,
@@ -137,13 +155,16 @@ final class RowQuery {
     return results;
   }
 
-  /** Returns a result per primary key. */
+  /** Returns a result per primary key, until {@code budget} is exceeded. */
   private List<Result> queryKeys(
       Connection connection,
       TableCatalog catalog,
       Definition definition,
-      Collection<@Nullable String> primaryKeys)
+      Collection<@Nullable String> primaryKeys, ByteBudget budget)
       throws SQLException {
+    if (budget.isExceeded()) {
+      return List.of();
+    }
     ReadStatement statement = statements.get(definition);
     for (int retryCount = 0; ; retryCount++) {
       SQLException failure = null;
@@ -151,7 +172,7 @@ final class RowQuery {
         List<Result> results =
             statement == null
                 ? List.of()
-                : runStatement(connection, statement, catalog, definition, primaryKeys);
+                : runStatement(connection, statement, catalog, definition, primaryKeys, budget);
         if (!results.isEmpty()) {
           return results;
         }
@@ -181,9 +202,9 @@ final class RowQuery {
         if (failure != null
             && Sql.hasState(failure, "22", "54", "XX000")
             && primaryKeys.stream().anyMatch(Objects::nonNull)
-            && queryKeys(connection, catalog, definition, Collections.singleton(null)).getFirst()
+            && queryKeys(connection, catalog, definition, Collections.singleton(null), budget).getFirst()
                 instanceof Sequenced) {
-          return bisectKeys(connection, catalog, definition, new ArrayList<>(primaryKeys), failure);
+          return bisectKeys(connection, catalog, definition, new ArrayList<>(primaryKeys), budget, failure);
         }
         return Collections.nCopies(
             primaryKeys.size(), explainFailure(definition, fingerprint, failure));
@@ -198,7 +219,7 @@ final class RowQuery {
       Connection connection,
       TableCatalog catalog,
       Definition definition,
-      List<@Nullable String> primaryKeys,
+      List<@Nullable String> primaryKeys, ByteBudget budget,
       SQLException failure)
       throws SQLException {
     if (primaryKeys.size() == 1) {
@@ -212,10 +233,10 @@ final class RowQuery {
     int middleIndex = primaryKeys.size() / 2;
     var results =
         new ArrayList<>(
-            queryKeys(connection, catalog, definition, primaryKeys.subList(0, middleIndex)));
+            queryKeys(connection, catalog, definition, primaryKeys.subList(0, middleIndex), budget));
     results.addAll(
         queryKeys(
-            connection, catalog, definition, primaryKeys.subList(middleIndex, primaryKeys.size())));
+            connection, catalog, definition, primaryKeys.subList(middleIndex, primaryKeys.size()), budget));
     return results;
   }
 
@@ -225,7 +246,7 @@ final class RowQuery {
       ReadStatement statement,
       TableCatalog catalog,
       Definition definition,
-      Collection<@Nullable String> primaryKeys)
+      Collection<@Nullable String> primaryKeys, ByteBudget budget)
       throws SQLException {
     List<List<Row>> resultSets =
         Sql.runStatements(
@@ -233,11 +254,12 @@ final class RowQuery {
             statement.sql,
             definition.keyPrefix(),
             catalog.definitionId(),
-            primaryKeys.toArray(new String[0]));
+            primaryKeys.toArray(new String[0]), primaryKeys.size(), budget.remainingBytes);
     if (resultSets.stream().anyMatch(List::isEmpty)) {
       return List.of();
     }
     List<Row> rows = resultSets.get(1);
+    budget.remainingBytes -= rows.stream().mapToLong(row -> row.getLong("total_bytes")).max().orElseThrow();
     boolean isTemplate =
         definition instanceof CachedView view && !view.listAllReferences().isEmpty();
     keepReturnedKeys(connection, rows);
@@ -329,24 +351,34 @@ final class RowQuery {
     String fingerprintId = fingerprint.getString("fingerprint_id");
     // This must be a top-level statement: its snapshot is then taken after its locks, and so after
     // a table rewrite that it waited for. A snapshot from before the rewrite sees an empty table.
+    // The recursion computes one value per step, so that none is computed beyond the byte limit.
     String sql =
         Sql.wrapInTransaction(
             """
-      WITH head AS MATERIALIZED (
+      WITH RECURSIVE head AS MATERIALIZED (
         SELECT b.history_id, b.position, b.snapshot, t.key_prefix, t AS cached
           FROM (SELECT * FROM fencecache.batch ORDER BY position DESC LIMIT 1) b,
                fencecache.cached_table t
          WHERE t.key_prefix = ? AND t.fingerprint_id = '%s' AND fencecache.is_tracked(t)
-           AND (SELECT definition_id FROM fencecache.installation) = ?::uuid)
-      SELECT w.index, head.history_id, head.position, v.write_number,
+           AND (SELECT definition_id FROM fencecache.installation) = ?::uuid),
+      fetched (index, primary_key, value, total_bytes) AS (
+        SELECT 0, NULL::text, NULL::bytea, 0 FROM head
+        UNION ALL
+        SELECT previous.index + 1, w.primary_key, computed.value,
+               previous.total_bytes + coalesce(octet_length(computed.value), 0)
+          FROM fetched previous,
+               LATERAL (SELECT (?::text[])[previous.index + 1] OFFSET 0) w (primary_key),
+               LATERAL (SELECT CASE WHEN w.primary_key IS NOT NULL THEN substr(%s, 1, %s) END
+                        OFFSET 0) computed (value)
+         WHERE previous.index < ? AND previous.total_bytes <= ?)
+      SELECT w.index, w.value, w.total_bytes, head.history_id, head.position, v.write_number,
              CASE WHEN v.is_unsequenced THEN head.key_prefix || w.primary_key END AS unsequenced_key,
              CASE WHEN v.is_unsequenced AND NOT pg_is_in_recovery()
                   THEN NOT (SELECT fencecache.has_current_history()) ELSE false END AS follows_history,
              CASE WHEN v.is_collectable THEN head.key_prefix || w.primary_key END AS collectable_key,
              fencecache.compute_version(head.cached, coalesce(v.write_number, 0))
-               + coalesce(v.write_count, 0) AS version,
-             CASE WHEN w.primary_key IS NOT NULL THEN substr(%s, 1, %s) END AS value
-        FROM head CROSS JOIN unnest(?::text[]) WITH ORDINALITY w (primary_key, index)
+               + coalesce(v.write_count, 0) AS version
+        FROM head JOIN fetched w ON w.index > 0
         LEFT JOIN LATERAL (%s) v ON true
       %s
       """
@@ -361,6 +393,8 @@ final class RowQuery {
             "lock_timeout=" + lockTimeout.toMillis(),
             "statement_timeout=" + statementTimeout.toMillis(),
             "search_path=pg_catalog",
+            // The fetched values must not spill to a temporary file.
+            "work_mem=32MB",
             // Every instance must print a version of a row as the same bytes.
             "TimeZone=UTC",
             "IntervalStyle=iso_8601",

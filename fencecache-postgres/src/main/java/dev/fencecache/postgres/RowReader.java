@@ -3,8 +3,10 @@ package dev.fencecache.postgres;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.database.ReadLimit;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.BatchLog.SequencedWrite;
 import dev.fencecache.postgres.RowQuery.Blocked;
@@ -21,10 +23,15 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +39,21 @@ import org.jspecify.annotations.Nullable;
  * which also means that they are durable.
  *
  * <p>Reads share one queue, whose statements time out quickly. The reads of a table or view that is
- * locked or slow then move to a queue of their own, until that is empty. Confined to the event
- * loop.
+ * locked or slow then move to a queue of their own, until that is empty.
+ *
+ * <p>The size of a value is unknown until it is read, so each query stops at a byte limit. The reads
+ * that it leaves incomplete are deferred: they yield to new reads, and those with the fewest keys
+ * run first. Confined to the event loop.
  */
 final class RowReader {
   private static final int MAX_KEYS_PER_QUERY = 128;
   private static final int SHARED_QUERY_COUNT = 4;
   private static final int SHARED_CAPACITY = 4096;
+  private static final long MAX_FIRST_QUERY_BYTES = Limits.MAX_VALUE_BYTES;
+  private static final Duration MAX_DEFERRAL = Duration.ofSeconds(2);
+
+  /** Limits the values that have been read and wait for a round. */
+  private static final long MAX_UNSETTLED_BYTES = 64L * 1024 * 1024;
 
   private record Read(
       List<Key> keys,
@@ -55,6 +70,13 @@ final class RowReader {
     }
   }
 
+  /**
+   * A read that a query has left incomplete.
+   *
+   * @param mustRunAlone whether it was incomplete even as the first read of a deferred query
+   */
+  private record DeferredRead(Read read, long deadlineNanos, boolean mustRunAlone) {}
+
   private final NodeContext context;
   private final SqlExecutor executor;
   private final Sequencer sequencer;
@@ -63,6 +85,7 @@ final class RowReader {
   private final RowQuery isolatedQuery;
   private final RecentRefusals refusals;
   private final Map<String, ReadQueue> isolatedQueuesByPrefix = new HashMap<>();
+  private long unsettledBytes;
 
   RowReader(
       NodeContext context, SqlExecutor executor, Sequencer sequencer, CatalogCache catalogCache) {
@@ -176,10 +199,7 @@ final class RowReader {
       }
     }
     if (read.isPrimary) {
-      sequencer.awaitSequencing(
-          () -> results.stream().allMatch(this::isSettled),
-          () -> completePrimaryRead(read, results),
-          detail -> read.fail(ErrorCode.UNAVAILABLE, detail));
+      awaitPositions(read, results);
     } else {
       // A standby can show a write long before the primary does, so its position has no bound.
       // It can also lack a table that the primary has.
@@ -188,6 +208,40 @@ final class RowReader {
           result -> answers.add(result instanceof Sequenced(Answer answer) ? answer : null));
       read.callback.onSuccess(answers);
     }
+  }
+
+  private void awaitPositions(Read read, List<Result> results) {
+    BooleanSupplier isSettled = () -> results.stream().allMatch(this::isSettled);
+    long byteCount = countValueBytes(results);
+    if (unsettledBytes + byteCount > MAX_UNSETTLED_BYTES && !isSettled.getAsBoolean()) {
+      read.fail(ErrorCode.OVERLOADED, "value_bytes=" + unsettledBytes + " await PostgreSQL's log");
+      return;
+    }
+    unsettledBytes += byteCount;
+    sequencer.awaitSequencing(
+        isSettled,
+        () -> {
+          unsettledBytes -= byteCount;
+          completePrimaryRead(read, results);
+        },
+        detail -> {
+          unsettledBytes -= byteCount;
+          read.fail(ErrorCode.UNAVAILABLE, detail);
+        });
+  }
+
+  private static long countValueBytes(List<Result> results) {
+    long byteCount = 0;
+    for (Result result : results) {
+      byte[] value =
+          switch (result) {
+            case Sequenced row -> row.answer().value();
+            case Unsequenced row -> row.answer().value();
+            default -> null;
+          };
+      byteCount += value == null ? 0 : value.length;
+    }
+    return byteCount;
   }
 
   private static void handleFailure(Read read, SQLException exception) {
@@ -266,7 +320,13 @@ final class RowReader {
     private final int maxQueryCount;
     private final int capacity;
     private final ArrayDeque<Read> reads = new ArrayDeque<>();
+    private final PriorityQueue<DeferredRead> deferredReads =
+        new PriorityQueue<>(
+            Comparator.<DeferredRead>comparingInt(deferred -> deferred.read.keys.size())
+                .thenComparingLong(DeferredRead::deadlineNanos));
     private int queryCount;
+    private int deferredQueryCount;
+    private boolean wasLastQueryDeferred;
 
     ReadQueue(RowQuery query, int maxQueryCount, int capacity) {
       this.query = query;
@@ -275,7 +335,7 @@ final class RowReader {
     }
 
     boolean isIdle() {
-      return queryCount == 0 && reads.isEmpty();
+      return queryCount == 0 && reads.isEmpty() && deferredReads.isEmpty();
     }
 
     boolean isFull() {
@@ -290,42 +350,126 @@ final class RowReader {
     }
 
     private void startQueries() {
-      while (!reads.isEmpty() && queryCount < maxQueryCount) {
-        var merged = new ArrayList<Read>();
-        var keys = new ArrayList<Key>();
-        while (!reads.isEmpty() && keys.size() < MAX_KEYS_PER_QUERY) {
-          merged.add(reads.removeFirst());
-          keys.addAll(merged.getLast().keys);
+      refuseOverdueReads();
+      while (queryCount < maxQueryCount) {
+        if (canStartDeferredQuery()) {
+          startDeferredQuery();
+        } else if (!reads.isEmpty()) {
+          startFirstQuery();
+        } else {
+          return;
         }
-        queryCount++;
-        executor.submitTask(
-            connection -> {
-              if (merged.stream().anyMatch(Read::isRetry)) {
-                catalogCache.reloadCatalog(connection);
-              }
-              return query.readRows(connection, keys);
-            },
-            results -> {
-              finishQuery();
-              updateRefusals(results);
-              for (Read read : merged) {
-                handleResults(
-                    this,
-                    read,
-                    read.keys.stream()
-                        .map(key -> Objects.requireNonNull(results.get(key)))
-                        .toList());
-              }
-            },
-            exception -> {
-              finishQuery();
-              merged.forEach(read -> handleFailure(read, exception));
-            });
       }
     }
 
-    private void finishQuery() {
+    private void refuseOverdueReads() {
+      long nowNanos = context.getClock().readNanos();
+      Predicate<DeferredRead> isOverdue = deferred -> nowNanos - deferred.deadlineNanos > 0;
+      List<DeferredRead> overdueReads = deferredReads.stream().filter(isOverdue).toList();
+      deferredReads.removeIf(isOverdue);
+      overdueReads.forEach(deferred -> refuseDeferredRead(deferred.read));
+    }
+
+    private static void refuseDeferredRead(Read read) {
+      read.fail(ErrorCode.OVERLOADED, "too many reads of large values await PostgreSQL");
+    }
+
+    /** Deferred reads leave one query to new reads, and get only one while new reads wait. */
+    private boolean canStartDeferredQuery() {
+      return !deferredReads.isEmpty()
+          && (reads.isEmpty()
+              ? deferredQueryCount < Math.max(1, maxQueryCount - 1)
+              : deferredQueryCount == 0 && !wasLastQueryDeferred);
+    }
+
+    private void startFirstQuery() {
+      var merged = new ArrayList<Read>();
+      for (int keyCount = 0; !reads.isEmpty() && keyCount < MAX_KEYS_PER_QUERY; ) {
+        merged.add(reads.removeFirst());
+        keyCount += merged.getLast().keys.size();
+      }
+      merged.sort(Comparator.comparingInt(read -> read.keys.size()));
+      startQuery(
+          merged,
+          /* isDeferred= */ false,
+          index ->
+              new DeferredRead(
+                  merged.get(index), context.getClock().readNanos() + MAX_DEFERRAL.toNanos(), false));
+    }
+
+    private void startDeferredQuery() {
+      var merged = new ArrayList<>(List.of(deferredReads.remove()));
+      int keyCount = merged.getFirst().read.keys.size();
+      while (!merged.getFirst().mustRunAlone
+          && !deferredReads.isEmpty()
+          && keyCount < MAX_KEYS_PER_QUERY) {
+        merged.add(deferredReads.remove());
+        keyCount += merged.getLast().read.keys.size();
+      }
+      startQuery(
+          merged.stream().map(DeferredRead::read).toList(),
+          /* isDeferred= */ true,
+          index -> new DeferredRead(merged.get(index).read, merged.get(index).deadlineNanos, index == 0));
+    }
+
+    /** {@code deferralFactory} receives the index of each read that remains incomplete. */
+    private void startQuery(
+        List<Read> merged, boolean isDeferred, IntFunction<DeferredRead> deferralFactory) {
+      List<Key> keys = merged.stream().flatMap(read -> read.keys.stream()).toList();
+      queryCount++;
+      deferredQueryCount += isDeferred ? 1 : 0;
+      wasLastQueryDeferred = isDeferred;
+      executor.submitTask(
+          connection -> {
+            if (merged.stream().anyMatch(Read::isRetry)) {
+              catalogCache.reloadCatalog(connection);
+            }
+            return query.readRows(
+                connection, keys, isDeferred ? ReadLimit.MAX_VALUE_BYTES : MAX_FIRST_QUERY_BYTES);
+          },
+          results -> {
+            updateRefusals(results);
+            var completions = new ArrayList<Runnable>();
+            for (int index = 0; index < merged.size(); index++) {
+              Read read = merged.get(index);
+              List<Result> readResults = findResults(read, results);
+              if (readResults != null) {
+                completions.add(() -> handleResults(this, read, readResults));
+              } else if (isDeferred && merged.size() == 1) {
+                completions.add(() -> read.callback.onFailure(ReadLimit.ERROR));
+              } else if (deferredReads.size() < SHARED_CAPACITY) {
+                deferredReads.add(deferralFactory.apply(index));
+              } else {
+                completions.add(() -> refuseDeferredRead(read));
+              }
+            }
+            finishQuery(isDeferred);
+            completions.forEach(Runnable::run);
+          },
+          exception -> {
+            finishQuery(isDeferred);
+            merged.forEach(read -> handleFailure(read, exception));
+          });
+    }
+
+    /** Returns a result per key, or null if {@code read} needs keys that the query omitted. */
+    private static @Nullable List<Result> findResults(Read read, Map<Key, Result> resultsByKey) {
+      List<Result> results =
+          read.keys.stream().map(resultsByKey::get).filter(Objects::nonNull).toList();
+      if (results.size() == read.keys.size()) {
+        return results;
+      }
+      for (Result result : results) {
+        if (!(result instanceof Sequenced || result instanceof Unsequenced)) {
+          return Collections.nCopies(read.keys.size(), result);
+        }
+      }
+      return null;
+    }
+
+    private void finishQuery(boolean isDeferred) {
       queryCount--;
+      deferredQueryCount -= isDeferred ? 1 : 0;
       startQueries();
       isolatedQueuesByPrefix.values().removeIf(ReadQueue::isIdle);
     }

@@ -256,7 +256,7 @@ class ConcurrentMigrationIT extends ViewFixture {
     runRound();
     List<Key> keys = List.of(Key.of("offer:1"), Key.of("offer:11"), Key.of("offer:12"));
 
-    var results = query.readRows(readConnection, keys);
+    var results = query.readRows(readConnection, keys, Long.MAX_VALUE);
 
     assertThat(results.remove(Key.of("offer:11")).toString()).contains("INVALID_REQUEST", "enum");
     assertThat(results.values()).hasSize(2).hasOnlyElementsOfType(RowQuery.Sequenced.class);
@@ -281,7 +281,7 @@ class ConcurrentMigrationIT extends ViewFixture {
 
   private Result readKey(String key) {
     try {
-      return query.readRows(readConnection, List.of(Key.of(key))).get(Key.of(key));
+      return query.readRows(readConnection, List.of(Key.of(key)), Long.MAX_VALUE).get(Key.of(key));
     } catch (SQLException e) {
       throw new IllegalStateException(e);
     }

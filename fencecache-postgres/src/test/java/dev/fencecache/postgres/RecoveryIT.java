@@ -139,7 +139,7 @@ class RecoveryIT extends PostgresFixture {
     catalogCache.reloadCatalog(session);
     var query = new RowQuery(catalogCache, Duration.ZERO, Duration.ZERO);
 
-    assertThat(query.readRows(session, List.of(Key.of("product:1"))).values())
+    assertThat(query.readRows(session, List.of(Key.of("product:1")), Long.MAX_VALUE).values())
         .singleElement()
         .isInstanceOf(RowQuery.Untracked.class);
   }
