@@ -121,11 +121,36 @@ class CommitTest {
     cluster.getPrimary().replyFilter = reply -> reply;
     cluster.commitText(client, "a", "second");
 
-    assertThat(cluster.getPrimary().listReceived(OriginMessage.CommitRequest.class))
+    var requests = cluster.getPrimary().listReceived(OriginMessage.CommitRequest.class);
+    var abandoned = requests.get(0).transaction().attempt();
+    assertThat(requests)
         .filteredOn(request -> !request.transaction().callerChosenId())
         .map(request -> request.transaction().attempt().epoch())
         .startsWith(0L)
-        .endsWith(1L);
+        .endsWith(abandoned.maxEpoch() + 1);
+  }
+
+  @Test
+  void timeoutDoesNotSupersedeCommitWithLaterDeadline() {
+    cluster.getPrimary().replyFilter =
+        reply -> reply instanceof OriginMessage.CommitReply ? null : reply;
+    var abandoned = client.commitValueAsync("a", VALUE);
+    cluster.advanceMillis(500);
+    var unused = client.commitValueAsync("b", VALUE);
+    cluster.awaitFailure(abandoned);
+    cluster.getPrimary().replyFilter = reply -> reply;
+    cluster.commitText(client, "c", "third");
+
+    var transactions =
+        cluster.getPrimary().listReceived(OriginMessage.CommitRequest.class).stream()
+            .map(OriginMessage.CommitRequest::transaction)
+            .toList();
+    long raisedEpoch = transactions.get(transactions.size() - 1).attempt().epoch();
+    assertThat(raisedEpoch).isPositive();
+    assertThat(transactions)
+        .filteredOn(transaction -> transaction.writes().get(0).key().toString().equals("b"))
+        .isNotEmpty()
+        .allMatch(transaction -> transaction.attempt().maxEpoch() >= raisedEpoch);
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.fencecache.postgres.jdbc.IsolationLevel;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
 import java.nio.charset.StandardCharsets;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -96,6 +97,7 @@ final class CommitQueue {
   private final SqlExecutor executor;
   private final CatalogCache catalogCache;
   private final Duration requestRetention;
+  private final ServerClock serverClock;
 
   /** In the order of arrival. */
   private final Set<Entry> entries = new LinkedHashSet<>();
@@ -118,6 +120,7 @@ final class CommitQueue {
     this.executor = executor;
     this.catalogCache = catalogCache;
     this.requestRetention = requestRetention;
+    this.serverClock = new ServerClock(context.getClock());
     this.groupStartNanos = context.getClock().readNanos();
   }
 
@@ -299,7 +302,7 @@ final class CommitQueue {
                 CommitStatement.applyTransactions(
                     connection,
                     isRetry ? catalogCache.reloadCatalog(connection) : catalogCache.getCatalog(),
-                    requests,
+                    addDeadlines(connection, requests),
                     pool.lockTimeout.toMillis(),
                     requestRetention)),
         results -> {
@@ -314,6 +317,15 @@ final class CommitQueue {
         });
   }
 
+  /** Runs on a JDBC thread. */
+  private List<Request> addDeadlines(Connection connection, List<Request> requests) throws SQLException {
+    var timedRequests = new ArrayList<Request>(requests.size());
+    for (Request request : requests) {
+      timedRequests.add(request.withDeadline(serverClock, connection));
+    }
+    return timedRequests;
+  }
+
   private void finishAttempt(Pool pool, String outcome) {
     context.getMetrics().getCounter("postgres_commit_groups_total", "outcome", outcome).add(1);
     attemptCounts.merge(pool, -1, Integer::sum);
@@ -322,6 +334,8 @@ final class CommitQueue {
   private void handleResult(Entry entry, Result result) {
     if (result.outcome() == Outcome.NOT_SHAREABLE && result.detail() != null) {
       addExclusivePrefix(result.detail());
+    } else if (result.outcome() == Outcome.LATE) {
+      serverClock.discardSample();
     }
     entry.commit.handleResult(result);
     releaseEntry(entry);

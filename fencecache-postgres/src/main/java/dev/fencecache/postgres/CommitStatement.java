@@ -42,6 +42,7 @@ final class CommitStatement {
     FORGOTTEN_ID,
     EXPIRED,
     SUPERSEDED,
+    LATE,
     NOT_SHAREABLE
   }
 
@@ -50,14 +51,30 @@ final class CommitStatement {
    *
    * @param startPosition {@link CommitAttempt#start} in the current history
    * @param rejection why the writes are invalid; if not null, it is recorded in their place
+   * @param deadlineMicros {@link CommitAttempt#deadlineNanos} in the {@link ServerClock}
    */
-  record Request(Transaction transaction, long startPosition, @Nullable String rejection) {
+  record Request(Transaction transaction, long startPosition, @Nullable String rejection, long deadlineMicros) {
+    Request(Transaction transaction, long startPosition, @Nullable String rejection) {
+      this(transaction, startPosition, rejection, Long.MAX_VALUE);
+    }
+
+    Request withDeadline(ServerClock serverClock, Connection connection) throws SQLException {
+      CommitAttempt attempt = transaction.attempt();
+      return attempt == null || attempt.deadlineNanos() == null
+          ? this
+          : new Request(transaction, startPosition, rejection, serverClock.convertTime(connection, attempt.deadlineNanos()));
+    }
+
     long getWriterId() {
       return transaction.attempt() == null ? 0 : transaction.attempt().writerId();
     }
 
     long getEpoch() {
       return transaction.attempt() == null ? 0 : transaction.attempt().epoch();
+    }
+
+    long getMaxEpoch() {
+      return transaction.attempt() == null ? 0 : transaction.attempt().maxEpoch();
     }
 
     long getRepeatedSecond() {
@@ -115,7 +132,7 @@ final class CommitStatement {
         SELECT ROW(w.*)::fencecache.api_write
           FROM unnest(?::integer[], ?::uuid[], ?::bytea[], ?::integer[], ?::text[], ?::text[],
                       ?::bytea[], ?::bigint[], ?::integer[], ?::interval[], ?::bigint[],
-                      ?::bigint[], ?::bigint[], ?::bigint[], ?::text[]) w))
+                      ?::bigint[], ?::bigint[], ?::bigint[], ?::text[], ?::bigint[], ?::bigint[]) w))
        ORDER BY index;
       SELECT fencecache.require_current_tables(?::uuid, ?::text[]),
              set_config('client_min_messages', 'warning', true),
@@ -179,6 +196,8 @@ final class CommitStatement {
             writes.stream().mapToLong(planned -> planned.request.getWriterId()).toArray(),
             writes.stream().mapToLong(planned -> planned.request.getEpoch()).toArray(),
             writes.stream().map(planned -> planned.request.rejection).toArray(String[]::new),
+            writes.stream().mapToLong(planned -> planned.request.getMaxEpoch()).toArray(),
+            writes.stream().mapToLong(planned -> planned.request.deadlineMicros).toArray(),
             catalog.definitionId(),
             Arrays.stream(keyPrefixes).distinct().toArray(String[]::new),
             writes.size() + Receipt.MAX_INDIRECT_KEY_COUNT + 1);

@@ -125,6 +125,7 @@ final class PendingCommit {
                   ? ErrorCode.UNAVAILABLE
                   : CommitRefusals.EXPIRED_ATTEMPT.code(),
               CommitRefusals.EXPIRED_ATTEMPT.detail());
+      case LATE -> fail(CommitRefusals.LATE_ATTEMPT);
       case SUPERSEDED -> fail(CommitRefusals.SUPERSEDED_ATTEMPT);
       case REUSED_ID ->
           fail(

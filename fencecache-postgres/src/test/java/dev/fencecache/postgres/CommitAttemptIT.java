@@ -8,12 +8,17 @@ import dev.fencecache.core.data.CommitAttempt;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
+import dev.fencecache.postgres.schema.TableCatalog;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Repeated and late attempts to commit. */
 class CommitAttemptIT extends PostgresFixture {
@@ -111,6 +116,62 @@ class CommitAttemptIT extends PostgresFixture {
     // On a stalled machine the commit can exceed its queue time.
     assertThat(TestOrigin.getOutcome(abandoned)).isIn("UNAVAILABLE", "OVERLOADED");
     assertThat(queryLong(connection, "SELECT count(*) FROM seller")).isZero();
+  }
+
+  @Test
+  void refusesAttemptOnlyAboveItsMaxEpoch() {
+    assertThat(runCommit(createAttempt(WRITER_ID, 5, createPriceWrite(1, 12)))).isEqualTo("OK");
+    Transaction earlier = createAttempt(WRITER_ID, 0, createPriceWrite(2, 21));
+
+    assertThat(runCommit(earlier.withAttempt(earlier.attempt().withMaxEpoch(4)))).isEqualTo("UNAVAILABLE");
+    assertThat(runCommit(earlier.withAttempt(earlier.attempt().withMaxEpoch(5)))).isEqualTo("OK");
+  }
+
+  @Test
+  void refusesAttemptThatReachesServerAfterItsDeadline() {
+    Transaction transaction = createAttempt(WRITER_ID, 0, createPriceWrite(1, 11));
+
+    assertThat(runCommit(addTimeout(transaction, Duration.ZERO))).isEqualTo("UNAVAILABLE");
+    assertThat(readPrice(1)).isEqualTo(10);
+    assertThat(runCommit(addTimeout(transaction, Duration.ofMinutes(1)))).isEqualTo("OK");
+    assertThat(runCommit(addTimeout(transaction, Duration.ZERO))).isEqualTo("OK");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 12", "2, 11"})
+  void rollsBackAttemptAfterItsDeadlineOnlyIfItsRowWasWritten(int laterId, int expectedPrice) throws Exception {
+    // Without an origin, no checkpoint deletes the outbox rows that the attempt compares.
+    closeResource(origin);
+    runSql("CREATE SEQUENCE server_micros; INSERT INTO product VALUES (3)");
+    changeOwnSchema(
+        """
+        CREATE OR REPLACE FUNCTION fencecache.get_clock_version() RETURNS bigint LANGUAGE sql
+        AS 'SELECT last_value FROM public.server_micros'
+        """);
+    Connection lockHolder = beginTransaction("SELECT FROM product WHERE id = 3 FOR UPDATE");
+    Connection session = openSession();
+    var request =
+        new CommitStatement.Request(
+            createTransaction(createWrite("product:3", null), createPriceWrite(1, 11)),
+            Long.MAX_VALUE, null, /* deadlineMicros= */ 100);
+    var attempt =
+        new FutureTask<>(
+            () -> CommitStatement.applyTransactions(
+                    session, TableCatalog.load(session), List.of(request), 0, Duration.ofMinutes(1)));
+    Thread.startVirtualThread(attempt);
+    TestOrigin.waitUntil(
+        () -> queryLong(connection, "SELECT count(*) FROM pg_locks WHERE locktype = 'tuple' AND relation = 'product'::regclass") > 0);
+
+    runSql("SELECT setval('server_micros', 100); UPDATE product SET price = 12 WHERE id = " + laterId);
+    lockHolder.commit();
+
+    TestOrigin.waitUntil(attempt::isDone);
+    assertThat(readPrice(1)).isEqualTo(expectedPrice);
+  }
+
+  private static Transaction addTimeout(Transaction transaction, Duration timeout) {
+    return transaction.withAttempt(
+        transaction.attempt().withDeadline(System.nanoTime() + timeout.toNanos()));
   }
 
   private static Write createPriceWrite(int id, int price) {

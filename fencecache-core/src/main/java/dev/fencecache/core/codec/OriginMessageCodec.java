@@ -55,14 +55,9 @@ final class OriginMessageCodec {
             out.writeLong(message.callId())
                 .writeObject(message.transaction(), DataCodec::writeTransaction)
                 .writeNullable(message.transaction().attempt(), OriginMessageCodec::writeAttempt)
-                .writeLong(message.deadlineNanos()),
-        in ->
-            new OriginMessage.CommitRequest(
-                in.readLong(),
-                DataCodec.readTransaction(in)
-                    .withAttempt(
-                        in.readAppended(WireReader::readBoolean, false) ? readAttempt(in) : null),
-                ControlMessageCodec.readClockNanos(in)));
+                .writeLong(message.deadlineNanos())
+                .writeVarLong(message.transaction().attempt() == null ? 0 : message.transaction().attempt().maxEpoch()),
+        OriginMessageCodec::readCommitRequest);
     codec.registerType(
         35,
         OriginMessage.CommitReply.class,
@@ -162,6 +157,16 @@ final class OriginMessageCodec {
   private static List<@Nullable SignedAnswer> readAnswers(WireReader in) {
     return in.readList(
         Limits.MAX_READ_KEY_COUNT, reader -> reader.readNullable(DataCodec::readSignedAnswer));
+  }
+
+  private static OriginMessage.CommitRequest readCommitRequest(WireReader in) {
+    long callId = in.readLong();
+    var transaction = DataCodec.readTransaction(in);
+    CommitAttempt attempt = in.readAppended(WireReader::readBoolean, false) ? readAttempt(in) : null;
+    long deadlineNanos = ControlMessageCodec.readClockNanos(in);
+    long maxEpoch = in.readAppended(WireReader::readVarLong, 0L);
+    return new OriginMessage.CommitRequest(
+        callId, transaction.withAttempt(attempt == null ? null : attempt.withMaxEpoch(maxEpoch)), deadlineNanos);
   }
 
   private static void writeAttempt(WireWriter out, CommitAttempt attempt) {

@@ -180,6 +180,8 @@ DECLARE
   large_write_count CONSTANT integer := 64;
   key_prefixes CONSTANT text[] := ARRAY(SELECT DISTINCT key_prefix FROM unnest(writes));
   is_shared CONSTANT boolean := writes[cardinality(writes)].transaction_index > 0;
+  head_position CONSTANT bigint := fencecache.get_head_position();
+  start_snapshot CONSTANT pg_snapshot := (SELECT pg_current_snapshot());
   exclusive_prefixes text[];
   is_ordered boolean := true;
   has_deferred_triggers boolean := false;
@@ -290,6 +292,12 @@ BEGIN
   -- After the last trigger, so that it sees each commit that a write has seen.
   IF fencecache.list_superseded_transactions(applied_writes) <> '{}' THEN
     RAISE SQLSTATE '40F01' USING MESSAGE = 'an attempt with a higher epoch was applied first';
+  END IF;
+  -- The caller can have made a later write since the deadline. Without one, a slow commit succeeds.
+  IF (SELECT min(deadline_micros) FROM unnest(applied_writes)) <= fencecache.get_clock_version() THEN
+    IF fencecache.has_overwritten_later_write(head_position, start_snapshot) THEN
+      RAISE SQLSTATE '40F01' USING MESSAGE = 'the attempt would overwrite a later write after its deadline';
+    END IF;
   END IF;
   inexact_indexes := fencecache.list_inexact_transactions(applied_writes);
 

@@ -13,7 +13,9 @@ ALTER TYPE fencecache.api_write
   ADD ATTRIBUTE start_position bigint,    -- Precedes every attempt of the call that may have an outcome.
   ADD ATTRIBUTE writer_id bigint,
   ADD ATTRIBUTE writer_epoch bigint,
-  ADD ATTRIBUTE rejection text;           -- If not NULL, it is recorded and nothing is written.
+  ADD ATTRIBUTE rejection text,           -- If not NULL, it is recorded and nothing is written.
+  ADD ATTRIBUTE writer_max_epoch bigint,  -- A higher epoch of the writer supersedes the attempt.
+  ADD ATTRIBUTE deadline_micros bigint;   -- get_clock_version() reaches it before the call times out.
 
 -- A refusal is an outcome too. It has no write numbers, and is a conflict if rejection is NULL.
 ALTER TABLE fencecache.request

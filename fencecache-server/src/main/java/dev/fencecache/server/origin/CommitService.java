@@ -9,6 +9,7 @@ import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Signature;
+import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.Database;
@@ -128,7 +129,7 @@ final class CommitService {
           gate.endRequest();
         };
     database.commit(
-        request.transaction(),
+        addDeadline(request),
         Callback.of(
             receipt -> {
               committedCounter.increment();
@@ -140,6 +141,14 @@ final class CommitService {
               metrics.getCounter("commits_total", "outcome", outcome).increment();
               sendReply.accept(new ControlMessage.Failure(request.callId(), error));
             }));
+  }
+
+  /** The attempt can still be delayed between this origin and its database. */
+  private static Transaction addDeadline(CommitRequest request) {
+    Transaction transaction = request.transaction();
+    return transaction.attempt() == null || request.deadlineNanos() == ControlMessage.Pong.NO_TIME
+        ? transaction
+        : transaction.withAttempt(transaction.attempt().withDeadline(request.deadlineNanos()));
   }
 
   /** The outbox feed reports this write only if a relay reads it, and as late as that happens. */

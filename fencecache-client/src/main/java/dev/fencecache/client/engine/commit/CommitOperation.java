@@ -208,7 +208,7 @@ public final class CommitOperation extends Operation {
       }
       return;
     }
-    CommitAttempt attempt = order.tryStartAttempt(orderEntry, startPosition, resumeAction);
+    CommitAttempt attempt = order.tryStartAttempt(orderEntry, startPosition, getDeadlineNanos(), resumeAction);
     if (attempt != null) {
       unresolvedAttemptCount++;
       sendCommit(primary, attempt);
@@ -227,7 +227,7 @@ public final class CommitOperation extends Operation {
     boolean unavailable =
         error instanceof UnavailableException || error instanceof FreshnessUnprovenException;
     if (unresolvedAttemptCount > 0) {
-      order.raiseEpoch();
+      order.raiseEpoch(Objects.requireNonNull(orderEntry));
     } else if (!unavailable || !transaction.callerChosenId()) {
       callback.onFailure(error);
       return;

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ public final class CommitOrder {
     private final Set<Entry> predecessors = new LinkedHashSet<>();
     private final List<Entry> successors = new ArrayList<>();
     private @Nullable Runnable resumeAction;
+    private long maxEpoch;
     private boolean inFlight;
     private boolean finished;
 
@@ -64,12 +66,14 @@ public final class CommitOrder {
   private final Map<RequestId, Entry> entriesById = new HashMap<>();
   private final NodeContext context;
   private final UnresolvedCommits unresolvedCommits;
+  private final long createdAtNanos;
   private long writerId;
   private long epoch;
   private boolean databaseOrdersCommits;
 
   public CommitOrder(NodeContext context) {
     this.context = context;
+    this.createdAtNanos = context.getClock().readNanos();
     this.unresolvedCommits = new UnresolvedCommits(context.getClock());
   }
 
@@ -105,7 +109,7 @@ public final class CommitOrder {
   }
 
   /** Returns the next attempt, or null if the commit must wait until {@code resumeAction} runs. */
-  @Nullable CommitAttempt tryStartAttempt(Entry entry, LogPosition start, Runnable resumeAction) {
+  @Nullable CommitAttempt tryStartAttempt(Entry entry, LogPosition start, long deadlineNanos, Runnable resumeAction) {
     RequestId predecessorId = null;
     for (Entry predecessor : entry.predecessors) {
       // A chosen id can have its outcome from an earlier call, which proves no order.
@@ -123,7 +127,9 @@ public final class CommitOrder {
     }
     entry.inFlight = true;
     entry.successors.forEach(CommitOrder::resumeCommit);
-    return new CommitAttempt(writerId, epoch, start, predecessorId);
+    // Commits time out in the order of their deadlines, so a timeout supersedes none in progress.
+    entry.maxEpoch = Math.max(epoch, TimeUnit.NANOSECONDS.toMicros(deadlineNanos - createdAtNanos));
+    return new CommitAttempt(writerId, epoch, start, predecessorId).withMaxEpoch(entry.maxEpoch);
   }
 
   void recordFailedAttempt(Entry entry) {
@@ -162,9 +168,9 @@ public final class CommitOrder {
     return entry.resumeAction != null;
   }
 
-  /** Makes later attempts supersede all that have been sent. */
-  void raiseEpoch() {
-    epoch++;
+  /** Makes later attempts supersede those of {@code entry}. */
+  void raiseEpoch(Entry entry) {
+    epoch = Math.max(epoch, entry.maxEpoch) + 1;
   }
 
   /** Clones of a JVM snapshot share a writer id, so the epoch of one can supersede the other's. */
