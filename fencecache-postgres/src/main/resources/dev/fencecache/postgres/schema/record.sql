@@ -19,16 +19,16 @@ CREATE OR REPLACE FUNCTION fencecache.get_odd_number() RETURNS bigint LANGUAGE s
 $$;
 
 -- Returns a number above all that were drawn, and above the key's previous_number unless this
--- transaction wrote that. Only an API commit draws it, because nextval would replace the lastval()
--- from which an application takes the id of the row that it inserted. Others take an odd number.
+-- transaction wrote that in plain SQL. It draws none, because nextval would replace the lastval() from
+-- which an application or its trigger takes the id of the row that it inserted.
 CREATE OR REPLACE FUNCTION fencecache.choose_write_number(previous_number bigint, previous_id xid8)
 RETURNS bigint LANGUAGE sql AS $$
-  SELECT CASE WHEN pg_catalog.textne(pg_catalog.current_setting('fencecache.offset_sum', true), '')
-              THEN fencecache.draw_write_number(previous_number)
-              ELSE greatest(fencecache.get_odd_number(),
-                            CASE WHEN pg_catalog.xid8eq(previous_id, pg_catalog.pg_current_xact_id())
-                                 THEN previous_number
-                                 ELSE pg_catalog.int8or(pg_catalog.int8inc(previous_number), 1) END) END
+  SELECT greatest(
+    fencecache.get_odd_number(),
+    CASE WHEN pg_catalog.xid8eq(previous_id, pg_catalog.pg_current_xact_id())
+          AND pg_catalog.textne(pg_catalog.current_setting('fencecache.offset_sum', true), '') IS NOT TRUE
+         THEN previous_number
+         ELSE pg_catalog.int8or(pg_catalog.int8inc(previous_number), 1) END)
 $$;
 
 -- Write numbers of one key rise in commit order, because each is chosen under the lock of the key's

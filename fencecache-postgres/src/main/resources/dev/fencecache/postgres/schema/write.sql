@@ -312,6 +312,13 @@ BEGIN
              AND transaction_id = pg_current_xact_id());
 END $$;
 
+-- Returns the number of this transaction's last write to the key, or 0.
+CREATE OR REPLACE FUNCTION fencecache.get_own_write_number(written_key text) RETURNS bigint
+LANGUAGE sql AS $$
+  SELECT coalesce(CASE WHEN pg_current_xact_id_if_assigned() IS NOT NULL
+                       THEN fencecache.find_write_number(written_key, 0) END, 0)
+$$;
+
 -- Returns the one INSERT, UPDATE or DELETE that triggers and rules see of a write, or NULL if it sets no
 -- column of an existing row. arguments is the SQL for the primary key and the value.
 CREATE OR REPLACE FUNCTION fencecache.format_write(
@@ -450,7 +457,7 @@ DECLARE
   mapped_names text[];  -- The key prefix and the fields of mapping.
   part record;
   recorded record;
-  start_number bigint;
+  start_numbers bigint[];
   write_numbers bigint[] := array_fill(0::bigint, ARRAY[cardinality(writes)]);
 BEGIN
   FOR part IN
@@ -472,12 +479,13 @@ BEGIN
       mapped_names := part.key_prefix || part.field_names;
       mapping := fencecache.map_fields(cached, part.field_names);
     END IF;
-    start_number := nextval('fencecache.write_number');
+    start_numbers := ARRAY(SELECT fencecache.get_own_write_number(cached.key_prefix || primary_key)
+                             FROM unnest(part.primary_keys) primary_key);
     IF part.is_delete AND part.is_absent THEN
       NULL;
     ELSIF is_ordered THEN
       PERFORM fencecache.write_row(
-        cached, mapping, part.primary_keys[1], part.row_values[1], part.is_absent, start_number);
+        cached, mapping, part.primary_keys[1], part.row_values[1], part.is_absent, start_numbers[1]);
     ELSIF NOT part.is_delete THEN
       PERFORM fencecache.upsert_rows(cached, mapping, part.primary_keys, part.row_values, part.is_absent);
     ELSE
@@ -485,9 +493,11 @@ BEGIN
                      cached.schema_name, cached.table_name, fencecache.match_key(cached))
       USING part.primary_keys;
     END IF;
-    FOR recorded IN SELECT * FROM unnest(part.indexes, part.primary_keys) w (index, primary_key) LOOP
+    FOR recorded IN
+      SELECT * FROM unnest(part.indexes, part.primary_keys, start_numbers) w (index, primary_key, start_number)
+    LOOP
       write_numbers[recorded.index] := coalesce(
-        fencecache.find_write_number(cached.key_prefix || recorded.primary_key, start_number),
+        fencecache.find_write_number(cached.key_prefix || recorded.primary_key, recorded.start_number),
         fencecache.record_unchanged_row(cached, recorded.primary_key, part.is_delete));
     END LOOP;
   END LOOP;
@@ -530,7 +540,6 @@ CREATE OR REPLACE FUNCTION fencecache.apply_large_transaction(writes fencecache.
 RETURNS bigint[] LANGUAGE plpgsql AS $$
 DECLARE
   max_branch_count CONSTANT integer := 256;  -- The block tests them in turn for each write.
-  start_number CONSTANT bigint := nextval('fencecache.write_number');
   key_prefixes CONSTANT text[] := ARRAY(SELECT DISTINCT key_prefix FROM unnest(writes));
   item_cursor refcursor;
   branches text;
@@ -555,7 +564,7 @@ BEGIN
 
   OPEN item_cursor NO SCROLL FOR
     SELECT array_position(key_prefixes, key_prefix) AS table_index, branch_indexes[ordinality] AS branch_index,
-           primary_key, value, expected_version = 0 AS is_absent
+           key_prefix, primary_key, value, expected_version = 0 AS is_absent
       FROM unnest(writes) WITH ORDINALITY WHERE value IS NOT NULL OR expected_version <> 0 ORDER BY ordinality;
   EXECUTE 'DO ' || quote_literal(format(
     $sql$#variable_conflict use_column
@@ -575,7 +584,7 @@ BEGIN
         EXIT WHEN NOT FOUND;
         is_present := false;
         stored_key := NULL;
-        start_number := nextval('fencecache.write_number');
+        start_number := fencecache.get_own_write_number(item.key_prefix || item.primary_key);
         CASE %s
         ELSE
           cached := tables[item.table_index];
@@ -589,7 +598,7 @@ BEGIN
   CLOSE item_cursor;
 
   RETURN ARRAY(
-    SELECT coalesce(fencecache.find_write_number(w.key_prefix || primary_key, start_number),
+    SELECT coalesce(fencecache.find_write_number(w.key_prefix || primary_key, 0),
                     (SELECT fencecache.record_unchanged_row(t, primary_key, value IS NULL)
                        FROM fencecache.cached_table t WHERE t.key_prefix = w.key_prefix))
       FROM unnest(writes) WITH ORDINALITY w ORDER BY ordinality);

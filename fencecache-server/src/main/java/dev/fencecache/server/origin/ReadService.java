@@ -31,6 +31,10 @@ final class ReadService {
   /** Beyond this, a connection that is not writable has its reads refused. */
   private static final long MAX_EXCESS_REPLY_BYTES = 4L << 20;
 
+  /** Beyond this, large replies of reads in progress are dropped, or the connection would close. */
+  private static final long MAX_UNSENT_REPLY_BYTES = 48L << 20;
+
+  private static final int MIN_LARGE_REPLY_BYTES = 64 << 10;
   private static final int REPLY_BYTES_PER_RESULT = 256;
   private static final RequestError BACKLOG_ERROR =
       new RequestError(
@@ -191,6 +195,10 @@ final class ReadService {
       valueBytes += chunkBytes;
       if (valueBytes > ReadLimit.MAX_VALUE_BYTES) {
         onRefused(ReadLimit.ERROR);
+      } else if (valueBytes >= MIN_LARGE_REPLY_BYTES
+          && hasReplyBacklog(connection)
+          && excessReplyBytes.getOrDefault(connection, 0L) > MAX_UNSENT_REPLY_BYTES) {
+        onRefused(BACKLOG_ERROR);
       }
       if (finished) {
         return;
