@@ -1,6 +1,6 @@
 /*
- * The write numbers of one key of a PostgreSQL table (record.sql, log.sql and cleanup.sql). API
- * commits and rounds draw even numbers. Plain SQL takes the odd number after the last draw, or
+ * The write numbers of one key of a PostgreSQL table (record.sql, log.sql and cleanup.sql).
+ * Rounds draw even numbers. A write takes the odd number after the last draw, or
  * counts on from the key's own number, and so can get ahead of the sequence.
  *
  * Properties: the key's number rises with each commit, even after its tombstone was collected. A
@@ -31,11 +31,10 @@ inline choose_number(previous_number, is_own_write) {
   if
   :: is_api_commit ->
 #ifdef MUTANT_DRAW_IGNORES_ROW_NUMBER
-     draw_number(0);
+     number = sequence + 1
 #else
-     draw_number(previous_number);
+     number = MAX(sequence + 1, NEXT_ODD(previous_number))
 #endif
-     number = sequence
   :: else ->
 #ifdef MUTANT_ODD_NUMBER_REPEATED
      number = MAX(sequence + 1, previous_number)
