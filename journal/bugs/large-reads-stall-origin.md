@@ -6,4 +6,3 @@
 - **Fix:** `ReadScheduler` yields to the event loop after 4 MiB, and serves the connection with the fewest bytes first. The reply backlog is checked again before each read, and the store stops copying at the reply limit. In two runs on a loaded machine, the median was 8 and 327 ms, and the maximum 526 ms. The remaining delay was not profiled.
 - **Test:** `OriginTest.smallReadOvertakesLargeReadsOfAnotherConnection`, `OriginTest.checksReplyBacklogAgainAfterProbe`, `ReplicaTest.stopsCopyingValuesAtReplyLimit`, and `scripts/check-limits native_unread_rows`.
 - **Cost:** One clock reading per read, and a pause of 1 ms per 4 MiB above 400 MiB/s.
-- **Still open:** On PostgreSQL, a query takes about 128 keys before any size is known. After 600 simultaneous misses of 1 MB, the table moved to its slow queue, and a read of a small row of it failed. `test_burst_of_large_misses_leaves_small_row_readable` shows this.

@@ -318,7 +318,8 @@ final class CommitQueue {
   }
 
   /** Runs on a JDBC thread. */
-  private List<Request> addDeadlines(Connection connection, List<Request> requests) throws SQLException {
+  private List<Request> addDeadlines(Connection connection, List<Request> requests)
+      throws SQLException {
     var timedRequests = new ArrayList<Request>(requests.size());
     for (Request request : requests) {
       timedRequests.add(request.withDeadline(serverClock, connection));

@@ -53,7 +53,11 @@ final class CommitStatement {
    * @param rejection why the writes are invalid; if not null, it is recorded in their place
    * @param deadlineMicros {@link CommitAttempt#deadlineNanos} in the {@link ServerClock}
    */
-  record Request(Transaction transaction, long startPosition, @Nullable String rejection, long deadlineMicros) {
+  record Request(
+      Transaction transaction,
+      long startPosition,
+      @Nullable String rejection,
+      long deadlineMicros) {
     Request(Transaction transaction, long startPosition, @Nullable String rejection) {
       this(transaction, startPosition, rejection, Long.MAX_VALUE);
     }
@@ -62,7 +66,11 @@ final class CommitStatement {
       CommitAttempt attempt = transaction.attempt();
       return attempt == null || attempt.deadlineNanos() == null
           ? this
-          : new Request(transaction, startPosition, rejection, serverClock.convertTime(connection, attempt.deadlineNanos()));
+          : new Request(
+              transaction,
+              startPosition,
+              rejection,
+              serverClock.convertTime(connection, attempt.deadlineNanos()));
     }
 
     long getWriterId() {

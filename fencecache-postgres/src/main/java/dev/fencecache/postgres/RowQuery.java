@@ -17,12 +17,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +61,7 @@ final class RowQuery {
 
   private record ReadStatement(String fingerprintId, String sql) {}
 
-  /** The bytes that the statements of one query may still read. The last value can exceed it. */
+  /** The bytes that a query may still read of one table or view. The last value can exceed it. */
   private static final class ByteBudget {
     long remainingBytes;
 
@@ -121,8 +123,9 @@ final class RowQuery {
     this.statementTimeout = statementTimeout;
   }
 
-  /** Omits the remaining keys once the values exceed {@code maxBytes}. */
-  Map<Key, Result> readRows(Connection connection, Collection<Key> keys, long maxBytes) throws SQLException {
+  /** Omits the remaining keys of a table or view once its values exceed {@code maxBytes}. */
+  Map<Key, Result> readRows(Connection connection, Collection<Key> keys, long maxBytes)
+      throws SQLException {
     TableCatalog catalog = catalogCache.getCatalog();
     var primaryKeysByDefinition = new LinkedHashMap<Definition, Map<Key, @Nullable String>>();
     for (Key key : keys) {
@@ -135,13 +138,13 @@ final class RowQuery {
           .put(key, primaryKey);
     }
     var results = new HashMap<Key, Result>();
-    var budget = new ByteBudget(maxBytes);
     for (var entry : primaryKeysByDefinition.entrySet()) {
       var remaining =
-          queryKeys(connection, catalog, entry.getKey(), entry.getValue().values(), budget).iterator();
+          queryKeys(connection, catalog, entry.getKey(), entry.getValue().values(), new ByteBudget(maxBytes))
+              .iterator();
       for (Key key : entry.getValue().keySet()) {
         if (!remaining.hasNext()) {
-          return results;
+          break;
         }
         Result result = remaining.next();
         results.put(
@@ -155,12 +158,38 @@ final class RowQuery {
     return results;
   }
 
+  /** Like {@link #readRows}, and then reads as much again of each table's smallest omitted rows. */
+  Map<Key, Result> readSmallRows(Connection connection, Collection<Key> keys, long maxBytes)
+      throws SQLException {
+    Map<Key, Result> results = readRows(connection, keys, maxBytes);
+    var omittedKeysByTable = new HashMap<CachedTable, List<Key>>();
+    for (Key key : keys) {
+      if (!results.containsKey(key)
+          && catalogCache.getCatalog().findDefinition(key) instanceof CachedTable table) {
+        omittedKeysByTable.computeIfAbsent(table, _ -> new ArrayList<>()).add(key);
+      }
+    }
+    for (var entry : omittedKeysByTable.entrySet()) {
+      var primaryKeys = new ArrayList<@Nullable String>();
+      entry.getValue().forEach(key -> primaryKeys.add(TableCatalog.findPrimaryKey(entry.getKey(), key)));
+      long[] sizes = RowSizes.estimateSizes(connection, entry.getKey(), primaryKeys);
+      List<Key> sortedKeys =
+          IntStream.range(0, sizes.length).boxed()
+              .sorted(Comparator.comparingLong(index -> sizes[index]))
+              .map(index -> entry.getValue().get(index))
+              .toList();
+      results.putAll(readRows(connection, sortedKeys, maxBytes));
+    }
+    return results;
+  }
+
   /** Returns a result per primary key, until {@code budget} is exceeded. */
   private List<Result> queryKeys(
       Connection connection,
       TableCatalog catalog,
       Definition definition,
-      Collection<@Nullable String> primaryKeys, ByteBudget budget)
+      Collection<@Nullable String> primaryKeys,
+      ByteBudget budget)
       throws SQLException {
     if (budget.isExceeded()) {
       return List.of();
@@ -202,9 +231,11 @@ final class RowQuery {
         if (failure != null
             && Sql.hasState(failure, "22", "54", "XX000")
             && primaryKeys.stream().anyMatch(Objects::nonNull)
-            && queryKeys(connection, catalog, definition, Collections.singleton(null), budget).getFirst()
+            && queryKeys(connection, catalog, definition, Collections.singleton(null), budget)
+                    .getFirst()
                 instanceof Sequenced) {
-          return bisectKeys(connection, catalog, definition, new ArrayList<>(primaryKeys), budget, failure);
+          return bisectKeys(
+              connection, catalog, definition, new ArrayList<>(primaryKeys), budget, failure);
         }
         return Collections.nCopies(
             primaryKeys.size(), explainFailure(definition, fingerprint, failure));
@@ -219,7 +250,8 @@ final class RowQuery {
       Connection connection,
       TableCatalog catalog,
       Definition definition,
-      List<@Nullable String> primaryKeys, ByteBudget budget,
+      List<@Nullable String> primaryKeys,
+      ByteBudget budget,
       SQLException failure)
       throws SQLException {
     if (primaryKeys.size() == 1) {
@@ -233,10 +265,15 @@ final class RowQuery {
     int middleIndex = primaryKeys.size() / 2;
     var results =
         new ArrayList<>(
-            queryKeys(connection, catalog, definition, primaryKeys.subList(0, middleIndex), budget));
+            queryKeys(
+                connection, catalog, definition, primaryKeys.subList(0, middleIndex), budget));
     results.addAll(
         queryKeys(
-            connection, catalog, definition, primaryKeys.subList(middleIndex, primaryKeys.size()), budget));
+            connection,
+            catalog,
+            definition,
+            primaryKeys.subList(middleIndex, primaryKeys.size()),
+            budget));
     return results;
   }
 
@@ -246,7 +283,8 @@ final class RowQuery {
       ReadStatement statement,
       TableCatalog catalog,
       Definition definition,
-      Collection<@Nullable String> primaryKeys, ByteBudget budget)
+      Collection<@Nullable String> primaryKeys,
+      ByteBudget budget)
       throws SQLException {
     List<List<Row>> resultSets =
         Sql.runStatements(
@@ -254,12 +292,15 @@ final class RowQuery {
             statement.sql,
             definition.keyPrefix(),
             catalog.definitionId(),
-            primaryKeys.toArray(new String[0]), primaryKeys.size(), budget.remainingBytes);
+            primaryKeys.toArray(new String[0]),
+            primaryKeys.size(),
+            budget.remainingBytes);
     if (resultSets.stream().anyMatch(List::isEmpty)) {
       return List.of();
     }
     List<Row> rows = resultSets.get(1);
-    budget.remainingBytes -= rows.stream().mapToLong(row -> row.getLong("total_bytes")).max().orElseThrow();
+    budget.remainingBytes -=
+        rows.stream().mapToLong(row -> row.getLong("total_bytes")).max().orElseThrow();
     boolean isTemplate =
         definition instanceof CachedView view && !view.listAllReferences().isEmpty();
     keepReturnedKeys(connection, rows);

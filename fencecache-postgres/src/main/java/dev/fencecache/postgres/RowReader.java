@@ -41,9 +41,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Reads share one queue, whose statements time out quickly. The reads of a table or view that is
  * locked or slow then move to a queue of their own, until that is empty.
  *
- * <p>The size of a value is unknown until it is read, so each query stops at a byte limit. The reads
- * that it leaves incomplete are deferred: they yield to new reads, and those with the fewest keys
- * run first. Confined to the event loop.
+ * <p>The size of a value is unknown until it is read, so each query stops at a byte limit. The
+ * reads that it leaves incomplete are deferred: they yield to new reads, and those with the fewest
+ * keys run first. Confined to the event loop.
  */
 final class RowReader {
   private static final int MAX_KEYS_PER_QUERY = 128;
@@ -62,6 +62,14 @@ final class RowReader {
       Callback<List<@Nullable Answer>> callback) {
     void fail(ErrorCode code, String detail) {
       callback.onFailure(RequestError.of(code, detail));
+    }
+
+    void failOrDecline(String detail) {
+      if (isPrimary) {
+        fail(ErrorCode.UNAVAILABLE, detail);
+      } else {
+        decline();
+      }
     }
 
     /** Sends the reader of a standby to the primary. */
@@ -180,11 +188,7 @@ final class RowReader {
 
   private void failBlockedRead(Read read, Blocked blocked) {
     countEvent("postgres_failed_reads_total", blocked.definition());
-    if (read.isPrimary) {
-      read.fail(ErrorCode.UNAVAILABLE, blocked.detail());
-    } else {
-      read.decline();
-    }
+    read.failOrDecline(blocked.detail());
   }
 
   private void handleResults(ReadQueue queue, Read read, List<Result> results) {
@@ -370,8 +374,9 @@ final class RowReader {
       overdueReads.forEach(deferred -> refuseDeferredRead(deferred.read));
     }
 
+    /** {@code OVERLOADED} would make the client refuse its reads of small rows too. */
     private static void refuseDeferredRead(Read read) {
-      read.fail(ErrorCode.OVERLOADED, "too many reads of large values await PostgreSQL");
+      read.failOrDecline("too many reads of large values await PostgreSQL");
     }
 
     /** Deferred reads leave one query to new reads, and get only one while new reads wait. */
@@ -394,7 +399,9 @@ final class RowReader {
           /* isDeferred= */ false,
           index ->
               new DeferredRead(
-                  merged.get(index), context.getClock().readNanos() + MAX_DEFERRAL.toNanos(), false));
+                  merged.get(index),
+                  context.getClock().readNanos() + MAX_DEFERRAL.toNanos(),
+                  false));
     }
 
     private void startDeferredQuery() {
@@ -409,7 +416,9 @@ final class RowReader {
       startQuery(
           merged.stream().map(DeferredRead::read).toList(),
           /* isDeferred= */ true,
-          index -> new DeferredRead(merged.get(index).read, merged.get(index).deadlineNanos, index == 0));
+          index ->
+              new DeferredRead(
+                  merged.get(index).read, merged.get(index).deadlineNanos, index == 0));
     }
 
     /** {@code deferralFactory} receives the index of each read that remains incomplete. */
@@ -424,8 +433,9 @@ final class RowReader {
             if (merged.stream().anyMatch(Read::isRetry)) {
               catalogCache.reloadCatalog(connection);
             }
-            return query.readRows(
-                connection, keys, isDeferred ? ReadLimit.MAX_VALUE_BYTES : MAX_FIRST_QUERY_BYTES);
+            return isDeferred
+                ? query.readRows(connection, keys, ReadLimit.MAX_VALUE_BYTES)
+                : query.readSmallRows(connection, keys, MAX_FIRST_QUERY_BYTES);
           },
           results -> {
             updateRefusals(results);

@@ -34,7 +34,8 @@ final class ServerClock {
       sample = new Sample(serverMicros, ClockReading.of(clock));
       lastSample = sample;
     }
-    return sample.serverMicros + TimeUnit.NANOSECONDS.toMicros(localNanos - sample.receivedAt.nanos());
+    return sample.serverMicros
+        + TimeUnit.NANOSECONDS.toMicros(localNanos - sample.receivedAt.nanos());
   }
 
   void discardSample() {

@@ -123,7 +123,8 @@ class CommitAttemptIT extends PostgresFixture {
     assertThat(runCommit(createAttempt(WRITER_ID, 5, createPriceWrite(1, 12)))).isEqualTo("OK");
     Transaction earlier = createAttempt(WRITER_ID, 0, createPriceWrite(2, 21));
 
-    assertThat(runCommit(earlier.withAttempt(earlier.attempt().withMaxEpoch(4)))).isEqualTo("UNAVAILABLE");
+    assertThat(runCommit(earlier.withAttempt(earlier.attempt().withMaxEpoch(4))))
+        .isEqualTo("UNAVAILABLE");
     assertThat(runCommit(earlier.withAttempt(earlier.attempt().withMaxEpoch(5)))).isEqualTo("OK");
   }
 
@@ -139,7 +140,8 @@ class CommitAttemptIT extends PostgresFixture {
 
   @ParameterizedTest
   @CsvSource({"1, 12", "2, 11"})
-  void rollsBackAttemptAfterItsDeadlineOnlyIfItsRowWasWritten(int laterId, int expectedPrice) throws Exception {
+  void rollsBackAttemptAfterItsDeadlineOnlyIfItsRowWasWritten(int laterId, int expectedPrice)
+      throws Exception {
     // Without an origin, no checkpoint deletes the outbox rows that the attempt compares.
     closeResource(origin);
     runSql("CREATE SEQUENCE server_micros; INSERT INTO product VALUES (3)");
@@ -153,16 +155,28 @@ class CommitAttemptIT extends PostgresFixture {
     var request =
         new CommitStatement.Request(
             createTransaction(createWrite("product:3", null), createPriceWrite(1, 11)),
-            Long.MAX_VALUE, null, /* deadlineMicros= */ 100);
+            Long.MAX_VALUE,
+            null,
+            /* deadlineMicros= */ 100);
     var attempt =
         new FutureTask<>(
-            () -> CommitStatement.applyTransactions(
-                    session, TableCatalog.load(session), List.of(request), 0, Duration.ofMinutes(1)));
+            () ->
+                CommitStatement.applyTransactions(
+                    session,
+                    TableCatalog.load(session),
+                    List.of(request),
+                    0,
+                    Duration.ofMinutes(1)));
     Thread.startVirtualThread(attempt);
     TestOrigin.waitUntil(
-        () -> queryLong(connection, "SELECT count(*) FROM pg_locks WHERE locktype = 'tuple' AND relation = 'product'::regclass") > 0);
+        () ->
+            queryLong(
+                    connection,
+                    "SELECT count(*) FROM pg_locks WHERE locktype = 'tuple' AND relation = 'product'::regclass")
+                > 0);
 
-    runSql("SELECT setval('server_micros', 100); UPDATE product SET price = 12 WHERE id = " + laterId);
+    runSql(
+        "SELECT setval('server_micros', 100); UPDATE product SET price = 12 WHERE id = " + laterId);
     lockHolder.commit();
 
     TestOrigin.waitUntil(attempt::isDone);

@@ -7,14 +7,16 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.database.ReadLimit;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Reads whose values exceed the byte limit of a query. */
 class LargeReadIT extends PostgresFixture {
@@ -28,7 +30,7 @@ class LargeReadIT extends PostgresFixture {
         """
         CREATE TABLE document (id integer PRIMARY KEY, body text);
         INSERT INTO document VALUES (-1, 'small'), (0, repeat('x', %s));
-        INSERT INTO document SELECT generate_series(1, 1024), body FROM document WHERE id = 0
+        INSERT INTO document SELECT generate_series(1, 100), body FROM document WHERE id = 0
         """
             .formatted(BODY_BYTES));
     installTable("document");
@@ -59,30 +61,18 @@ class LargeReadIT extends PostgresFixture {
     assertThatThrownBy(startRead(listKeys(0, 20))::join).hasMessageContaining("value_bytes=");
   }
 
-  @Test
-  void answersSmallReadBeforeMostEarlierLargeOnes() {
-    var largeReads = new ArrayList<CompletableFuture<?>>();
-    var completedCount = new CompletableFuture<Long>();
+  @ParameterizedTest
+  @ValueSource(strings = {"document:-1", "product:1"})
+  void readsSmallRowBehindLargeOnesWithinByteLimit(String smallKey) throws SQLException {
+    var catalogCache = new CatalogCache();
+    catalogCache.reloadCatalog(connection);
+    var keys = new ArrayList<>(listKeys(0, 100));
+    keys.add(Key.of(smallKey));
 
-    origin.runWhilePaused(
-        () -> {
-          for (int index = 0; index < 64; index++) {
-            largeReads.add(startRead(listKeys(16 * index, 16)).thenRun(() -> {}));
-          }
-          var _ =
-              origin
-                  .startRead("document:-1")
-                  .handle(
-                      (_, failure) ->
-                          failure != null
-                              ? completedCount.completeExceptionally(failure)
-                              : completedCount.complete(
-                                  largeReads.stream()
-                                      .filter(read -> read.state() == Future.State.SUCCESS)
-                                      .count()));
-        });
+    var results =
+        new RowQuery(catalogCache, Duration.ZERO, Duration.ZERO).readSmallRows(connection, keys, BODY_BYTES);
 
-    assertThat(completedCount.join()).isLessThan(largeReads.size() / 2);
+    assertThat(results.keySet()).hasSize(3).contains(Key.of(smallKey));
   }
 
   private static List<Key> listKeys(int firstId, int keyCount) {

@@ -112,7 +112,10 @@ class UserTriggerIT extends PostgresFixture {
 
     origin.commit(createWrite("article:1", "{}"), createWrite("article:2", "{}"));
 
-    assertThat(queryLong(connection, "SELECT count(*) FROM article JOIN revision r ON r.id = revision_id")).isEqualTo(2);
+    assertThat(
+            queryLong(
+                connection, "SELECT count(*) FROM article JOIN revision r ON r.id = revision_id"))
+        .isEqualTo(2);
   }
 
   @Test

@@ -56,7 +56,10 @@ final class OriginMessageCodec {
                 .writeObject(message.transaction(), DataCodec::writeTransaction)
                 .writeNullable(message.transaction().attempt(), OriginMessageCodec::writeAttempt)
                 .writeLong(message.deadlineNanos())
-                .writeVarLong(message.transaction().attempt() == null ? 0 : message.transaction().attempt().maxEpoch()),
+                .writeVarLong(
+                    message.transaction().attempt() == null
+                        ? 0
+                        : message.transaction().attempt().maxEpoch()),
         OriginMessageCodec::readCommitRequest);
     codec.registerType(
         35,
@@ -162,11 +165,14 @@ final class OriginMessageCodec {
   private static OriginMessage.CommitRequest readCommitRequest(WireReader in) {
     long callId = in.readLong();
     var transaction = DataCodec.readTransaction(in);
-    CommitAttempt attempt = in.readAppended(WireReader::readBoolean, false) ? readAttempt(in) : null;
+    CommitAttempt attempt =
+        in.readAppended(WireReader::readBoolean, false) ? readAttempt(in) : null;
     long deadlineNanos = ControlMessageCodec.readClockNanos(in);
     long maxEpoch = in.readAppended(WireReader::readVarLong, 0L);
     return new OriginMessage.CommitRequest(
-        callId, transaction.withAttempt(attempt == null ? null : attempt.withMaxEpoch(maxEpoch)), deadlineNanos);
+        callId,
+        transaction.withAttempt(attempt == null ? null : attempt.withMaxEpoch(maxEpoch)),
+        deadlineNanos);
   }
 
   private static void writeAttempt(WireWriter out, CommitAttempt attempt) {

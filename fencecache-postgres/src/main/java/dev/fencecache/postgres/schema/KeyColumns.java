@@ -55,7 +55,7 @@ public record KeyColumns(List<String> names, List<KeyType> types) {
   }
 
   /** Returns the SQL condition that the row {@code t} has the key {@code w.primary_key}. */
-  String createCondition() {
+  public String createCondition() {
     return "(%s) = (%s)".formatted(Sql.joinIdentifiers("t.", names), createValueList());
   }
 

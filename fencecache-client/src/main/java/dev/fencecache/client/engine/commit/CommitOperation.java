@@ -208,7 +208,8 @@ public final class CommitOperation extends Operation {
       }
       return;
     }
-    CommitAttempt attempt = order.tryStartAttempt(orderEntry, startPosition, getDeadlineNanos(), resumeAction);
+    CommitAttempt attempt =
+        order.tryStartAttempt(orderEntry, startPosition, getDeadlineNanos(), resumeAction);
     if (attempt != null) {
       unresolvedAttemptCount++;
       sendCommit(primary, attempt);

@@ -109,7 +109,8 @@ public final class CommitOrder {
   }
 
   /** Returns the next attempt, or null if the commit must wait until {@code resumeAction} runs. */
-  @Nullable CommitAttempt tryStartAttempt(Entry entry, LogPosition start, long deadlineNanos, Runnable resumeAction) {
+  @Nullable CommitAttempt tryStartAttempt(
+      Entry entry, LogPosition start, long deadlineNanos, Runnable resumeAction) {
     RequestId predecessorId = null;
     for (Entry predecessor : entry.predecessors) {
       // A chosen id can have its outcome from an earlier call, which proves no order.
