@@ -7,7 +7,7 @@ READER_COUNT = 600
 ROWS_PER_READER = 20
 
 
-@expect_failure("PostgreSQL's reads are admitted and merged into queries by row count, whatever their size")
+@expect_failure("an origin refuses all reads of a connection that has a backlog of replies", is_race=True)
 def test_burst_of_large_misses_leaves_small_row_readable(database: Database, cluster: Cluster) -> None:
     database.run_sql("CREATE TABLE document (id int PRIMARY KEY, body text)")
     database.run_sql(r"INSERT INTO document VALUES (-1, 'small'), (0, repeat(E'line\n', 170000))")

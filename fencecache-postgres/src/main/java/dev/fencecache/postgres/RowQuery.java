@@ -140,7 +140,12 @@ final class RowQuery {
     var results = new HashMap<Key, Result>();
     for (var entry : primaryKeysByDefinition.entrySet()) {
       var remaining =
-          queryKeys(connection, catalog, entry.getKey(), entry.getValue().values(), new ByteBudget(maxBytes))
+          queryKeys(
+                  connection,
+                  catalog,
+                  entry.getKey(),
+                  entry.getValue().values(),
+                  new ByteBudget(maxBytes))
               .iterator();
       for (Key key : entry.getValue().keySet()) {
         if (!remaining.hasNext()) {
@@ -171,10 +176,13 @@ final class RowQuery {
     }
     for (var entry : omittedKeysByTable.entrySet()) {
       var primaryKeys = new ArrayList<@Nullable String>();
-      entry.getValue().forEach(key -> primaryKeys.add(TableCatalog.findPrimaryKey(entry.getKey(), key)));
+      entry
+          .getValue()
+          .forEach(key -> primaryKeys.add(TableCatalog.findPrimaryKey(entry.getKey(), key)));
       long[] sizes = RowSizes.estimateSizes(connection, entry.getKey(), primaryKeys);
       List<Key> sortedKeys =
-          IntStream.range(0, sizes.length).boxed()
+          IntStream.range(0, sizes.length)
+              .boxed()
               .sorted(Comparator.comparingLong(index -> sizes[index]))
               .map(index -> entry.getValue().get(index))
               .toList();

@@ -36,13 +36,18 @@ final class RowSizes {
           """
               .formatted(
                   columnNames.stream()
-                      .map(name -> "coalesce(pg_column_size(t." + Sql.quoteIdentifier(name) + "), 0)::bigint")
+                      .map(
+                          name ->
+                              "coalesce(pg_column_size(t."
+                                  + Sql.quoteIdentifier(name)
+                                  + "), 0)::bigint")
                       .collect(Collectors.joining(" + ")),
                   table.table().toSql(),
                   table.key().createCondition());
       return Sql.queryRow(
               connection,
-              Sql.wrapInTransaction(query, "lock_timeout=2", "statement_timeout=1s", "search_path=pg_catalog"),
+              Sql.wrapInTransaction(
+                  query, "lock_timeout=2", "statement_timeout=1s", "search_path=pg_catalog"),
               (Object) primaryKeys.toArray(new String[0]))
           .getLongs("sizes");
     } catch (SQLException e) {

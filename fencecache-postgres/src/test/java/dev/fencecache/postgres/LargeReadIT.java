@@ -70,7 +70,8 @@ class LargeReadIT extends PostgresFixture {
     keys.add(Key.of(smallKey));
 
     var results =
-        new RowQuery(catalogCache, Duration.ZERO, Duration.ZERO).readSmallRows(connection, keys, BODY_BYTES);
+        new RowQuery(catalogCache, Duration.ZERO, Duration.ZERO)
+            .readSmallRows(connection, keys, BODY_BYTES);
 
     assertThat(results.keySet()).hasSize(3).contains(Key.of(smallKey));
   }
