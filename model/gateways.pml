@@ -2,7 +2,8 @@
  * The session that all gateways share (P3 and P4).
  *
  * Property: a gateway that reads without a probe has a floor at or after every state that another
- * gateway has replied with. One gateway, PUBLISHER, replies, and one, HOLDER, reads.
+ * gateway has replied with. One gateway, PUBLISHER, replies, and one, HOLDER, reads. Replies with
+ * states over 5 s old are omitted, since P2 covers them.
  *
  * Lemma: a gateway that has been evicted is no member. It is checked for HOLDER's eviction by
  * PUBLISHER, and assumed for the evictions that other gateways commit.

@@ -47,8 +47,8 @@ def test_resend_does_not_conflict_with_write_of_open_connection(cluster: Cluster
             assert not str(error).startswith("CONFLICT")
 
 
-@expect_failure("a gateway among several commits the roster before its first reply")
-def test_restarted_gateway_reads_while_commits_are_blocked(database: Database, cluster: Cluster) -> None:
+@expect_failure("a gateway outside the roster cannot tell the others of a new version")
+def test_restarted_gateway_reads_new_version_while_commits_are_blocked(database: Database, cluster: Cluster) -> None:
     database.run_sql("CREATE TABLE product (id int PRIMARY KEY, title text)")
     cluster.run_command("postgres", "install", "--url", database.url, "--table", "product")
     cluster.run_command("up", "--relays=1", "--caches=1", "--gateways=2", "--postgres-url", database.url)
@@ -60,7 +60,9 @@ def test_restarted_gateway_reads_while_commits_are_blocked(database: Database, c
     with subprocess.Popen([FENCECACHE, "start", "gateway-1", "--data-dir", cluster.directory]):
         try:
             wait_until_listening(port)
-            cluster.connect_gateway().get("product:1")
+            for row_id in range(10):
+                database.run_sql(f"SET synchronous_commit = local; INSERT INTO product VALUES ({row_id}, 'new')")
+                cluster.connect_gateway().get(f"product:{row_id}")
         except redis.ResponseError as error:
             assert "the gateway roster does not confirm" not in str(error)
             raise

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Write;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.runtime.InjectedFaults;
@@ -147,6 +149,36 @@ class GatewaySimulationIT {
     simulation.network.runFor(Duration.ofSeconds(8));
 
     assertThat(GATEWAY_IDS).allMatch(simulation::isReady);
+  }
+
+  @Test
+  void repliesOnlyWithAgedStatesWhileRosterCommitIsBlocked() {
+    GatewaySimulation simulation = startGateways(GATEWAY_IDS);
+    GATEWAY_IDS.forEach(simulation::disableWrites);
+    simulation
+        .cluster
+        .getLinks()
+        .addInterceptor((_, _, message) -> !(message instanceof OriginMessage.CommitRequest));
+    simulation.startGateway("unlisted");
+    simulation.disableWrites("unlisted");
+    simulation.network.runFor(Duration.ofSeconds(10));
+    simulation.errors.clear();
+
+    simulation.callsUnreadyGateways = true;
+    simulation.network.runFor(Duration.ofSeconds(10));
+    assertThat(simulation.isReady("unlisted")).isFalse();
+    assertThat(simulation.errors).isEmpty();
+
+    // The other gateways now return old versions for as long as the staleness bound allows.
+    var _ = new ProcessFaults(simulation.cluster).throttleOutbox(0);
+    simulation
+        .cluster
+        .getBackend()
+        .commitWrites(List.of(new Write(Key.of("product:1"), new byte[1], Write.ANY_VERSION)));
+    simulation.network.runFor(Duration.ofSeconds(10));
+    assertThat(simulation.errors)
+        .isNotEmpty()
+        .allSatisfy(error -> assertThat(error).hasMessageContaining("roster does not confirm"));
   }
 
   private static GatewaySimulation startGateways(List<String> ids) {

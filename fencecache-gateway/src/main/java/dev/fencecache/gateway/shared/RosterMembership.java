@@ -83,6 +83,7 @@ final class RosterMembership {
   private final Map<Long, Long> suspicionSeenAtNanos = new HashMap<>();
   private Roster roster = Roster.UNKNOWN;
   private Roster lastTermRoster = Roster.UNKNOWN;
+  private AgedPosition agedPosition = new AgedPosition();
   private Deadline expiry;
   private long committedHistoryId = LogPosition.NO_HISTORY;
   private @Nullable LogPosition lastTermStart;
@@ -106,6 +107,11 @@ final class RosterMembership {
 
   boolean isLeasedMember(Deadline now) {
     return isListedAt(now) && listener.hasAllLeases(now);
+  }
+
+  /** Returns whether an answer for the roster had reached {@code position} over 5 s ago. */
+  boolean hasAgedPosition(long historyId, long position) {
+    return historyId == roster.historyId() && position <= agedPosition.getPosition();
   }
 
   /** Returns why the latest read or commit of the roster failed. */
@@ -162,6 +168,10 @@ final class RosterMembership {
       lastError = "key=" + GatewayRosterRow.KEY + " is malformed: " + e.getMessage();
       return;
     }
+    if (roster.historyId() != previous.historyId()) {
+      agedPosition = new AgedPosition();
+    }
+    agedPosition.addSample(context.getClock().readNanos(), answer.validThrough());
     if (inTerm && (roster.historyId() != previous.historyId() || !roster.hasGateway(self))) {
       inTerm = false;
       // A gateway that replies no more can keep granting leases until the others see that it left.

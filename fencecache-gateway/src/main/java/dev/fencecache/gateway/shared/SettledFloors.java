@@ -1,8 +1,6 @@
 package dev.fencecache.gateway.shared;
 
-import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.gateway.shared.GatewayMessage.KeyFloor;
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
 
@@ -13,13 +11,10 @@ import java.util.List;
 final class SettledFloors {
   private static final int MAX_KEY_COUNT = 4 * GatewayMessage.MAX_KEY_FLOOR_COUNT;
 
-  private record Sample(long nanos, long position) {}
-
   // By key hash, in the order of acknowledgement.
   private final LinkedHashMap<Long, Long> keyFloors = new LinkedHashMap<>();
-  private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+  private final AgedPosition agedPosition = new AgedPosition();
   private long baseFloor;
-  private long agedPosition;
 
   long getBaseFloor() {
     return baseFloor;
@@ -44,10 +39,7 @@ final class SettledFloors {
 
   /** Records that {@code position} exists at {@code nowNanos}. */
   void addSample(long nowNanos, long position) {
-    samples.add(new Sample(nowNanos, position));
-    while (nowNanos - samples.element().nanos() > ReadRequirement.MAX_STALENESS_NANOS) {
-      agedPosition = samples.remove().position();
-    }
+    agedPosition.addSample(nowNanos, position);
   }
 
   /**
@@ -55,6 +47,6 @@ final class SettledFloors {
    * the floor of all keys.
    */
   long getAgedPosition() {
-    return agedPosition;
+    return agedPosition.getPosition();
   }
 }

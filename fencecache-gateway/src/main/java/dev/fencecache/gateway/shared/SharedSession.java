@@ -24,7 +24,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes the sessions of a cluster's gateways one session. No gateway replies with a state until it
  * is settled: each other gateway has raised its floor to it, or lacks a lease and therefore probes
- * before it reads. docs/correctness.md has the proof. Confined to the event loop.
+ * before it reads. A gateway that is no member waits until the state is 5 s old instead.
+ * docs/correctness.md has the proof. Confined to the event loop.
  */
 public final class SharedSession implements ConnectionHandler {
   private static final long TICK_NANOS = Duration.ofMillis(100).toNanos();
@@ -137,8 +138,10 @@ public final class SharedSession implements ConnectionHandler {
   /** Returns whether the gateway may reply now with a state of {@code key}. */
   boolean trySettle(Key key, long historyId, long position) {
     Term current = findMemberTerm(readClocks());
-    return current != null
-        && historyId == current.getRoster().historyId()
+    if (current == null) {
+      return membership.hasAgedPosition(historyId, position);
+    }
+    return historyId == current.getRoster().historyId()
         && current.publisher.trySettle(key.getHash(), position);
   }
 
@@ -193,7 +196,9 @@ public final class SharedSession implements ConnectionHandler {
             new HistoryChangedException(
                 "the database started history_id=" + client.getLineage().historyId());
         completions.add(() -> reply.failureHandler().accept(error));
-      } else if (current != null && current.publisher.trySettleKeys(keyHashes, position)) {
+      } else if (current == null
+          ? membership.hasAgedPosition(reply.position().historyId(), position)
+          : current.publisher.trySettleKeys(keyHashes, position)) {
         completions.add(reply.sender());
       } else if (now.nanos() - reply.createdAtNanos() > SETTLEMENT_TIMEOUT.toNanos()) {
         completions.add(() -> reply.failureHandler().accept(createTimeoutError(current != null)));

@@ -1,0 +1,24 @@
+package dev.fencecache.gateway.shared;
+
+import dev.fencecache.client.engine.freshness.ReadRequirement;
+import java.util.ArrayDeque;
+
+/** A position of one history that every staleness floor has passed. Confined to the event loop. */
+final class AgedPosition {
+  private record Sample(long nanos, long position) {}
+
+  private final ArrayDeque<Sample> samples = new ArrayDeque<>();
+  private long agedPosition;
+
+  /** Records that {@code position} exists at {@code nowNanos}. */
+  void addSample(long nowNanos, long position) {
+    samples.add(new Sample(nowNanos, position));
+    while (nowNanos - samples.element().nanos() > ReadRequirement.MAX_STALENESS_NANOS) {
+      agedPosition = Math.max(agedPosition, samples.remove().position());
+    }
+  }
+
+  long getPosition() {
+    return agedPosition;
+  }
+}
