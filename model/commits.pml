@@ -1,12 +1,11 @@
 /*
  * The attempts of one caller's commits through two clients (CommitOperation, CommitOrder,
- * UnresolvedCommits, CommitService, and RequestHistory or commit.sql). Each call is a new write of
+ * CommitService, and RequestHistory or commit.sql). Each call is a new write of
  * one of two keys, or repeats an earlier request id. The network can lose, delay and duplicate an
  * attempt, and the database can apply it at any time after the origin has accepted it.
  *
  * Properties: the origin accepts no attempt of a call that has timed out. No attempt commits after
- * a later call of its client, whatever their keys. No repeat commits, through either client, after
- * the client of its first call has committed a later write of the key.
+ * a later call of its client, whatever their keys. A repeat is a new call.
  *
  * Request ids do not expire, clients do not restart, and the clocks have equal rates.
  */
@@ -15,7 +14,6 @@
 #define TIMEOUT_TICKS 2
 #define NO_OUTCOME 0
 #define COMMITTED 1
-#define CANCELLED 2
 
 typedef Call {
   byte write_id, client_id, epoch;
@@ -25,13 +23,12 @@ typedef Call {
 
 typedef Write {
   byte key, first_client_id, outcome;
-  bool is_overwritten /* The checker's record. */
+  bool is_overwritten /* For MUTANT_EPOCH_ONLY_FOR_SAME_KEY. */
 }
 
 typedef Client {
   byte epoch, recorded_epoch;
-  byte sequences[CALL_COUNT]; /* By write id: the rank of an unresolved commit, or 0. */
-  byte last_committed_call    /* The checker's record. */
+  byte last_committed_call /* The checker's record. */
 }
 
 Call calls[CALL_COUNT];
@@ -67,8 +64,7 @@ inline start_call() {
      writes[write_count].first_client_id = CALL.client_id;
      write_count++
   :: else
-  fi;
-  sequence = (CLIENT.sequences[CALL.write_id] > 0 -> CLIENT.sequences[CALL.write_id] : call_id + 1)
+  fi
 }
 
 /* A pong takes delay_ticks to arrive, so the client underestimates the origin's clock. */
@@ -78,34 +74,10 @@ inline start_call() {
 #define DEADLINE_TICKS(delay_ticks) (TIMEOUT_TICKS - (delay_ticks))
 #endif
 
-#define IS_PREDECESSOR(id) \
-  (CLIENT.sequences[id] > 0 && CLIENT.sequences[id] < sequence \
-   && writes[id].key == writes[CALL.write_id].key)
-
 active proctype run_caller() {
-  byte sequence, other_id, elapsed_ticks;
+  byte elapsed_ticks;
 next_call:
   atomic { start_call() }
-  do
-  :: other_id == write_count -> break
-  :: atomic { other_id < write_count && !IS_PREDECESSOR(other_id) -> other_id++ }
-  :: atomic {
-       other_id < write_count && IS_PREDECESSOR(other_id) ->
-       if
-       :: writes[other_id].outcome == NO_OUTCOME -> writes[other_id].outcome = CANCELLED
-#ifdef MUTANT_CANCELLATION_NOT_AWAITED
-       :: CLIENT.sequences[other_id] = 0
-#else
-       :: writes[other_id].outcome != NO_OUTCOME -> CLIENT.sequences[other_id] = 0
-#endif
-#ifdef MUTANT_UNSENT_COMMIT_NOT_CANCELLED
-       :: goto finish_call
-#else
-       :: goto record_unknown_outcome
-#endif
-       fi
-     }
-  od;
   atomic {
     CALL.epoch = CLIENT.epoch;
     if
@@ -120,7 +92,6 @@ next_call:
   :: atomic { elapsed_ticks < TIMEOUT_TICKS -> advance_clocks(); elapsed_ticks++ }
   :: atomic {
        CALL.is_accepted && writes[CALL.write_id].outcome != NO_OUTCOME ->
-       CLIENT.sequences[CALL.write_id] = 0;
        goto finish_call
      }
   :: atomic { CALL.has_timed_out = (elapsed_ticks == TIMEOUT_TICKS); break }
@@ -128,12 +99,8 @@ next_call:
 #ifndef MUTANT_EPOCH_NOT_RAISED
   CLIENT.epoch++;
 #endif
-record_unknown_outcome:
-  CLIENT.sequences[CALL.write_id] = sequence;
 finish_call:
   atomic {
-    sequence = 0;
-    other_id = 0;
     elapsed_ticks = 0;
     if
     :: call_id < CALL_COUNT - 1 -> call_id++; goto next_call
@@ -166,7 +133,6 @@ end_accepted:
   d_step {
     REQUEST.outcome == NO_OUTCOME && !IS_SUPERSEDED ->
     assert(ATTEMPT_CALL_ID >= WRITER.last_committed_call);
-    assert(!REQUEST.is_overwritten);
     REQUEST.outcome = COMMITTED;
     WRITER.recorded_epoch = ATTEMPT.epoch;
     WRITER.last_committed_call = ATTEMPT_CALL_ID;

@@ -325,9 +325,7 @@ class Checker:
             self.check_promise("fresh_in_either_history", holds, call, answer)
 
     def check_error(self, call: Call, histories: list[History]) -> None:
-        if call.error == "REJECTED" and call.writes and call.sends_request_id:
-            self.check_promise("cancellation_is_real", self.could_be_cancelled(call), call)
-        elif call.error:
+        if call.error:
             allowed_errors = COMMIT_ERRORS if call.writes else READ_ERRORS
             self.check_promise("error_is_typed", call.error in allowed_errors, call)
         if call.error == "CONFLICT" and call.end < self.record.versions_raised_at:
@@ -348,24 +346,6 @@ class Checker:
                 self.check_promise(
                     "rolling_restart_fails_no_read", not call.error or must_reconnect, call
                 )
-
-    def could_be_cancelled(self, call: Call) -> bool:
-        """Returns whether an attempt had no outcome, and its process then wrote one of its keys."""
-        commits = [other for other in self.record.calls if other.writes]
-        attempts = [other for other in commits if other.transaction_id == call.transaction_id]
-        if not self.record.history_changes and any(map(Call.is_acknowledged, attempts)):
-            return False
-        keys = {write.key for write in call.writes}
-        return any(
-            later.transaction_id != call.transaction_id
-            and later.process == attempt.process
-            and attempt.start < later.end
-            and later.start < call.end
-            and any(write.key in keys for write in later.writes)
-            for attempt in attempts
-            if attempt.error in {"INDETERMINATE", "DISCONNECTED"} and attempt.start < call.end
-            for later in commits
-        )
 
     def find_conflict_attempts(self, call: Call) -> Iterator[Call]:
         """Yields `call`, and each attempt whose recorded conflict it can have repeated."""

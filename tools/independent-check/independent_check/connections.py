@@ -20,7 +20,6 @@ JAVA_ERROR_CODES = {
     "FreshnessUnprovenException": "UNAVAILABLE",
     "HistoryChangedException": "HISTORYCHANGED",
     "OverloadedException": "OVERLOADED",
-    "RequestRejectedException": "REJECTED",
     "UnavailableException": "UNAVAILABLE",
     "VersionConflictException": "CONFLICT",
 }

@@ -177,16 +177,6 @@ class CheckerTest(unittest.TestCase):
         self.add_commit(14, "next", None, transaction_id="other", **fields)
         self.assert_violations("conflict_is_real")
 
-    def test_repeat_is_rejected_only_after_unknown_outcome_and_later_write(self) -> None:
-        self.add_commit(13, "first", None, error="REJECTED", sends_request_id=True)
-        self.assert_violations("cancellation_is_real")
-        self.add_commit(11, "first", None, error="INDETERMINATE", sends_request_id=True)
-        self.assert_violations("cancellation_is_real")
-        self.add_commit(12, "second", 3)
-        self.assert_violations()
-        self.add_commit(14, "first", 4, sends_request_id=True)
-        self.assert_violations("cancellation_is_real")
-
     def test_call_gets_no_reply(self) -> None:
         self.add_call(11, keys=[KEY], error="NO_REPLY")
         self.assert_violations("error_is_typed")

@@ -308,17 +308,10 @@ public sealed class Session permits FenceCacheClient {
     var future = new ResultFuture<Receipt, CommitResult>(guard, CommitResult::new);
     CommitOptions options =
         blocking
-            ? new CommitOptions(/* ordersKeys= */ false, null, future::isDone, getCallerId())
-            : new CommitOptions(/* ordersKeys= */ true, null, () -> false, getCallerId());
+            ? new CommitOptions(/* ordersKeys= */ false, null, future::isDone)
+            : CommitOptions.ORDERED;
     engine.commit(state, transaction.registerCall(future), options, future);
     return guard.enforceTimeout(future, 0, transaction.getRequestId());
-  }
-
-  /** Independent threads share the client's default session. */
-  private long getCallerId() {
-    return this instanceof FenceCacheClient
-        ? Thread.currentThread().getId()
-        : CommitOptions.SESSION_CALLER_ID;
   }
 
   private final class ReadFuture extends ClientFuture<ReadResult> implements ReadCallback {
@@ -343,7 +336,8 @@ public sealed class Session permits FenceCacheClient {
     }
   }
 
-  static final class ResultFuture<R, T> extends ClientFuture<T> implements ResultCallback<R> {
+  private static final class ResultFuture<R, T> extends ClientFuture<T>
+      implements ResultCallback<R> {
     private final Function<R, T> converter;
 
     ResultFuture(EventLoopGuard guard, Function<R, T> converter) {

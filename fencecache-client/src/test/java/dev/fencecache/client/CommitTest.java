@@ -124,7 +124,6 @@ class CommitTest {
     var requests = cluster.getPrimary().listReceived(OriginMessage.CommitRequest.class);
     var abandoned = requests.get(0).transaction().attempt();
     assertThat(requests)
-        .filteredOn(request -> !request.transaction().callerChosenId())
         .map(request -> request.transaction().attempt().epoch())
         .startsWith(0L)
         .endsWith(abandoned.maxEpoch() + 1);
@@ -412,11 +411,7 @@ class CommitTest {
         .commit(
             client.getEngine().openSession(),
             transaction.request,
-            new CommitOptions(
-                /* ordersKeys= */ false,
-                predecessorId,
-                () -> true,
-                CommitOptions.SESSION_CALLER_ID),
+            new CommitOptions(/* ordersKeys= */ false, predecessorId, () -> true),
             new ResultCallback<>() {
               @Override
               public void onResult(Receipt receipt) {

@@ -27,7 +27,6 @@ final class FakeDatabase {
   final List<OutboxRecord> outbox = new ArrayList<>();
   private final Map<Key, TreeMap<Long, Write>> versions = new HashMap<>();
   private final Map<RequestId, Receipt> receipts = new HashMap<>();
-  private final Map<RequestId, List<Long>> expectedVersionsById = new HashMap<>();
 
   /** Commits as another writer would whose delete is lost, and returns the version. */
   long putRow(String key, String value) {
@@ -62,17 +61,8 @@ final class FakeDatabase {
     return receipt;
   }
 
-  /** Records the request id, and returns false if it was first used with other conditions. */
-  boolean tryRecordRequest(dev.fencecache.core.data.Transaction transaction) {
-    List<Long> expectedVersions =
-        transaction.writes().stream().map(Write::expectedVersion).toList();
-    return expectedVersions.equals(
-        expectedVersionsById.computeIfAbsent(transaction.requestId(), id -> expectedVersions));
-  }
-
   boolean lacksPredecessor(dev.fencecache.core.data.Transaction transaction) {
-    RequestId predecessorId =
-        transaction.attempt() == null ? null : transaction.attempt().predecessorId();
+    RequestId predecessorId = transaction.attempt().predecessorId();
     return predecessorId != null && !receipts.containsKey(predecessorId);
   }
 
@@ -85,14 +75,13 @@ final class FakeDatabase {
 
   void forgetRequestIds() {
     receipts.clear();
-    expectedVersionsById.clear();
   }
 
   void restoreEmptyBackup() {
     historyId++;
     position = 1;
     versions.clear();
-    forgetRequestIds();
+    receipts.clear();
     outbox.clear();
   }
 

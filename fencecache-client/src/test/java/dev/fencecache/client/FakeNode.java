@@ -136,9 +136,6 @@ final class FakeNode implements ConnectionHandler {
       if (database.lacksPredecessor(commit.transaction())) {
         return new ControlMessage.Failure(callId, CommitRefusals.MISSING_PREDECESSOR);
       }
-      if (!database.tryRecordRequest(commit.transaction())) {
-        return createFailure(callId, ErrorCode.INVALID_REQUEST);
-      }
       Receipt receipt = database.commit(commit.transaction());
       List<Signature> signatures =
           Collections.nCopies(commit.transaction().writes().size(), SIGNATURE);

@@ -63,11 +63,6 @@ public final class EngineClient implements ClusterClient, SessionFloors {
   }
 
   @Override
-  public void recordUnknownOutcome(long callerId, Transaction transaction) {
-    engine.recordUnknownOutcome(session, callerId, transaction);
-  }
-
-  @Override
   public boolean canPipelineCommits() {
     return engine.canPipelineCommits();
   }

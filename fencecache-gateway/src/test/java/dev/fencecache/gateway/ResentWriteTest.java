@@ -3,7 +3,6 @@ package dev.fencecache.gateway;
 import static dev.fencecache.gateway.EmbeddedGateway.joinLines;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.client.engine.commit.CommitOptions;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.client.exception.UnavailableException;
@@ -267,9 +266,6 @@ class ResentWriteTest {
 
     assertThat(editor.receiveText().lines().map(reply -> reply.split(" ", 2)[0]))
         .containsExactly("-INDETERMINATE", "-INDETERMINATE", ":1");
-    assertThat(gateway.client.unknownOutcomeCallerIds.values())
-        .hasSize(2)
-        .containsOnly(gateway.client.commitOptions.getLast().callerId());
   }
 
   @Test
@@ -301,18 +297,6 @@ class ResentWriteTest {
             reply -> assertThat(reply).startsWith(expectedReply),
             reply -> assertThat(reply).startsWith(":"));
     assertThat(resender.sendCommands("DB.PUT a 1 ID first")).startsWith(":");
-  }
-
-  @Test
-  void givesEachConnectionItsOwnCallerId() {
-    editor.sendCommands("DB.PUT a 1 ID first");
-    sendAndClose("other", "DB.PUT a 2 ID second");
-
-    assertThat(gateway.client.commitOptions)
-        .map(CommitOptions::callerId)
-        .hasSize(2)
-        .doesNotHaveDuplicates()
-        .doesNotContain(CommitOptions.SESSION_CALLER_ID);
   }
 
   @ParameterizedTest

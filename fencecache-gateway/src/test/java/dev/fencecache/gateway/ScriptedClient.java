@@ -17,7 +17,6 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.ViewTemplate;
 import dev.fencecache.core.data.Write;
@@ -44,7 +43,6 @@ final class ScriptedClient implements ClusterClient {
   ReadCallback lastReadCallback;
   boolean paused;
   boolean pipelinesCommits;
-  final Map<RequestId, Long> unknownOutcomeCallerIds = new HashMap<>();
   boolean hasExactReceipts = true;
   final List<CommitOptions> commitOptions = new ArrayList<>();
   boolean delaysProbeReplies;
@@ -145,11 +143,6 @@ final class ScriptedClient implements ClusterClient {
           transaction.writes().forEach(write -> applyWrite(write.key(), write.value(), position));
           callback.onResult(new Receipt(historyId, position, hasExactReceipts, versions, versions));
         });
-  }
-
-  @Override
-  public void recordUnknownOutcome(long callerId, Transaction transaction) {
-    unknownOutcomeCallerIds.put(transaction.requestId(), callerId);
   }
 
   @Override

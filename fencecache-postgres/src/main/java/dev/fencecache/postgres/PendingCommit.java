@@ -127,10 +127,7 @@ final class PendingCommit {
               CommitRefusals.EXPIRED_ATTEMPT.detail());
       case LATE -> fail(CommitRefusals.LATE_ATTEMPT);
       case SUPERSEDED -> fail(CommitRefusals.SUPERSEDED_ATTEMPT);
-      case REUSED_ID ->
-          fail(
-              ErrorCode.INVALID_REQUEST,
-              "request_id was used for other writes, or was cancelled by its caller's later commit of one of its keys");
+      case REUSED_ID -> fail(ErrorCode.INVALID_REQUEST, "request_id was used for other writes");
       case NOT_SHAREABLE -> {}
     }
   }

@@ -85,24 +85,6 @@ class GatewayFaultIT {
   }
 
   @Test
-  void rejectsRepeatOfUnresolvedWriteAfterLaterWriteOfItsConnection(@TempDir Path directory)
-      throws Exception {
-    try (TestCluster cluster =
-            TestCluster.start(directory, "--caches=1", "--replicas=0", "--gateways=2");
-        LocalCluster nodes = LocalCluster.open(cluster.directory(), Lifetime.OWNED);
-        var writer = new CounterConnection.Resp(nodes.getConfig().getMember("gateway-1"));
-        var repeater = new CounterConnection.Resp(nodes.getConfig().getMember("gateway-2"))) {
-      List<String> memberIds = nodes.getNodeIds(Role.PRIMARY_GROUP);
-      memberIds.forEach(nodes::stopNode);
-      assertThat(putTitle(writer, "first")).startsWith("INDETERMINATE");
-      nodes.startNodes(memberIds);
-
-      assertThat(putTitleUntilResolved(writer, "second")).containsOnlyDigits();
-      assertThat(putTitleUntilResolved(repeater, "first")).startsWith("REJECTED");
-    }
-  }
-
-  @Test
   void refusesResendWithoutIdAfterRestartOfOnlyGateway(@TempDir Path directory) throws Exception {
     try (TestCluster cluster =
             TestCluster.start(directory, "--caches=1", "--replicas=0", "--gateways=1");
@@ -137,7 +119,7 @@ class GatewayFaultIT {
             RECOVERY_TIMEOUT,
             () -> {
               reply.set(putTitle(connection, title));
-              return reply.get().matches("\\d+|REJECTED.*");
+              return reply.get().matches("\\d+");
             });
     return reply.get();
   }

@@ -244,14 +244,6 @@ public final class ClientEngine {
   }
 
   /**
-   * Records that a caller was given an unknown outcome of {@code transaction}; see {@link
-   * CommitOptions#callerId}. Call it on the event loop.
-   */
-  public void recordUnknownOutcome(SessionState session, long callerId, Transaction transaction) {
-    commitOrder.recordUnknownOutcome(session, callerId, transaction);
-  }
-
-  /**
    * Returns whether the database enforces the order of commits in flight. Call it on the event
    * loop.
    */

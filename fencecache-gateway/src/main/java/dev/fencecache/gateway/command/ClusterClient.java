@@ -34,12 +34,6 @@ public interface ClusterClient {
 
   void commit(Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback);
 
-  /**
-   * Records an unknown outcome that the gateway itself reported; see {@link
-   * CommitOptions#callerId}.
-   */
-  default void recordUnknownOutcome(long callerId, Transaction transaction) {}
-
   /** Returns whether a commit can be sent before its predecessor has been acknowledged. */
   default boolean canPipelineCommits() {
     return false;

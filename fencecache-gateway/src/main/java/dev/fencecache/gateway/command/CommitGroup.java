@@ -98,16 +98,9 @@ final class CommitGroup {
       sendCommand(
           command,
           new CommitOptions(
-              /* ordersKeys= */ false,
-              predecessorId,
-              queue.getCommitGate()::hasInputEnded,
-              getCallerId()));
+              /* ordersKeys= */ false, predecessorId, queue.getCommitGate()::hasInputEnded));
       predecessorId = command.getTransaction().requestId();
     }
-  }
-
-  private long getCallerId() {
-    return queue.getResendDetector().getConnectionNumber();
   }
 
   private void sendCommand(CommitCommand command, CommitOptions options) {
@@ -252,7 +245,6 @@ final class CommitGroup {
     boolean unavailable = ErrorKind.of(error) == ErrorKind.UNAVAILABLE;
     String reason = String.valueOf(error.getMessage());
     if (unavailable && transaction.callerChosenId()) {
-      queue.getClient().recordUnknownOutcome(getCallerId(), transaction);
       command.setError(new CommitOutcomeUnknownException(reason, transaction.requestId().toUuid()));
     } else if (ErrorKind.of(error) == ErrorKind.CONFLICT
         && original != null

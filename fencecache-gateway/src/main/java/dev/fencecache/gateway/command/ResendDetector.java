@@ -132,10 +132,6 @@ public final class ResendDetector {
     return versions;
   }
 
-  long getConnectionNumber() {
-    return connectionNumber;
-  }
-
   ResendPolicy getPolicy() {
     return policy;
   }

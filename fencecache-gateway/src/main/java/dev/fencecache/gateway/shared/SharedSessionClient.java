@@ -74,11 +74,6 @@ public final class SharedSessionClient implements ClusterClient {
   }
 
   @Override
-  public void recordUnknownOutcome(long callerId, Transaction transaction) {
-    local.recordUnknownOutcome(callerId, transaction);
-  }
-
-  @Override
   public boolean canPipelineCommits() {
     return local.canPipelineCommits();
   }

@@ -364,9 +364,7 @@ public final class StoreState {
     if (firstPosition == RequestTable.DIGEST_MISMATCH) {
       return new Rejected(
           RequestError.of(
-              ErrorCode.INVALID_REQUEST,
-              "request_id was already used for different writes, or was cancelled by its caller's"
-                  + " later commit of one of its keys"));
+              ErrorCode.INVALID_REQUEST, "request_id was already used for different writes"));
     }
     if (firstPosition < 0) {
       return new Rejected(

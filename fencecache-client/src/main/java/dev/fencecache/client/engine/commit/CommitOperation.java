@@ -25,7 +25,6 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
-import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.message.ControlMessage;
@@ -34,7 +33,6 @@ import dev.fencecache.core.message.OriginMessage;
 import dev.fencecache.core.runtime.ClockReading;
 import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -61,9 +59,6 @@ public final class CommitOperation extends Operation {
   private static final long MIN_BATCH_DELAY_NANOS = Duration.ofMillis(1).toNanos();
   private static final long MAX_BATCH_DELAY_NANOS = Duration.ofMillis(12).toNanos();
 
-  private static final int MAX_CONCURRENT_CANCELLATION_COUNT = 32;
-  private static final long UNREACHABLE_VERSION = Long.MAX_VALUE;
-
   private static final int OVERHEAD_BYTES = 1024;
 
   /** The cost of a resend or a reply, in the unit of {@link BackgroundQueue}. */
@@ -87,8 +82,6 @@ public final class CommitOperation extends Operation {
   private String lossSuffix = "";
   private @Nullable LogPosition startPosition;
   private CommitOrder.@Nullable Entry orderEntry;
-  private int pendingCancellationCount;
-  private @Nullable RequestError cancellationError;
 
   // Set until the next retry if an attempt was refused only because its predecessor had not
   // committed. That shows no outage, so a caller that has half-closed is still waiting.
@@ -196,20 +189,12 @@ public final class CommitOperation extends Operation {
       primary.sendCall(new ClockCall(primary));
       return;
     }
-    List<RequestId> unresolvedIds =
-        order.listUnresolvedPredecessors(
-            Objects.requireNonNull(orderEntry), MAX_CONCURRENT_CANCELLATION_COUNT);
-    Runnable resumeAction = () -> runInBackground(this::resume);
-    if (!unresolvedIds.isEmpty()) {
-      // A predecessor in progress may be cancelling the same ids.
-      if (!order.tryAwaitPredecessors(orderEntry, resumeAction)) {
-        pendingCancellationCount += unresolvedIds.size();
-        unresolvedIds.forEach(id -> primary.sendCall(new CancellationCall(primary, id)));
-      }
-      return;
-    }
     CommitAttempt attempt =
-        order.tryStartAttempt(orderEntry, startPosition, getDeadlineNanos(), resumeAction);
+        order.tryStartAttempt(
+            Objects.requireNonNull(orderEntry),
+            startPosition,
+            getDeadlineNanos(),
+            () -> runInBackground(this::resume));
     if (attempt != null) {
       unresolvedAttemptCount++;
       sendCommit(primary, attempt);
@@ -232,9 +217,6 @@ public final class CommitOperation extends Operation {
     } else if (!unavailable || !transaction.callerChosenId()) {
       callback.onFailure(error);
       return;
-    }
-    if (orderEntry != null) {
-      order.recordUnknownOutcome(orderEntry);
     }
     var unknown =
         new CommitOutcomeUnknownException(
@@ -280,7 +262,6 @@ public final class CommitOperation extends Operation {
   private void handleReply(OriginMessage.CommitReply reply) {
     // Also after the timeout: the write is committed, and its invalidation is still useful.
     cacheUpdater.sendInvalidations(transaction, reply);
-    order.recordOutcome(transaction.requestId());
     order.setDatabaseOrdersCommits(reply.ordersCommits());
     ProbeWindow window = prober.getWindow();
     if (hasSurvived(reply.receipt(), window)) {
@@ -341,10 +322,6 @@ public final class CommitOperation extends Operation {
       }
       return;
     }
-    failOrRetry(error, retryDelayNanos);
-  }
-
-  private void failOrRetry(RequestError error, long retryDelayNanos) {
     FenceCacheException exception = Errors.toFinalException(error);
     boolean outcomeNeeded = error.code() == ErrorCode.OVERLOADED && unresolvedAttemptCount > 0;
     if (exception != null && !outcomeNeeded) {
@@ -382,61 +359,6 @@ public final class CommitOperation extends Operation {
     protected void onError(RequestError error) {
       lossSuffix = "; " + error.detail();
       resumeAfter(drawFailoverDelayNanos(), error.detail());
-    }
-
-    @Override
-    protected boolean onSlow() {
-      router.reportSlowPrimary();
-      return isFinished();
-    }
-  }
-
-  /**
-   * Sends a transaction that always conflicts under the id of an earlier commit. The database keeps
-   * an id's first outcome, so a repeat of that commit can then no longer overwrite this one.
-   */
-  private final class CancellationCall extends Call {
-    private final RequestId requestId;
-
-    CancellationCall(Peer primary, RequestId requestId) {
-      super(primary);
-      this.requestId = requestId;
-    }
-
-    @Override
-    protected Message createRequest() {
-      var write = new Write(transaction.writes().get(0).key(), null, UNREACHABLE_VERSION);
-      return new OriginMessage.CommitRequest(
-          callId,
-          new Transaction(requestId, List.of(write), /* callerChosenId= */ true),
-          peer.peerClock.convertTime(getDeadlineNanos()));
-    }
-
-    @Override
-    protected void onReply(Message reply) {
-      rejectReply(reply);
-    }
-
-    @Override
-    protected void onError(RequestError error) {
-      // INVALID_REQUEST means that the id already has the outcome of other writes.
-      if (error.code() == ErrorCode.CONFLICT
-          || error.code() == ErrorCode.INVALID_REQUEST
-          || error.equals(CommitRefusals.FORGOTTEN_ID)) {
-        order.recordOutcome(requestId);
-      } else {
-        cancellationError = error;
-      }
-      if (--pendingCancellationCount > 0) {
-        return;
-      }
-      RequestError lastError = cancellationError;
-      cancellationError = null;
-      if (lastError == null) {
-        runInBackground(CommitOperation.this::resume);
-      } else {
-        failOrRetry(lastError, computeRetryDelayNanos());
-      }
     }
 
     @Override

@@ -45,7 +45,6 @@ public final class CommitOrder {
     private final SessionState session;
     private final Transaction transaction;
     private final CommitOptions options;
-    private final long sequence;
     private final Set<Entry> predecessors = new LinkedHashSet<>();
     private final List<Entry> successors = new ArrayList<>();
     private @Nullable Runnable resumeAction;
@@ -53,19 +52,16 @@ public final class CommitOrder {
     private boolean inFlight;
     private boolean finished;
 
-    private Entry(
-        SessionState session, Transaction transaction, CommitOptions options, long sequence) {
+    private Entry(SessionState session, Transaction transaction, CommitOptions options) {
       this.session = session;
       this.transaction = transaction;
       this.options = options;
-      this.sequence = sequence;
     }
   }
 
   private final Map<SessionKey, ArrayDeque<Entry>> entriesByKey = new HashMap<>();
   private final Map<RequestId, Entry> entriesById = new HashMap<>();
   private final NodeContext context;
-  private final UnresolvedCommits unresolvedCommits;
   private final long createdAtNanos;
   private long writerId;
   private long epoch;
@@ -74,16 +70,10 @@ public final class CommitOrder {
   public CommitOrder(NodeContext context) {
     this.context = context;
     this.createdAtNanos = context.getClock().readNanos();
-    this.unresolvedCommits = new UnresolvedCommits(context.getClock());
   }
 
   Entry addCommit(SessionState session, Transaction transaction, CommitOptions options) {
-    var entry =
-        new Entry(
-            session,
-            transaction,
-            options,
-            unresolvedCommits.assignSequence(transaction.requestId()));
+    var entry = new Entry(session, transaction, options);
     Entry named = entriesById.get(options.predecessorId());
     if (named != null) {
       entry.predecessors.add(named);
@@ -135,38 +125,6 @@ public final class CommitOrder {
 
   void recordFailedAttempt(Entry entry) {
     entry.inFlight = false;
-  }
-
-  /** Returns up to {@code maxCount} request ids that need an outcome before the next attempt. */
-  List<RequestId> listUnresolvedPredecessors(Entry entry, int maxCount) {
-    return unresolvedCommits.listPredecessors(
-        entry.session, entry.options.callerId(), entry.transaction, entry.sequence, maxCount);
-  }
-
-  /** Records an unknown outcome that a caller was given without any call of this client. */
-  public void recordUnknownOutcome(SessionState session, long callerId, Transaction transaction) {
-    unresolvedCommits.addCommit(
-        session, callerId, transaction, unresolvedCommits.assignSequence(transaction.requestId()));
-  }
-
-  void recordUnknownOutcome(Entry entry) {
-    long callerId =
-        entry.options.ordersKeys() ? CommitOptions.SESSION_CALLER_ID : entry.options.callerId();
-    unresolvedCommits.addCommit(entry.session, callerId, entry.transaction, entry.sequence);
-  }
-
-  /** Records that no repeat of {@code requestId} can change a row. */
-  void recordOutcome(RequestId requestId) {
-    unresolvedCommits.removeCommit(requestId);
-  }
-
-  /**
-   * Returns false if {@code entry} has no predecessor in progress, or else runs {@code
-   * resumeAction} later.
-   */
-  boolean tryAwaitPredecessors(Entry entry, Runnable resumeAction) {
-    entry.resumeAction = entry.predecessors.isEmpty() ? null : resumeAction;
-    return entry.resumeAction != null;
   }
 
   /** Makes later attempts supersede those of {@code entry}. */
