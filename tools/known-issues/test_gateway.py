@@ -39,3 +39,25 @@ def test_write_without_id_resent_after_gateway_crash_keeps_later_edit(cluster: C
         cluster.connect_gateway().execute_command("DB.PUT", "title:1", "draft")
 
     assert cluster.connect_gateway().execute_command("DB.GET", "title:1", "PRIMARY")[0] == b"final"
+
+
+@expect_failure("an ID that ended without an outcome commits when it is repeated")
+def test_repeat_of_unresolved_write_keeps_later_write(cluster: Cluster) -> None:
+    cluster.start_nodes("--replicas=0")
+    connection = cluster.connect_gateway()
+    first = ("DB.PUT", "title:1", "first", "ID", "edit-1")
+    cluster.run_command("stop", "primary-1", "primary-2", "primary-3")
+    with contextlib.suppress(redis.ResponseError):
+        connection.execute_command(*first)
+    cluster.start_nodes("--replicas=0")
+    for _ in range(20):
+        with contextlib.suppress(redis.ResponseError):
+            connection.execute_command("DB.PUT", "title:1", "second", "ID", "edit-2")
+            break
+
+    for _ in range(20):
+        with contextlib.suppress(redis.ResponseError):
+            connection.execute_command(*first)
+            break
+
+    assert connection.execute_command("DB.GET", "title:1", "PRIMARY")[0] == b"second"
