@@ -101,7 +101,7 @@ class Checker:
             state.transaction.committed_by = min(state.transaction.committed_by, call.end)
             if version:
                 history.states_by_version[key, version] = state
-            if call.end > self.record.versions_raised_at:
+            if self.could_have_raised_version(state.transaction.start, call):
                 return
             if state.version is None:
                 state.version = version
@@ -128,6 +128,13 @@ class Checker:
                     for state in history.find_states(answer.key, answer.body, call.end):
                         apply_reply(call, answer.key, state, answer.version)
         history.index_commits()
+
+    def could_have_raised_version(self, write_start: float, call: Call) -> bool:
+        """Returns whether versions can have been raised between `write_start` and `call.end`."""
+        return (
+            write_start < self.record.versions_raised_until
+            and call.end > self.record.versions_raised_at
+        )
 
     def check_writes(self, history: History) -> None:
         for transaction in history.transactions.values():
@@ -159,11 +166,12 @@ class Checker:
         if write.expected_version == 0:
             expected = history.find_states(write.key, None, state.transaction.committed_by)
         else:
+            raised = history.states_by_version.get((write.key, write.expected_version))
             expected = [
                 other
                 for other in history.states_by_key[write.key]
                 if other.body
-                and other.version in (write.expected_version, None)
+                and (other.version in (write.expected_version, None) or other is raised)
                 and other.transaction.start < state.transaction.committed_by
             ]
             if previous_version > (write.expected_version or 0):
@@ -328,7 +336,7 @@ class Checker:
         if call.error:
             allowed_errors = COMMIT_ERRORS if call.writes else READ_ERRORS
             self.check_promise("error_is_typed", call.error in allowed_errors, call)
-        if call.error == "CONFLICT" and call.end < self.record.versions_raised_at:
+        if call.error == "CONFLICT" and not self.could_have_raised_version(call.start, call):
             holds = any(
                 self.could_conflict(history, attempt, write)
                 for attempt in self.find_conflict_attempts(call)
@@ -359,14 +367,16 @@ class Checker:
                 ):
                     yield attempt
 
-    @staticmethod
-    def could_conflict(history: History, call: Call, write: Write) -> bool:
+    def could_conflict(self, history: History, call: Call, write: Write) -> bool:
         if write.expected_version is None:
             return False
         floor = history.commit_timelines[write.key].get_floor_before(call.start)
         return any(
             state.transaction.start < call.end
             and state.meets_floor(floor)
-            and (state.version if state.body else 0) != write.expected_version
+            and (
+                (state.version if state.body else 0) != write.expected_version
+                or (state.body and self.could_have_raised_version(state.transaction.start, call))
+            )
             for state in [history.initial_state, *history.states_by_key[write.key]]
         )

@@ -106,6 +106,8 @@ class Record:
     history_changes: list[HistoryChange] = field(default_factory=list)
     # A change to a PostgreSQL table gives its rows new versions without a write.
     versions_raised_at: float = math.inf
+    # The versions of transactions that start after this time are never raised.
+    versions_raised_until: float = math.inf
     # The time at which the last process of an earlier release was replaced.
     upgraded_at: float = -math.inf
 
@@ -132,5 +134,6 @@ def load_record(path: Path) -> Record:
         [Interval(**pause) for pause in fields["pauses"]],
         [HistoryChange(**change) for change in fields["history_changes"]],
         fields["versions_raised_at"],
+        fields["versions_raised_until"],
         fields["upgraded_at"],
     )

@@ -158,6 +158,19 @@ class CheckerTest(unittest.TestCase):
         self.add_commit(11, "next", 103, writes=[Write(KEY, "next", 101)])
         self.assert_violations("condition_holds")
 
+    def test_versions_are_checked_for_writes_after_they_were_raised(self) -> None:
+        self.record.versions_raised_at = 11
+        self.record.versions_raised_until = 12
+        self.add_commit(13, "stale", None, writes=[Write(KEY, "stale", 2)], error="CONFLICT")
+        self.add_call(14, keys=[KEY], answers=[Answer(KEY, "new", 102)])
+        self.add_commit(15, "next", 103, writes=[Write(KEY, "next", 102)])
+        self.assert_violations()
+        self.add_commit(16, "current", None, writes=[Write(KEY, "current", 103)], error="CONFLICT")
+        self.add_call(17, keys=[KEY], answers=[Answer(KEY, "next", 104)])
+        self.add_commit(18, "higher", 110)
+        self.add_commit(19, "lower", 105)
+        self.assert_violations("conflict_is_real", "version_matches_value", "versions_rise")
+
     def test_concurrent_conditional_writes_both_commit(self) -> None:
         self.add_commit(11, "first", 3, writes=[Write(KEY, "first", 2)])
         self.assert_violations()

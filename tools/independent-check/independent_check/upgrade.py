@@ -69,6 +69,7 @@ class UpgradedCluster(Cluster):
         if postgres and self.is_early_release:
             postgres.run_install(self, *VIEW_OPTIONS)
         time.sleep(FAULT_DURATION_S)
+        record.versions_raised_until = time.monotonic()
         self.upgrade_clients(record)
 
     def upgrade_clients(self, record: Record) -> None:
