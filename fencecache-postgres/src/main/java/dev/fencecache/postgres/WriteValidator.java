@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.core.BaseConnection;
@@ -175,6 +176,29 @@ public final class WriteValidator implements AutoCloseable {
     return new Refusal(validCount, reason);
   }
 
+  /** Rolls back, and returns the check that remains if the writes did not share a transaction. */
+  public @Nullable UniqueIndexCheck endValidation() throws SQLException {
+    boolean isComplete = seesAllEarlierWrites;
+    releaseLocks();
+    return isComplete ? null : new UniqueIndexCheck(this, connection, catalog);
+  }
+
+  /** Returns the error of {@code write} after only a valid {@code earlierWrite}, and rolls back. */
+  @Nullable SQLException findFailureAfter(@Nullable Write earlierWrite, Write write)
+      throws SQLException {
+    SQLException failure =
+        earlierWrite == null || applyWrite(earlierWrite) == null ? applyWrite(write) : null;
+    releaseLocks();
+    return failure;
+  }
+
+  private @Nullable SQLException applyWrite(Write write) throws SQLException {
+    return applyWrites(
+        List.of(Objects.requireNonNull(catalog.resolveKey(write.key()))),
+        List.of(write),
+        /* keepsRows= */ true);
+  }
+
   @Override
   public void close() throws SQLException {
     connection.close();
@@ -245,7 +269,7 @@ public final class WriteValidator implements AutoCloseable {
   }
 
   /** Rolls back the writes so far. */
-  public void releaseLocks() throws SQLException {
+  private void releaseLocks() throws SQLException {
     connection.rollback();
     seesAllEarlierWrites &= lockedRowCount == 0;
     lockedRowCount = 0;

@@ -135,8 +135,7 @@ public final class ImportCommand implements Callable<Integer> {
         return;
       }
       if (target != null) {
-        importer.readBatches(target::validateBatch);
-        target.endValidation();
+        target.validateRows(importer);
       }
       try (FenceCacheClient client = clientOptions.connect(Permission.COMMIT)) {
         // The constraints of a table can make a row depend on earlier ones.

@@ -7,6 +7,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.PostgresConfig;
+import dev.fencecache.postgres.UniqueIndexCheck;
 import dev.fencecache.postgres.WriteValidator;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -20,6 +21,10 @@ import org.jspecify.annotations.Nullable;
 /** What an import needs to know of the PostgreSQL tables that it writes. Not thread-safe. */
 final class PostgresTarget implements AutoCloseable {
   private static final JsonFactory FACTORY = new JsonFactory();
+
+  private interface BatchCheck {
+    WriteValidator.@Nullable Refusal findRefusal(List<Write> writes) throws SQLException;
+  }
 
   private final JdbcUrl url;
   private final WriteValidator validator;
@@ -66,12 +71,33 @@ final class PostgresTarget implements AutoCloseable {
     }
   }
 
-  /** Throws {@link InputException} for the first row that its table would refuse. */
-  void validateBatch(List<Row> rows) {
+  /** Throws {@link InputException} for a row that its table would refuse. */
+  void validateRows(Importer importer) throws IOException {
+    importer.readBatches(rows -> validateBatch(rows, validator::validateWrites));
+    UniqueIndexCheck check;
+    try {
+      check = validator.endValidation();
+    } catch (SQLException e) {
+      throw createError(e);
+    }
+    if (check != null) {
+      importer.readBatches(
+          rows ->
+              validateBatch(
+                  rows,
+                  writes -> {
+                    check.collectDuplicates(writes);
+                    return null;
+                  }));
+      importer.readBatches(rows -> validateBatch(rows, check::confirmDuplicates));
+    }
+  }
+
+  private void validateBatch(List<Row> rows, BatchCheck check) {
     WriteValidator.Refusal refusal;
     try {
       refusal =
-          validator.validateWrites(
+          check.findRefusal(
               rows.stream()
                   .map(row -> new Write(Key.of(row.key()), row.value(), Write.ANY_VERSION))
                   .toList());
@@ -80,15 +106,6 @@ final class PostgresTarget implements AutoCloseable {
     }
     if (refusal != null) {
       throw new InputException(rows.get(refusal.writeIndex()).lineNumber(), refusal.reason());
-    }
-  }
-
-  /** Releases the row locks of {@link #validateBatch}, for which the commits would wait. */
-  void endValidation() {
-    try {
-      validator.releaseLocks();
-    } catch (SQLException e) {
-      throw createError(e);
     }
   }
 

@@ -164,6 +164,37 @@ class TableImportIT extends DatabaseFixture {
   }
 
   @Test
+  void findsUniqueViolationAcrossValidationTransactions() throws IOException {
+    // The locks of id=1 end the transaction of the first batch.
+    server.runSql(
+        """
+        INSERT INTO product (id, sku) VALUES (0, 0), (2, -2);
+        CREATE UNIQUE INDEX product_note_key ON product (lower(note)) WHERE sku > 0;
+        CREATE FUNCTION prepare_row() RETURNS trigger LANGUAGE plpgsql AS $$
+        BEGIN
+          PERFORM pg_advisory_xact_lock(1, generate_series(0,
+            current_setting('max_locks_per_transaction')::int * current_setting('max_connections')::int / 2))
+            WHERE NEW.id = 1;
+          NEW.sku := nullif(NEW.sku, 9);
+          RETURN NEW;
+        END $$;
+        CREATE TRIGGER prepare_row BEFORE INSERT ON product FOR EACH ROW EXECUTE FUNCTION prepare_row()
+        """);
+    String rows =
+        IntStream.rangeClosed(1, 1000)
+            .mapToObj(id -> id + "," + id + ",n" + id + "\n")
+            .collect(Collectors.joining("", "id,sku,note\n", ""));
+
+    importText(rows + "1001,7,\n").assertError(2, "line 1002", "product_sku_key");
+    importText(rows + "1001,0,\n").assertError(2, "line 1002", "product_sku_key");
+    importText(rows + "1001,1001,N7\n").assertError(2, "line 1002", "product_note_key");
+    cluster.runCommand("get", "product:1", "--fail-if-absent").assertError(1, "no such row");
+
+    // The first batch frees sku=-2, and the trigger removes sku=9.
+    importText(rows + "1001,-2,n7\n1002,9,\n").assertSuccess();
+  }
+
+  @Test
   void keepsInitialModeOfConstraintsInLaterBatches() throws IOException {
     server.runSql(
         """
