@@ -104,10 +104,12 @@ public final class Membership {
                     .reduce(Math.max(version, config.publishedVersion()), Math::max)
                 + 1;
         byte[] newValue =
-            ClusterViewCodec.encodeRow(
-                createView(config, version),
-                listRemovedPrefixes(config, value, running),
-                computeFingerprint(deployment.secrets()));
+            ClusterViewCodec.appendClusterId(
+                ClusterViewCodec.encodeRow(
+                    createView(config, version),
+                    listRemovedPrefixes(config, value, running),
+                    computeFingerprint(deployment.secrets())),
+                config.clusterId());
         client.commit(
             Transaction.builder().putIfVersion(rowKey, newValue, row.getVersion()).build());
       }

@@ -118,7 +118,11 @@ public final class InitCommand implements Runnable {
                 portsByHost.computeIfAbsent(
                     host, _ -> IntStream.iterate(firstPort, port -> port + 1).iterator()));
     ClusterConfig config =
-        clusterOptions.overrideSettings(ClusterConfig.builder()).members(members).build();
+        clusterOptions
+            .overrideSettings(ClusterConfig.builder())
+            .generateClusterId()
+            .members(members)
+            .build();
     config.checkPrimaryGroup();
     checkReachability(members);
     if (config.postgres() == null) {

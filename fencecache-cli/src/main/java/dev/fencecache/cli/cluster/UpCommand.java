@@ -133,7 +133,7 @@ public final class UpCommand implements Runnable {
       return LocalCluster.create(
           directory.root(),
           clusterOptions.overrideTopology(ClusterOptions.DEFAULT_TOPOLOGY),
-          settings,
+          settings.generateClusterId(),
           Lifetime.DETACHED);
     }
     ClusterConfig config = settings.build();
@@ -160,6 +160,7 @@ public final class UpCommand implements Runnable {
     ClusterConfig.Builder requested =
         clusterOptions.overrideSettings(
             configFile == null ? existing.toBuilder() : ConfigFile.readBuilder(configFile));
+    requested.clusterId(existing.clusterId());
     if (!requested.hasMembers()) {
       requested.members(existing.members());
     }

@@ -51,6 +51,25 @@ public final class ClusterViewCodec {
     return ByteBufUtil.getBytes(buffer);
   }
 
+  /** Restricts the removed prefixes of an {@link #encodeRow} result to one {@code clusterId}. */
+  public static byte[] appendClusterId(byte[] row, int clusterId) {
+    ByteBuf buffer = Unpooled.buffer().writeBytes(row);
+    new WireWriter(buffer).writeInt(clusterId);
+    return ByteBufUtil.getBytes(buffer);
+  }
+
+  /** Returns the argument of {@link #appendClusterId}, or 0 if the row has none. */
+  public static int decodeClusterId(byte[] row) {
+    return WireReader.decodeKnownFields(
+        Unpooled.wrappedBuffer(row),
+        in -> {
+          readView(in);
+          in.readAppended(ClusterViewCodec::readPrefixes, List.of());
+          in.readAppended(WireReader::readLong, ANY_CLUSTER);
+          return in.readAppended(WireReader::readInt, 0);
+        });
+  }
+
   /** Decodes the {@code removedPrefixes} of {@link #encodeRow}, or none for another cluster. */
   public static List<String> decodeRemovedPrefixes(byte[] row, long clusterFingerprint) {
     return WireReader.decodeKnownFields(

@@ -3,6 +3,7 @@ package dev.fencecache.launcher.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.fencecache.core.cluster.ClusterView;
@@ -12,6 +13,7 @@ import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.server.admin.Json;
 import dev.fencecache.server.cache.entries.EntryStore;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The contents of the configuration file, which every node shares. It holds no secret.
  *
+ * @param clusterId distinguishes clusters that share a database and a signing secret
  * @param publishedVersion the version of the member list last published from this file
  * @param primaryReadsPerS the primary's read capacity, in rows per second
  * @param replicaReadsPerS the read capacity of each replica
@@ -42,6 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ClusterConfig(
     int formatVersion,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int clusterId,
     long publishedVersion,
     int copyCount,
     List<String> uncachedPrefixes,
@@ -218,6 +222,7 @@ public record ClusterConfig(
   @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
   public static final class Builder {
     private int formatVersion = FORMAT_VERSION;
+    private int clusterId;
     private long publishedVersion;
     private int copyCount = 2;
 
@@ -255,6 +260,16 @@ public record ClusterConfig(
     private List<MemberConfig> members = List.of();
 
     private Builder() {}
+
+    public Builder clusterId(int value) {
+      clusterId = value;
+      return this;
+    }
+
+    /** Only on PostgreSQL, because a backup of the built-in store has no removed prefixes. */
+    public Builder generateClusterId() {
+      return postgres == null ? this : clusterId(new SecureRandom().nextInt(1, Integer.MAX_VALUE));
+    }
 
     public Builder publishedVersion(long value) {
       publishedVersion = value;
@@ -359,6 +374,7 @@ public record ClusterConfig(
       boolean tlsEnabled = Objects.requireNonNullElse(tls, beyondLoopback);
       return new ClusterConfig(
           formatVersion,
+          clusterId,
           publishedVersion,
           copyCount,
           uncachedPrefixes,

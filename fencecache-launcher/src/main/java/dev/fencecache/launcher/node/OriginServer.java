@@ -59,6 +59,7 @@ final class OriginServer implements RoleServer {
           origin.retainPrefixes(
               new RetainedPrefixes(config.publishedVersion(), config.uncachedPrefixes()));
           origin.setConfiguredVersion(config.publishedVersion());
+          origin.setClusterId(config.clusterId());
           if (config.postgres() == null) {
             origin.requireSharedMajority();
           }

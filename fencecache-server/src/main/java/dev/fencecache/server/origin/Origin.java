@@ -105,6 +105,11 @@ public final class Origin implements ConnectionHandler {
     viewPublisher.retainPrefixes(retained);
   }
 
+  /** Only a row with this id removes an uncached prefix. Must precede {@link #start}. */
+  public void setClusterId(int clusterId) {
+    viewPublisher.setClusterId(clusterId);
+  }
+
   /** Records the last publication that the initial view includes. Must precede {@link #start}. */
   public void setConfiguredVersion(long version) {
     viewPublisher.setConfiguredVersion(version);

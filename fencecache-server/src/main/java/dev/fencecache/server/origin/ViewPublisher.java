@@ -66,6 +66,7 @@ final class ViewPublisher implements ConnectionHandler {
   private int minSharedMemberCount = 1;
   // The published_version of the configuration file.
   private long configuredVersion;
+  private int clusterId;
   private long commitCount;
   private long loadedCommitCount;
   // The row as first read after the latest commit of it through this origin.
@@ -106,6 +107,10 @@ final class ViewPublisher implements ConnectionHandler {
 
   void setConfiguredVersion(long version) {
     configuredVersion = version;
+  }
+
+  void setClusterId(int clusterId) {
+    this.clusterId = clusterId;
   }
 
   void requireSharedMajority() {
@@ -317,15 +322,19 @@ final class ViewPublisher implements ConnectionHandler {
       if (stored.version() == 0) {
         unversionedPrefixes.put(context.getNodeId(), stored.uncachedPrefixes());
       }
+      boolean hasOtherId =
+          ClusterViewCodec.decodeClusterId(row) != clusterId && !stored.equals(committedView);
       // The row can be that of an earlier cluster or time, which never had the configured prefixes.
       removedPrefixes =
           ClusterViewCodec.decodeRemovedPrefixes(row, clusterFingerprint).stream()
-              .filter(prefix -> retainedVersions.getOrDefault(prefix, 0L) < stored.version())
+              .filter(
+                  prefix ->
+                      !hasOtherId && retainedVersions.getOrDefault(prefix, 0L) < stored.version())
               .toList();
       var prefixes = new ArrayList<>(configuredPrefixes);
       prefixes.removeAll(removedPrefixes);
       boolean isForeign = ClusterViewCodec.isForeignRow(row, clusterFingerprint);
-      if (isForeign && !stored.equals(committedView)) {
+      if (hasOtherId || (isForeign && !stored.equals(committedView))) {
         prefixes.addAll(control.getView().uncachedPrefixes());
       }
       adoptView(replaceForeignMembers(stored, isForeign).addUncachedPrefixes(prefixes));
