@@ -75,7 +75,7 @@ final class SessionCookieFilter extends OncePerRequestFilter implements OrderedF
     cookies.getBarrier().setResponse(response);
     HttpServletResponse cookieTarget = EarlySessionFilter.removeResponseWrapper(request, response);
     Runnable cookieWriter = () -> cookies.writeCookies(cookieTarget);
-    cookieWriter.run();
+    cookies.writeKnownCookies(cookieTarget);
     try (var binding = SessionLocator.bindSession(cookies.getSession())) {
       chain.doFilter(
           new CookieWritingRequest(request, cookieWriter, cookies),

@@ -27,6 +27,7 @@ import org.springframework.util.function.SingletonSupplier;
  * <pre>
  * PREFIX_commit   a random id, replaced by each writing request
  * PREFIX_writing  present for a short time after each writing request, which may still be running
+ * PREFIX_stream   the same for a handler that has read or written after its headers before
  * PREFIX_session  ID.TOKEN, where TOKEN has observed the commits behind that ID
  * PREFIX_HASH     a marker: the hash of a recent token that no later one is known to cover
  * </pre>
@@ -71,6 +72,7 @@ final class SessionCookies {
   private volatile boolean secure;
   private volatile boolean streamingHandler;
   private List<String> commitHeaders = List.of();
+  private List<String> streamHeaders = List.of();
   private List<String> sessionHeaders = List.of();
   private String encodedSessionValue = "";
   private List<String> writtenPairs = List.of();
@@ -115,6 +117,8 @@ final class SessionCookies {
       session.markWriting();
     } else if (!findValues(cookies, "writing").isEmpty()) {
       session.observeBeforeEachCall();
+    } else if (!findValues(cookies, "stream").isEmpty()) {
+      session.observeBeforeFirstCall();
     }
   }
 
@@ -165,27 +169,34 @@ final class SessionCookies {
 
   /** Sets the cookies that have changed since the request, in place of those of an earlier call. */
   synchronized void writeCookies(HttpServletResponse response) {
+    if (streamHeaders.isEmpty() && delayedHandlerKeys.contains(handlerKey)) {
+      streamHeaders = formatHeaders(List.of(createCookie("stream", "1").maxAge(WRITING_MAX_AGE)));
+    }
+    writeKnownCookies(response);
+  }
+
+  /** Like {@link #writeCookies}, for a request whose handler is not yet known. */
+  synchronized void writeKnownCookies(HttpServletResponse response) {
     if (response.isCommitted()) {
       return;
     }
     if (commitHeaders.isEmpty()
-        && (session.hasRecordedCommits()
-            || delayedHandlerKeys.contains(handlerKey)
-            || (streamingHandler && !isPubliclyCacheable(response)))) {
+        && (session.hasRecordedCommits() || (streamingHandler && !isPubliclyCacheable(response)))) {
       commitHeaders =
           formatHeaders(
               List.of(
                   createCookie("commit", UUID.randomUUID().toString()),
                   createCookie("writing", "1").maxAge(WRITING_MAX_AGE)));
     }
-    if (!commitHeaders.isEmpty()) {
+    if (!commitHeaders.isEmpty() || !streamHeaders.isEmpty()) {
       barrier.recordCookie(WRITING_MAX_AGE);
     }
     if (session.isUsed()) {
+      session.removeCompletedFutures();
       updateSessionHeaders();
     }
     List<String> ownHeaders =
-        Stream.concat(commitHeaders.stream(), sessionHeaders.stream()).toList();
+        Stream.of(commitHeaders, streamHeaders, sessionHeaders).flatMap(List::stream).toList();
     // The application can have removed them, with reset() or setHeader().
     var headers = new ArrayList<>(response.getHeaders(HttpHeaders.SET_COOKIE));
     List<String> ownPairs = ownHeaders.stream().map(SessionCookies::stripAttributes).toList();

@@ -6,7 +6,10 @@ import dev.fencecache.client.ReadOptions;
 import dev.fencecache.client.Session;
 import dev.fencecache.client.exception.InvalidTokenException;
 import java.time.Duration;
+import java.util.Queue;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -23,11 +26,14 @@ final class UserSession {
   /** After this time, the staleness bound alone makes every read reflect a commit. */
   static final Duration RECENT_COMMIT_AGE = Duration.ofSeconds(6);
 
+  private static final int MAX_TRACKED_FUTURE_COUNT = 1024;
+
   private final Supplier<FenceCacheClient> client;
   private final @Nullable String token;
   private final Runnable commitListener;
   private final Runnable resultListener;
   private final AtomicLong commitCount = new AtomicLong();
+  private final Queue<Future<?>> futures = new LinkedBlockingQueue<>(MAX_TRACKED_FUTURE_COUNT);
 
   // Invariant: the session reflects the first observedCount commits. With -1, not even the commits
   // that preceded this object.
@@ -35,6 +41,7 @@ final class UserSession {
 
   private volatile long lastCommitNanos;
   private volatile boolean observesBeforeEachCall;
+  private volatile boolean followsStreamingRequest;
   private volatile boolean hasUnreportedResults;
   private volatile @Nullable Session session;
 
@@ -72,7 +79,18 @@ final class UserSession {
 
   /** Returns whether a commit or a read can end without a call of a listener. */
   boolean hasUnreportedResults() {
-    return hasUnreportedResults;
+    return hasUnreportedResults || !futures.isEmpty();
+  }
+
+  /** Must precede the export of a token, or a listener's call, which then covers their results. */
+  void removeCompletedFutures() {
+    futures.removeIf(Future::isDone);
+  }
+
+  /** Assumes that an earlier response has just shown a version that {@code token} lacks. */
+  void observeBeforeFirstCall() {
+    followsStreamingRequest = true;
+    observedCount.set(-1);
   }
 
   void observeBeforeEachCall() {
@@ -85,6 +103,7 @@ final class UserSession {
 
   boolean hasRecentCommit() {
     return observesBeforeEachCall
+        || followsStreamingRequest
         || (hasRecordedCommits()
             && System.nanoTime() - lastCommitNanos < RECENT_COMMIT_AGE.toNanos());
   }
@@ -118,8 +137,12 @@ final class UserSession {
     }
     try {
       T result = action.apply(current, remaining);
-      if (result instanceof CompletionStage) {
-        hasUnreportedResults = true;
+      if (result instanceof CompletionStage<?> stage && !hasUnreportedResults) {
+        removeCompletedFutures();
+        if (!futures.offer(stage.toCompletableFuture())) {
+          hasUnreportedResults = true;
+          futures.clear();
+        }
       }
       return result;
     } finally {

@@ -235,7 +235,51 @@ class StarterIT {
           browser.sendRequest("/export?cacheControl=public");
           assertThat(browser.cookies).isEmpty();
           browser.sendRequest(path);
-          assertThat(browser.cookies).containsKey("fencecache_writing");
+          assertThat(browser.cookies)
+              .containsKey("fencecache_stream")
+              .doesNotContainKey("fencecache_writing");
+          // As if that response were still streaming its commits.
+          for (int count = 100; count < 100 + EDIT_COUNT; count++) {
+            writer.commitValue("count", Integer.toString(count), Codec.UTF_8);
+            assertThat(browser.readCount()).isEqualTo(count);
+          }
+        });
+  }
+
+  @Test
+  void setsNoCookieForHandlerAfterDelayedResponseOfFilter() {
+    var registration = new FilterRegistrationBean<Filter>();
+    webRunner
+        .withBean(FilterRegistrationBean.class, () -> registration)
+        .run(
+            context -> {
+              CounterController counter = context.getBean(CounterController.class);
+              registration.setFilter(
+                  (request, response, chain) -> {
+                    if (request.getParameter("cacheControl") == null) {
+                      counter.readCountAfterHeaders((HttpServletResponse) response);
+                    } else {
+                      chain.doFilter(request, response);
+                    }
+                  });
+              var browser = new Browser(context);
+              browser.sendRequest("/");
+
+              assertThat(browser.sendRequest("/export?cacheControl=public").getCookies()).isEmpty();
+              assertThat(browser.sendRequest("/").getCookie("fencecache_stream")).isNotNull();
+            });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void delaysResponseOnlyIfFutureIsPendingAtItsHeaders(boolean isPending) {
+    webRunner.run(
+        context -> {
+          var browser = new Browser(context);
+          browser.sendRequest("/future?isPending=" + isPending);
+          browser.sendRequest("/future?isPending=" + isPending);
+
+          assertThat(browser.cookies.containsKey("fencecache_stream")).isEqualTo(isPending);
         });
   }
 
@@ -1359,6 +1403,17 @@ class StarterIT {
     void readCountAfterHeaders(HttpServletResponse response) throws IOException {
       exportRows("public", response);
       response.getOutputStream().print(readCount());
+    }
+
+    @GetMapping("/future")
+    void printResultOfFuture(boolean isPending, HttpServletResponse response) throws IOException {
+      CompletableFuture<String> future = cache.execute(session -> new CompletableFuture<String>());
+      if (!isPending) {
+        future.complete("early");
+      }
+      exportRows("public", response);
+      future.complete("late");
+      response.getOutputStream().print(future.join());
     }
 
     @GetMapping("/read-in-view")
