@@ -48,8 +48,8 @@ def test_prefix_applies_after_restore_into_empty_directories(directory: Path, cl
     assert not is_stock_cached(cluster)
 
 
-@expect_failure("the signing secret identifies a cluster, so the earlier removal counts", is_race=True)
-def test_prefix_applies_in_new_cluster_with_earlier_secrets(database: Database, cluster: Cluster) -> None:
+@expect_failure("the signing secret and cluster_id identify a cluster, so the earlier removal counts", is_race=True)
+def test_prefix_applies_in_new_cluster_with_earlier_files(database: Database, cluster: Cluster) -> None:
     database.run_sql("CREATE TABLE stock (id int PRIMARY KEY, quantity int)")
     cluster.run_command("postgres", "install", "--url", database.url, "--table", "stock")
     cluster.run_command("up", "--relays=1", "--caches=1", "--postgres-url", database.url, "--uncached-prefix=stock:")
