@@ -8,7 +8,7 @@ Why each part of assumption A5 in [correctness](../docs/correctness.md#assumptio
 
 **An excluded server.** Take two runs in which a standby and its origin lose contact with all other hosts. In one the primary has failed. In the other an operator excludes the standby, and the primary continues. They receive the same messages in both, so they confirm a promotion in both or in neither. Neither would end failovers without an operator. A majority of other nodes could arbitrate, but a deployment on two hosts has none. The origin therefore uses every copy of the exclusion that it can reach: its own file, the other origins and all listed servers. Making `postgres exclude` wait for the standby's origin would disable the command in the case that it exists for, a lost host.
 
-**A reverted failover.** A confirmed server that starts again has the files of a primary after a crash, and must serve while the primary that it replaced is down. If its host reaches no other, nothing shows that an operator has returned to the old primary. The origin reads that exclusion from the servers and from its file. It does not ask the other origins, which would cover more cases, but would add a timeout to each takeover from a silent origin.
+**A reverted failover.** A confirmed server that starts again has the files of a primary after a crash, and must serve while the primary that it replaced is down. If its host reaches no other, nothing shows that an operator has returned to the old primary. The origin reads that exclusion from the servers and from its file. It does not ask the other origins, which would cover more cases, but would add a timeout to each takeover from a silent origin. The confirmation and the exclusion run on different servers, possibly with no node running, so only their clocks order them. Refusing a server for every exclusion that it lacks would override an operator's confirmation of an excluded standby.
 
 **A standby of a restored dump.** A dump or `pg_upgrade` changes the database's identity, and must not block writes. No code of ours runs in a restore, so the timeline of the new identity is first stored by a round. Until then, a promoted standby has the same data as a dump that was restored on a server with that timeline. A copy from before a table's installation has no trigger on it at all.
 

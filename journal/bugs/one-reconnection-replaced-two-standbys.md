@@ -5,4 +5,4 @@
 - **Cause:** Disconnected records with one name were merged, and a new connection replaced the result.
 - **Fix:** Only unguarded records are merged, and without a writer endpoint only an operator ends those.
 - **Test:** `UnlistedStandbyIT.doesNotTakeOneReconnectionForTwoStandbysWithSameName`.
-- **Cost:** An unlisted standby that disconnects again before it has caught up must be excluded.
+- **Cost:** The first version also kept the record of each reconnection that ended before it had caught up, so a flapping link stopped reads until an operator acted. Such a record is now dropped if it began after the guarded one had disconnected, which still stops the origin (`StandbyMatcherTest.keepsUnguardedRecordOnlyIfItOverlappedGuardedOne`). If it was another server with the same name, that server counts as unseen, which A5 covers.

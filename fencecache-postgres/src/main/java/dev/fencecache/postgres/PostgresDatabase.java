@@ -406,6 +406,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
       logProblem("the instance of node_id=" + successorId + " has been promoted");
       publishState(Mode.UNAVAILABLE, successorId);
     } else if (revertedId != null) {
+      guard.storeObservedDeclaration(instanceId);
       logProblem(
           ("node_id=%s was excluded on the server of node_id=%s after it became the primary; stop it and"
                   + " exclude it again, or to return to it, %s")

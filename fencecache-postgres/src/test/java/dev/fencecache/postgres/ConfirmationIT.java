@@ -480,6 +480,89 @@ class ConfirmationIT extends PostgresFixture {
         .isOne();
   }
 
+  @Test
+  void revertsFailoverAfterSuccessorExcludedOldPrimary() throws Exception {
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    waitForReplay(standby, server);
+    server.crash();
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
+    new FailoverCandidates(instances).excludeInstance(PRIMARY_ID);
+    waitUntil(() -> origin.hasSeenExclusion(PRIMARY_ID));
+    standby.crash();
+    server.start();
+
+    revertFailover(origin);
+  }
+
+  @Test
+  void confirmsFailoverAfterRevertToPrimaryThatKeptRunning() throws Exception {
+    var address = registerResource(new EndpointProxy(standby, true));
+    instances = List.of(instances.getFirst(), new Instance(STANDBY_ID, address.getUrl(), true));
+    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
+    waitForReplay(standby, server);
+    standby.runSql("SELECT pg_promote()");
+    TestOrigin origin = startOrigin(STANDBY_ID, Mode.PRIMARY, instances);
+    waitUntil(() -> canCommit(origin));
+    waitUntil(origin::hasAcknowledgedWatermark);
+    standby.crash();
+    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+    waitUntil(() -> !origin.hasAcknowledgedWatermark());
+    standby = startStandby();
+    address.setTarget(standby);
+    new FailoverCandidates(instances).includeInstance(STANDBY_ID);
+    waitForReplay(standby, server);
+    server.crash();
+
+    standby.runSql("SELECT pg_promote()");
+
+    waitUntil(origin::canProbe);
+  }
+
+  @Test
+  void confirmsNoRevertedServerThatRestartsInRecovery() throws Exception {
+    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
+    waitForReplay(standby, server);
+    standby.runSql("SELECT pg_promote()");
+    TestOrigin origin = startOrigin(STANDBY_ID, Mode.PRIMARY, instances);
+    standby.stop();
+    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+    waitUntil(() -> origin.hasSeenExclusion(STANDBY_ID));
+    server.crash();
+
+    standby.start();
+    restartInRecovery(standby);
+
+    assertPromotionIsNotConfirmed(origin);
+  }
+
+  @Test
+  void confirmationOverridesExclusionFromServerWhoseClockIsAhead() throws Exception {
+    excludeDisconnectedStandby();
+    runSql(
+        "UPDATE fencecache.history SET declaration_micros['replica-1']"
+            + " = to_jsonb(fencecache.get_clock_version() + 3600000000)");
+    TestOrigin origin = startOrigin(STANDBY_ID, Mode.REPLICA, instances);
+    waitUntil(() -> origin.hasSeenExclusion(STANDBY_ID));
+    server.crash();
+    assertPromotionIsNotConfirmed(origin);
+
+    // The first confirmation can precede the origin's update of observed_declaration_micros.
+    waitUntil(
+        () -> {
+          standby.runSql(CONFIRM_SQL);
+          return origin.canProbe();
+        });
+  }
+
+  /** The origin can record the promotion after the first exclusion. */
+  private void revertFailover(TestOrigin origin) {
+    waitUntil(
+        () -> {
+          new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+          return origin.canProbe();
+        });
+  }
+
   private void excludeDisconnectedStandby() throws Exception {
     closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
     waitForReplay(standby, server);

@@ -289,6 +289,10 @@ final class TestOrigin implements AutoCloseable {
     return new TestOrigin(runtime.getNodeId(), settings, stateStore);
   }
 
+  boolean hasAcknowledgedWatermark() {
+    return stateStore.getState().acknowledged().historyId() != LogPosition.NO_HISTORY;
+  }
+
   boolean hasSeenExclusion(String nodeId) {
     return stateStore.getState().exclusionsByInstance().values().stream()
         .anyMatch(snapshot -> snapshot.declarationMicrosByNodeId().containsKey(nodeId));

@@ -16,7 +16,10 @@ import dev.fencecache.postgres.failover.FailoverCandidates;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.local.LocalServer;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,8 +79,10 @@ class WriterEndpointIT extends PostgresFixture {
     assertThat(replica.readText("product:2")).isNull();
   }
 
-  @Test
-  void missesNoWriteAfterEndpointLeavesRunningPrimary() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void missesNoWriteAfterEndpointLeavesRunningPrimary(boolean isConfirmedByOperator)
+      throws Exception {
     var endpoint = registerResource(new EndpointProxy(server, true));
     TestOrigin origin =
         startOrigin(
@@ -87,7 +92,13 @@ class WriterEndpointIT extends PostgresFixture {
     long oldHistoryId = origin.probe().historyId();
 
     standby.runSql("SELECT pg_promote()");
+    long moveNanos = System.nanoTime();
     endpoint.setTarget(standby);
+    if (isConfirmedByOperator) {
+      // The old primary's lease expires, but the origin's connections to it stay open.
+      Thread.sleep(400);
+      standby.runSql(CONFIRM_SQL);
+    }
     Connection session = registerResource(standby.openConnection());
     waitUntil(
         () -> {
@@ -105,6 +116,11 @@ class WriterEndpointIT extends PostgresFixture {
           return historyId != oldHistoryId && historyId != LogPosition.NO_HISTORY;
         });
 
+    if (!isConfirmedByOperator) {
+      assertThat(Duration.ofNanos(System.nanoTime() - moveNanos))
+          .as("delay for another origin's lease and cached DNS answer")
+          .isGreaterThanOrEqualTo(Duration.ofSeconds(3));
+    }
     standby.runSql("UPDATE product SET price = 12");
     assertThat(origin.readText("product:1")).contains("12");
   }
@@ -185,6 +201,25 @@ class WriterEndpointIT extends PostgresFixture {
         .hasMessageContaining(CONFIRM_SQL);
     unseen.runSql(CONFIRM_SQL);
     waitUntil(origin::canProbe);
+  }
+
+  @Test
+  void confirmsPointInTimeRestoreThatLacksAcknowledgedCommit() throws Exception {
+    LocalServer restored = registerResource(server.createStandby(findFreePort()));
+    var endpoint = registerResource(new EndpointProxy(server, true));
+    TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
+    waitUntil(() -> canCommit(origin));
+    long oldHistoryId = origin.getState().historyId();
+    server.crash();
+
+    Files.writeString(
+        restored.getDirectory().resolve("data/postgresql.auto.conf"),
+        "recovery_target = immediate\nrecovery_target_action = promote\n",
+        StandardOpenOption.APPEND);
+    restored.start();
+    endpoint.setTarget(restored);
+
+    waitUntil(() -> origin.getState().historyId() != oldHistoryId && origin.canProbe());
   }
 
   @Test

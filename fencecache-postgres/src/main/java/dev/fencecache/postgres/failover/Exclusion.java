@@ -42,9 +42,13 @@ public record Exclusion(String nodeId, String declarationId, String startTime, b
           ON CONFLICT (name) DO UPDATE SET value = excluded.value;
           UPDATE fencecache.history
              SET declaration_micros[node_id] =
-                   to_jsonb(greatest(fencecache.get_clock_version(), declaration_micros[node_id]::bigint + 1))
+                   to_jsonb(greatest(fencecache.get_clock_version(), declaration_micros[node_id]::bigint + 1,
+                                     observed_declaration_micros + 1))
             FROM (SELECT ?::text AS node_id) declared
           """);
+  private static final String OBSERVE_SQL =
+      wrapStatements(
+          "UPDATE fencecache.history SET observed_declaration_micros = ? WHERE observed_declaration_micros < ?");
   private static final String DELETE_SQL =
       wrapStatements(
           """
@@ -77,6 +81,10 @@ public record Exclusion(String nodeId, String declarationId, String startTime, b
   static void storeDeclaration(Connection connection, String nodeId, String startTime)
       throws SQLException {
     Sql.runStatements(connection, DECLARE_SQL, ROW_PREFIX + nodeId, startTime, nodeId);
+  }
+
+  static void storeObservedDeclaration(Connection connection, long micros) throws SQLException {
+    Sql.runStatements(connection, OBSERVE_SQL, micros, micros);
   }
 
   void deleteRecord(Connection connection) throws SQLException {

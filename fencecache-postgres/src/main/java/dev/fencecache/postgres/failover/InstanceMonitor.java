@@ -177,6 +177,15 @@ final class InstanceMonitor implements AutoCloseable {
     return stateStore.getState().exclusionsByInstance().get(instanceKey);
   }
 
+  /** Returns the last reply's roles, even if later queries have failed. */
+  StoredRoles getLastRoles() {
+    return lastReply == null ? StoredRoles.NONE : lastReply.roles;
+  }
+
+  boolean hasCompletedQueryStartedAfter(long nanos) {
+    return completedQueryStartNanos - nanos > 0;
+  }
+
   boolean hasCompletedQuery() {
     return lastReply != null || queryFailure != null;
   }

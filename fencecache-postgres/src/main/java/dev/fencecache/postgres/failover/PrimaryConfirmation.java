@@ -31,6 +31,16 @@ public final class PrimaryConfirmation {
       Exclusion.wrapStatements(
           "UPDATE fencecache.history SET is_detached = true WHERE NOT is_detached");
 
+  // A standby can inherit recovery_target_name or recovery_target_xid and never reach it.
+  private static final String RESTORE_QUERY =
+      """
+      SELECT extract(epoch FROM pg_postmaster_start_time())::text = ?
+         AND current_setting('recovery_target_action') = 'promote'
+         AND concat(current_setting('recovery_target'), current_setting('recovery_target_time'),
+                    current_setting('recovery_target_lsn')) <> '' AS is_restored
+      """;
+  private static final LogPosition UNCHECKED_HEAD = new LogPosition(LogPosition.NO_HISTORY, 0);
+
   private final NodeContext context;
   private final PromotionGuard guard;
   private final Instance instance;
@@ -62,6 +72,16 @@ public final class PrimaryConfirmation {
    * @param handler receives null on success, and otherwise the reason
    */
   public void confirmServer(
+      ServerStatus status, LogPosition head, Consumer<@Nullable String> handler) {
+    // A point-in-time restore is meant to lose commits.
+    executor.submitTask(
+        connection ->
+            Sql.queryRow(connection, RESTORE_QUERY, status.startTime()).isTrue("is_restored"),
+        isRestored -> verifyAndConfirm(status, isRestored ? UNCHECKED_HEAD : head, handler),
+        exception -> handler.accept(Sql.describeFailure(exception)));
+  }
+
+  private void verifyAndConfirm(
       ServerStatus status, LogPosition head, Consumer<@Nullable String> handler) {
     if (!status.startTime().equals(serverStartTime)) {
       serverStartTime = status.startTime();
@@ -106,17 +126,22 @@ public final class PrimaryConfirmation {
                   verifyCandidate(roles, status, resultHandler);
                 }
               };
-          // A point-in-time restore of the primary itself is meant to lose commits.
+          // The primary itself lacks commits only after a restore.
           LogPosition checkedHead =
-              instance.nodeId().equals(roles.primaryId())
-                  ? new LogPosition(LogPosition.NO_HISTORY, 0)
-                  : head;
+              instance.nodeId().equals(roles.primaryId()) ? UNCHECKED_HEAD : head;
           ExclusionRequest request =
               createRequest(
                   status,
                   roles.timeline(),
                   roles.getDeclarationMicros(instance.nodeId()),
                   checkedHead);
+          long confirmationMicros =
+              Math.max(roles.confirmationMicros(), request.declarationMicros());
+          if (instance.nodeId().equals(roles.primaryId())
+              && guard.findRevertedPrimaryId(instance.nodeId(), confirmationMicros) != null) {
+            refuseServer(request, resultHandler);
+            return;
+          }
           checkOrigins(
               request,
               () ->
@@ -237,6 +262,7 @@ public final class PrimaryConfirmation {
 
   private void refuseServer(ExclusionRequest request, Consumer<@Nullable String> handler) {
     refusedRequest = request;
+    guard.storeObservedDeclaration(instance.nodeId());
     handler.accept(
         "node_id=" + instance.nodeId() + " was excluded or may lack acknowledged commits");
   }

@@ -52,6 +52,10 @@ public final class PromotionGuard implements AutoCloseable {
 
   private Watermark acknowledged;
   private Watermark replayed;
+
+  /** The time at which either watermark last moved to another history. */
+  private long historyChangeNanos;
+
   private boolean isTaskRunning;
   private volatile int exclusionCount;
 
@@ -73,6 +77,7 @@ public final class PromotionGuard implements AutoCloseable {
     this.acknowledged = stateStore.getState().acknowledged();
     this.replayed = stateStore.getState().replayed();
     this.createdAtNanos = context.getClock().readNanos();
+    this.historyChangeNanos = createdAtNanos;
     for (Instance instance : instances) {
       monitors.put(
           instance.nodeId(),
@@ -89,9 +94,7 @@ public final class PromotionGuard implements AutoCloseable {
   /** Starts to poll every instance, including those that probes do not wait for. */
   public void start() {
     context.getMetrics().registerGauge("postgres_excluded_instances", () -> exclusionCount);
-    context.scheduleRepeating(
-        WATERMARK_SAVE_INTERVAL.toNanos(),
-        () -> stateStore.saveState(stateStore.getState().withWatermarks(acknowledged, replayed)));
+    context.scheduleRepeating(WATERMARK_SAVE_INTERVAL.toNanos(), this::saveWatermarks);
     for (InstanceMonitor monitor : monitors.values()) {
       monitor.startQuery();
       context.scheduleRepeating(QUERY_INTERVAL.toNanos(), monitor::startQuery);
@@ -287,14 +290,14 @@ public final class PromotionGuard implements AutoCloseable {
   /** Precedes the acknowledgement of the commits up to {@code position}. */
   public void recordAcknowledgement(Lineage lineage, long position) {
     if (acknowledged.historyId() != lineage.historyId() || position > acknowledged.position()) {
-      acknowledged = Watermark.of(lineage, position);
+      acknowledged = trackHistoryChange(acknowledged, Watermark.of(lineage, position));
     }
   }
 
   /** Records the last batch of the standby {@code nodeId}. It can fall only if that is rebuilt. */
   public void recordReplay(String nodeId, LogPosition head) {
     if (nodeId.equals(context.getNodeId()) && getMonitor(nodeId).getInstance().isPromotable()) {
-      replayed = replayed.advanceTo(head);
+      replayed = trackHistoryChange(replayed, replayed.advanceTo(head));
     }
   }
 
@@ -325,18 +328,85 @@ public final class PromotionGuard implements AutoCloseable {
 
   /**
    * Returns a node on whose server an operator excluded {@code nodeId} after {@code
-   * confirmationMicros}, and so reverted the failover to it.
+   * confirmationMicros}, and so reverted the failover to it. Of two servers that exclude each
+   * other, the one with the later exclusion is the primary.
    */
   public @Nullable String findRevertedPrimaryId(String nodeId, long confirmationMicros) {
+    StoredRoles ownRoles = getMonitor(nodeId).getLastRoles();
     for (InstanceMonitor monitor : monitors.values()) {
-      ExclusionSnapshot snapshot = monitor.findExclusionSnapshot();
-      if (snapshot != null
-          && !monitor.getInstance().nodeId().equals(nodeId)
-          && snapshot.declarationMicrosByNodeId().getOrDefault(nodeId, 0L) > confirmationMicros) {
-        return monitor.getInstance().nodeId();
+      String otherId = monitor.getInstance().nodeId();
+      if (!otherId.equals(nodeId)
+          && getDeclarationMicros(monitor, nodeId)
+              > Math.max(confirmationMicros, ownRoles.getDeclarationMicros(otherId))) {
+        return otherId;
       }
     }
     return null;
+  }
+
+  /**
+   * Makes the next confirmation of the writable server {@code nodeId} follow its known exclusions,
+   * even if they were stored on a server whose clock is ahead.
+   */
+  public void storeObservedDeclaration(String nodeId) {
+    long micros =
+        streamOtherMonitors(nodeId)
+            .mapToLong(monitor -> getDeclarationMicros(monitor, nodeId))
+            .max()
+            .orElse(0);
+    submitIfIdle(
+        getMonitor(nodeId).getExecutor(),
+        connection -> {
+          Exclusion.storeObservedDeclaration(connection, micros);
+          return micros;
+        },
+        _ -> {});
+  }
+
+  private static long getDeclarationMicros(InstanceMonitor monitor, String excludedId) {
+    ExclusionSnapshot snapshot = monitor.findExclusionSnapshot();
+    return snapshot == null ? 0 : snapshot.declarationMicrosByNodeId().getOrDefault(excludedId, 0L);
+  }
+
+  private Watermark trackHistoryChange(Watermark previous, Watermark next) {
+    if (previous.historyId() != next.historyId()) {
+      historyChangeNanos = context.getClock().readNanos();
+    }
+    return next;
+  }
+
+  /** A revert to a primary that kept running continues an ancestor of the watermarks' history. */
+  private void saveWatermarks() {
+    for (InstanceMonitor monitor : monitors.values()) {
+      if (isOnlyPrimary(monitor)) {
+        long historyId = monitor.getLastRoles().historyId();
+        acknowledged = acknowledged.discardIfDescendantOf(historyId);
+        replayed = replayed.discardIfDescendantOf(historyId);
+      }
+    }
+    stateStore.saveState(stateStore.getState().withWatermarks(acknowledged, replayed));
+  }
+
+  /**
+   * Returns whether, after {@link #historyChangeNanos}, the history of {@code primary} was current
+   * and each of its candidates was a standby on no later timeline.
+   */
+  private boolean isOnlyPrimary(InstanceMonitor primary) {
+    ServerStatus status = primary.findStatus();
+    StoredRoles roles = primary.getLastRoles();
+    return endpointMonitors.isEmpty()
+        && status != null
+        && status.startTime().equals(roles.primaryStartTime())
+        && primary.hasCompletedQueryStartedAfter(historyChangeNanos)
+        && streamOtherMonitors(primary.getInstance().nodeId())
+            .filter(other -> other.getInstance().isPromotable())
+            .filter(other -> !roles.isExcluded(other.getInstance().nodeId()))
+            .allMatch(
+                other ->
+                    other.hasCompletedQueryStartedAfter(historyChangeNanos)
+                        && !other.wasPrimary()
+                        && other.getRepliedStandbyTimeline() != 0
+                        && other.getRepliedStandbyTimeline() <= status.timeline());
   }
 
   private void advanceExclusion(String primaryId, Exclusion exclusion) {

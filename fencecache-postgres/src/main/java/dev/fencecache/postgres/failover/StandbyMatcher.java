@@ -37,6 +37,9 @@ final class StandbyMatcher {
   private final Map<String, Receiver> lastReceiversByNodeId = new HashMap<>();
   private Set<String> recordedSenderIds = Set.of();
 
+  /** The records that were created while a guarded one with their name was disconnected. */
+  private final Set<String> reconnectionIds = new HashSet<>();
+
   /** Returns {@code records} as updated by {@code snapshot}, which covers every listed instance. */
   List<UnlistedStandby> matchStandbys(
       StandbyRecords records, Set<String> guardedIds, ReplicationSnapshot snapshot, long nowNanos) {
@@ -63,6 +66,7 @@ final class StandbyMatcher {
     if (addNewSenders(standbys, senders, snapshot, surplusCount, records)) {
       baseline = snapshot;
     }
+    removeInterruptedReconnections(standbys, records, guardedIds);
     // One unguarded record for each name bounds their number while a standby reconnects repeatedly.
     // A new connection replaces one guarded record, which therefore must stand for one standby.
     var disconnectedNames = new HashSet<String>();
@@ -83,6 +87,27 @@ final class StandbyMatcher {
               }
             });
     return List.copyOf(standbys);
+  }
+
+  /** The guarded record still stands for a standby that disconnects before it has caught up. */
+  private void removeInterruptedReconnections(
+      List<UnlistedStandby> standbys, StandbyRecords records, Set<String> guardedIds) {
+    List<String> storedIds = records.standbys().stream().map(UnlistedStandby::id).toList();
+    Set<String> guardedNames =
+        standbys.stream()
+            .filter(standby -> guardedIds.contains(standby.id()))
+            .filter(standby -> !standby.isConnected() && records.isCandidate(standby))
+            .map(UnlistedStandby::name)
+            .collect(Collectors.toSet());
+    Set<String> unguardedIds =
+        standbys.stream()
+            .filter(standby -> guardedNames.contains(standby.name()))
+            .map(UnlistedStandby::id)
+            .filter(id -> !guardedIds.contains(id))
+            .collect(Collectors.toSet());
+    reconnectionIds.retainAll(unguardedIds);
+    unguardedIds.stream().filter(id -> !storedIds.contains(id)).forEach(reconnectionIds::add);
+    standbys.removeIf(standby -> !standby.isConnected() && reconnectionIds.contains(standby.id()));
   }
 
   private void classifySenders(ReplicationSnapshot snapshot, long nowNanos) {

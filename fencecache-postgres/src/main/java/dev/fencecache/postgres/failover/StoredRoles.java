@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 record StoredRoles(
     @Nullable String primaryId,
     @Nullable String primaryStartTime,
+    long historyId,
+    long confirmationMicros,
     long timeline,
     List<String> promotableIds,
     Map<String, Long> declarationMicrosByNodeId,
@@ -29,7 +31,7 @@ record StoredRoles(
       Exclusion.wrapStatements(
           """
           SELECT primary_id, extract(epoch FROM server_started_at)::text AS start_time, promotable_ids,
-                 coalesce(timeline_stamp::bit(32)::bigint, 0) AS timeline,
+                 coalesce(timeline_stamp::bit(32)::bigint, 0) AS timeline, id, confirmation_micros,
                  ARRAY(SELECT key FROM jsonb_each(declaration_micros) ORDER BY key) AS declared_ids,
                  ARRAY(SELECT value::bigint FROM jsonb_each(declaration_micros) ORDER BY key) AS micros
             FROM fencecache.history;
@@ -39,7 +41,8 @@ record StoredRoles(
   /** A missing schema, table, column or privilege. */
   private static final String[] NO_INSTALLATION_STATES = {"3F", "42"};
 
-  static final StoredRoles NONE = new StoredRoles(null, null, 0, List.of(), Map.of(), List.of());
+  static final StoredRoles NONE =
+      new StoredRoles(null, null, 0, 0, 0, List.of(), Map.of(), List.of());
 
   /** Returns no roles from a server that has not replayed the installation. */
   static StoredRoles load(Connection connection) throws SQLException {
@@ -52,6 +55,8 @@ record StoredRoles(
                   new StoredRoles(
                       row.findString("primary_id"),
                       row.findString("start_time"),
+                      row.getLong("id"),
+                      row.getLong("confirmation_micros"),
                       row.getLong("timeline"),
                       row.getStrings("promotable_ids"),
                       decodeDeclarations(row),

@@ -31,6 +31,10 @@ public record Watermark(long historyId, long position, List<Long> ancestorIds) {
         : ancestorIds.contains(head.historyId());
   }
 
+  Watermark discardIfDescendantOf(long ancestorId) {
+    return ancestorIds.contains(ancestorId) ? NONE : this;
+  }
+
   /** Returns the later of this and {@code head}. An unknown history counts as later. */
   Watermark advanceTo(LogPosition head) {
     if (head.historyId() == LogPosition.NO_HISTORY || isAfter(head)) {

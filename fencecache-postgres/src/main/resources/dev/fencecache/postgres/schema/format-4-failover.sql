@@ -12,6 +12,8 @@ ALTER TABLE fencecache.history
   ADD confirmed_stamp bigint,                          -- As of the last confirm_primary().
   ADD confirmation_micros bigint NOT NULL DEFAULT 0,   -- Its get_clock_version().
   ADD is_detached boolean NOT NULL DEFAULT false,      -- Confirmed as a copy for other use.
+  -- The last exclusion of this server that an origin saw on another. Confirmations and exclusions follow it.
+  ADD observed_declaration_micros bigint NOT NULL DEFAULT 0,
   -- Maps a node id to the get_clock_version() of an operator's last exclusion. Each value only rises.
   ADD declaration_micros jsonb NOT NULL DEFAULT '{}';
 

@@ -41,8 +41,8 @@ BEGIN
   PERFORM set_config('synchronous_commit', 'local', true),
           setval('fencecache.confirmed_timeline', fencecache.get_timeline_stamp());
   UPDATE fencecache.history
-     SET confirmed_stamp = fencecache.get_timeline_stamp(), confirmation_micros = fencecache.get_clock_version(),
-         is_detached = false;
+     SET confirmed_stamp = fencecache.get_timeline_stamp(), is_detached = false,
+         confirmation_micros = greatest(fencecache.get_clock_version(), observed_declaration_micros);
 END $$;
 
 -- Returns true once the server needs no confirmation. It is declared IMMUTABLE so that it runs only

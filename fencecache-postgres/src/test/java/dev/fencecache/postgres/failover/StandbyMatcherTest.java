@@ -28,6 +28,7 @@ class StandbyMatcherTest {
   private long senderPort = 5432;
   private String clientAddress = "10.0.0.3";
   private Set<String> unpromotableNames = Set.of();
+  private Set<String> guardedIds = Set.of();
   private List<UnlistedStandby> standbys = List.of();
 
   @Test
@@ -60,6 +61,21 @@ class StandbyMatcherTest {
     scanWithFailure(Failure.STARTING, "unlisted");
 
     assertThat(listSenderIds()).containsExactly(Set.of("unlisted"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 2"})
+  void keepsUnguardedRecordOnlyIfItOverlappedGuardedOne(boolean hasOverlap, int expectedCount) {
+    scanWithFailure(Failure.STOPPED, "first");
+    guardedIds = Set.of(standbys.getFirst().id());
+    if (hasOverlap) {
+      scanWithFailure(Failure.STOPPED, "first", "second");
+    }
+    scanWithFailure(Failure.STOPPED, "second");
+
+    scanWithFailure(Failure.STOPPED);
+
+    assertThat(standbys).hasSize(expectedCount).map(UnlistedStandby::id).containsAll(guardedIds);
   }
 
   @Test
@@ -243,7 +259,7 @@ class StandbyMatcherTest {
     standbys =
         matcher.matchStandbys(
             new StandbyRecords(standbys, unpromotableNames, ""),
-            Set.of(),
+            guardedIds,
             new ReplicationSnapshot(statuses, failures),
             0);
   }
