@@ -1,3 +1,5 @@
+import contextlib
+import shutil
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -122,10 +124,7 @@ def test_promoted_copy_from_before_installation_refuses_write(database: Database
 
 @expect_failure("no running server or origin has seen the exclusion")
 def test_excluded_standby_is_not_confirmed(database: Database, copy: Database, cluster: Cluster) -> None:
-    install_table(database, cluster)
-    start_copy(database, copy, "--write-recovery-conf")
-    cluster.start_nodes("--postgres-url", database.url, "--postgres-replica-url", copy.url)
-    retry_command(cluster, "DB.PUT", "product:2", "{}", "ID", "insert")
+    start_with_candidate(database, copy, cluster)
     cluster.stop_nodes()
     copy.stop_server()
     cluster.run_command("postgres", "exclude", "replica-1")
@@ -178,6 +177,68 @@ def test_endpoint_target_that_lacks_commit_is_not_confirmed(
         assert is_refused(copy, "UPDATE product SET title = 'Chair' WHERE title = 'Lamp'")
     finally:
         database.start_server()
+
+
+@expect_failure("the candidate's origin was down during the commit, and the origin that acknowledged it is down")
+def test_rebuilt_candidate_that_lacks_commit_is_not_confirmed(
+        directory: Path, database: Database, copy: Database, cluster: Cluster) -> None:
+    start_with_candidate(database, copy, cluster)
+    cluster.run_command("stop", "replica-1")
+    backup = Database(directory / "backup")
+    copy_files(database, backup, "--write-recovery-conf")
+    retry_command(cluster, "DB.PUT", "product:1", '{"title": "Desk"}', "ID", "edit")
+    cluster.stop_nodes()
+    copy.stop_server()
+    shutil.rmtree(copy.directory)
+    backup.directory.rename(copy.directory)
+    database.stop_server()
+    try:
+        copy.start_server()
+        cluster.run_command("start", "replica-1")
+        copy.run_program("pg_ctl", "promote")
+
+        assert is_refused(copy, "UPDATE product SET title = 'Chair' WHERE title = 'Lamp'")
+    finally:
+        database.start_server()
+
+
+@expect_failure("the promoted server's origin cannot see the revert, or the servers' clocks put it before the confirmation")
+@pytest.mark.parametrize("is_clock_ahead", [False, True])
+def test_reverted_server_gives_no_stale_read(
+        database: Database, copy: Database, cluster: Cluster, is_clock_ahead: bool) -> None:
+    start_with_candidate(database, copy, cluster)
+    cluster.stop_nodes()
+    database.stop_server()
+    copy.run_program("pg_ctl", "promote")
+    copy.run_sql("SELECT fencecache.confirm_primary()")
+    if is_clock_ahead:
+        copy.run_sql("UPDATE fencecache.history SET confirmation_micros = confirmation_micros + 3600000000")
+    copy.stop_server()
+    database.start_server()
+    cluster.run_command("postgres", "exclude", "replica-1")
+    for role in ["primary_group", "relay", "cache", "gateway"]:
+        for node in cluster.list_nodes(role):
+            cluster.run_command("start", node["id"])
+    retry_command(cluster, "DB.PUT", "product:1", '{"title": "Desk"}', "ID", "edit")
+    if not is_clock_ahead:
+        database.stop_server()
+    try:
+        copy.start_server()
+        cluster.run_command("start", "replica-1")
+        time.sleep(5)
+
+        with contextlib.suppress(redis.RedisError):
+            assert b"Desk" in retry_command(cluster, "GET", "product:1")
+    finally:
+        if not is_clock_ahead:
+            database.start_server()
+
+
+def start_with_candidate(database: Database, copy: Database, cluster: Cluster) -> None:
+    install_table(database, cluster)
+    start_copy(database, copy, "--write-recovery-conf")
+    cluster.start_nodes("--postgres-url", database.url, "--postgres-replica-url", copy.url)
+    retry_command(cluster, "DB.PUT", "product:2", "{}", "ID", "insert")
 
 
 def retry_command(cluster: Cluster, *arguments: str) -> Any:
