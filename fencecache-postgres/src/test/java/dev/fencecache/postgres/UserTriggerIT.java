@@ -305,6 +305,39 @@ class UserTriggerIT extends PostgresFixture {
   }
 
   @Test
+  void retriesInsertWhoseConflictingRowIsDeletedConcurrently() throws SQLException {
+    runSql(
+        """
+        CREATE FUNCTION wait_for_lock() RETURNS trigger LANGUAGE plpgsql SET lock_timeout = 0
+        AS 'BEGIN PERFORM pg_advisory_lock(TG_ARGV[0]::bigint); PERFORM pg_advisory_unlock(TG_ARGV[0]::bigint);
+            RETURN NEW; END';
+        CREATE TRIGGER before_insert BEFORE INSERT ON page FOR EACH ROW EXECUTE FUNCTION wait_for_lock(1);
+        CREATE TRIGGER after_insert AFTER INSERT ON page EXECUTE FUNCTION wait_for_lock(2)
+        """);
+    Connection session = openSession();
+    Sql.runStatements(session, "SELECT pg_advisory_lock(1)");
+    CompletableFuture<Receipt> receipt =
+        origin.startCommit(createTransaction(createWrite("page:3", "new")));
+    String waiterQuery =
+        "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted AND objid = ";
+
+    // The origin retries the first rejection, so the race must occur twice.
+    for (int attempt = 0; attempt < 2; attempt++) {
+      TestOrigin.waitUntil(() -> receipt.isDone() || queryLong(session, waiterQuery + 1) > 0);
+      Sql.runStatements(
+          session, "SELECT pg_advisory_lock(2); INSERT INTO page VALUES (3, 'other')");
+      Sql.runStatements(session, "SELECT pg_advisory_unlock(1)");
+      TestOrigin.waitUntil(() -> receipt.isDone() || queryLong(session, waiterQuery + 2) > 0);
+      Sql.runStatements(session, "SELECT pg_advisory_lock(1); DELETE FROM page WHERE id = 3");
+      Sql.runStatements(session, "SELECT pg_advisory_unlock(2)");
+    }
+    Sql.runStatements(session, "SELECT pg_advisory_unlock(1)");
+
+    receipt.join();
+    assertThat(origin.readText("page:3")).isEqualTo("new");
+  }
+
+  @Test
   void appliesInsertRule() throws SQLException {
     runSql("CREATE RULE copy AS ON INSERT TO page DO ALSO INSERT INTO product VALUES (NEW.id)");
 

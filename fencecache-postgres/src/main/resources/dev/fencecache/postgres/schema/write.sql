@@ -367,6 +367,9 @@ BEGIN
     RETURN;
   ELSIF NOT is_present AND fencecache.lock_row(cached, primary_key) THEN
     RAISE serialization_failure USING MESSAGE = 'a row was inserted concurrently';
+  ELSIF NOT is_present AND EXISTS (SELECT FROM fencecache.key_version
+                                    WHERE key = cached.key_prefix || primary_key AND write_number > start_number) THEN
+    RAISE serialization_failure USING MESSAGE = 'a row was inserted and deleted concurrently';
   ELSIF is_present AND row_value IS NOT NULL THEN
     EXECUTE format('SELECT (SELECT ROW(%s)::text FROM (SELECT t.*) t) = ROW(%s)::text
                       FROM %I.%I t, (SELECT $1, $2) w (primary_key, value)%s WHERE %s',
