@@ -163,7 +163,7 @@ The command line's integration tests were run on two cores each, of a machine th
 `PostgresCommandsIT` failed in three of three runs, with no violation: no read was on time in its last phase,
 which ends 19 s after the restart of the killed origin begins. In two runs of the same workload from the
 command line, reads resumed only 12 to 15 s after that. With `-XX:TieredStopAtLevel=1` it passed in two of
-two, so `scripts/test` sets that option on four cores or fewer. The workload and its limits are unchanged.
+two, so `scripts/test` set that option on four cores or fewer, [for a time](bugs/tests-needed-jvm-option-on-two-cores.md). The workload and its limits are unchanged.
 
 | Test | Default | Without the optimizing compiler |
 |---|---|---|
