@@ -5,4 +5,4 @@
 - **Cause:** the deadline was checked only on arrival at the origin. The attempt could then wait for a standby, in the commit queue, in a pooler or for a lock.
 - **Fix:** the origin converts the deadline to the server's clock, and the transaction refuses to start after it. One that passes it while running rolls back if another transaction has written one of its rows meanwhile, or if a checkpoint prevents that comparison. Rolling back every late transaction would make a slow commit impossible through a gateway.
 - **Test:** `CommitAttemptIT.refusesAttemptThatReachesServerAfterItsDeadline`, `rollsBackAttemptAfterItsDeadlineOnlyIfItsRowWasWritten`.
-- **Cost:** about one query of the server's clock per second while commits arrive.
+- **Cost:** about one query of the server's clock per second while commits arrive. A commit that takes longer than its timeout and writes a frequently written row fails on every repetition, because each of those writes could be its caller's next one.
