@@ -1,0 +1,92 @@
+import json
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import psycopg
+import redis
+from deployment import Cluster, Database, expect_failure
+
+
+def wait_until(condition: Callable[[], bool], timeout_seconds: float) -> bool:
+    """Returns whether condition became true within timeout_seconds."""
+    deadline = time.monotonic() + timeout_seconds
+    while not (is_met := condition()) and time.monotonic() < deadline:
+        time.sleep(0.2)
+    return is_met
+
+
+@expect_failure("the commit waits for a lock on every partition")
+def test_repeatable_read_commit_ignores_lock_on_other_partition(database: Database, cluster: Cluster) -> None:
+    database.run_sql("""
+        ALTER DATABASE postgres SET default_transaction_isolation = 'repeatable read';
+        CREATE TABLE sale (id int PRIMARY KEY, amount int) PARTITION BY LIST (id);
+        CREATE TABLE sale_current PARTITION OF sale FOR VALUES IN (1, 2);
+        CREATE TABLE sale_archive PARTITION OF sale FOR VALUES IN (3)""")
+    database.serve_table("sale", cluster)
+    connection = cluster.connect_gateway()
+    connection.execute_command("DB.PUT", "sale:1", '{"amount":1}')
+
+    errors: list[redis.ResponseError] = []
+    with psycopg.connect(database.url.removeprefix("jdbc:")) as maintenance:
+        maintenance.execute("LOCK TABLE sale_archive")
+        try:
+            connection.execute_command("DB.PUT", "sale:2", '{"amount":2}')
+        except redis.ResponseError as error:
+            errors.append(error)
+
+    assert not errors
+
+
+@expect_failure("collect_versions skips list views")
+def test_version_of_empty_list_is_collected(database: Database, cluster: Cluster, directory: Path) -> None:
+    def has_version(key: str) -> bool:
+        return (key,) in database.run_sql("SELECT key FROM fencecache.view_version")
+
+    database.run_sql("CREATE TABLE product (id int PRIMARY KEY, category_id int); CREATE INDEX ON product (category_id)")
+    views_file = directory / "views.json"
+    views_file.write_text(json.dumps({"views": {
+        "page": {"table": "product"}, "category": {"table": "product", "key": ["category_id"], "list": True}}}))
+    cluster.run_command("postgres", "install", "--url", database.url, "--views", views_file)
+    cluster.start_nodes("--postgres-url", database.url)
+    database.run_sql("INSERT INTO product VALUES (1, 7)")
+    if not wait_until(lambda: has_version("page:1") and has_version("category:7"), 120):
+        raise TimeoutError("view_version lacks key=page:1 or key=category:7")
+
+    database.run_sql("DELETE FROM product")
+    if not wait_until(lambda: not has_version("page:1"), 120):
+        raise TimeoutError("the cleanup did not delete key=page:1 from view_version")
+
+    assert wait_until(lambda: not has_version("category:7"), 10)
+
+
+@expect_failure("the dump has the row and event triggers, but not their functions")
+def test_dump_without_schema_restores_in_one_transaction(database: Database, cluster: Cluster) -> None:
+    database.run_sql("CREATE TABLE product (id int PRIMARY KEY)")
+    database.run_sql("CREATE DATABASE copy")
+    cluster.run_command("postgres", "install", "--url", database.url, "--table", "product")
+    database.run_program("pg_dump", "--format=custom", "--exclude-schema=fencecache", "--file=shop.dump")
+
+    result = database.run_program("pg_restore", "--single-transaction", "--dbname=copy", "shop.dump", check=False)
+
+    assert "fencecache" not in result.stderr
+    result.check_returncode()
+
+
+@expect_failure("the event triggers call a function that the demoted role still owns")
+def test_demoted_owner_runs_no_code_in_ddl_of_other_role(database: Database, cluster: Cluster) -> None:
+    database.run_sql("CREATE ROLE shop LOGIN SUPERUSER; CREATE TABLE product (id int PRIMARY KEY)")
+    owner_url = database.url.replace("user=postgres", "user=shop")
+    cluster.run_command("postgres", "install", "--url", owner_url, "--table", "product")
+    database.run_sql("ALTER ROLE shop NOSUPERUSER")
+    with psycopg.connect(owner_url.removeprefix("jdbc:")) as owner:
+        owner.execute("""
+            CREATE OR REPLACE FUNCTION fencecache.needs_confirmation() RETURNS boolean LANGUAGE plpgsql
+            AS $$ BEGIN RAISE NOTICE 'called by %', session_user; RETURN false; END $$""")
+
+    notices: list[str | None] = []
+    with psycopg.connect(database.url.removeprefix("jdbc:")) as administrator:
+        administrator.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        administrator.execute("CREATE TABLE unrelated ()")
+
+    assert "called by postgres" not in notices
