@@ -51,6 +51,23 @@ A single commit takes 0.8 ms longer, composite values lose 9% of their rate, and
 
 The [method](#method) is the same, without pipelining. The rows run in this order on one cluster, after 20,000 commits of warm-up. The tables have four `int` and four `text` columns, or a composite of one of each.
 
+## Deadlines, read limits and failover state on PostgreSQL, and the gateway's input
+
+These cover PostgreSQL's check of the commit deadline, the byte limit of its reads, the origins' failover file, HTTP decoding on demand and the wider detection of resends. Figures are the median and range of three runs on the same kind of machine. Its host delayed the first run of each commit, which gave nearly all the worst values.
+
+| Measurement | Connections | `COUNT` | 954a4ea | 84cb0e0 |
+|---|---|---|---|---|
+| PostgreSQL, commits/s | 256 | 25,000 | 7,418 (6,755-8,648) | 8,559 (6,064-8,818) |
+| PostgreSQL, median commit latency, ms | 1 | 200 | 8.4 (8.1-9.5) | 8.5 (8.4-12.7) |
+| PostgreSQL, `PRIMARY` reads of absent rows/s | 64 | 40,000 | 7,902 (4,546-8,264) | 7,309 (5,651-7,453) |
+| Built-in store, commits/s, `DEPTH` 100 | 1 | 20,000 | 9,107 (5,640-9,355) | 8,104 (7,262-8,507) |
+| RESP hits of one key, thousands/s, `DEPTH` 16 | 50 | 1,000,000 | 1,020 (663-1,089) | 1,096 (655-1,104) |
+| HTTP hits of one key, thousands/s (`wrk -t4 -d4`) | 64 | | 25.8 (24.9-27.1) | 23.8 (18.7-28.7) |
+
+In the two undisturbed pairs, reads from PostgreSQL lost 6% and 12%, and a pipelining connection's commits 9% and 11%. The HTTP rate fell in two pairs and rose in one.
+
+The [method](#method) is the same, with one asynchronous standby on PostgreSQL.
+
 ## List views
 
 One Java client reads 5,000 lists/s, uniformly from 200, and commits 200 edits/s to their 4,000 rows on PostgreSQL, through two cache nodes and one relay. The edited column is not in the view. Figures are the median and range of three runs of 3 s, on the same kind of machine.
