@@ -68,6 +68,8 @@ In the two undisturbed pairs, reads from PostgreSQL lost 6% and 12%, and a pipel
 
 The [method](#method) is the same, with one asynchronous standby on PostgreSQL.
 
+The same measurement of 7c2700e against 954a4ea covers the origin's check of the deadline, the earlier failover fixes and the gateway's buffer limits. Two medians fell below the earlier range: HTTP hits from 30.7 (27.0-35.2) to 25.9 (19.7-27.6) thousand/s, and PostgreSQL reads from 7,457 (6,847-8,595) to 6,180 (6,091-8,534) per second.
+
 ## List views
 
 One Java client reads 5,000 lists/s, uniformly from 200, and commits 200 edits/s to their 4,000 rows on PostgreSQL, through two cache nodes and one relay. The edited column is not in the view. Figures are the median and range of three runs of 3 s, on the same kind of machine.
