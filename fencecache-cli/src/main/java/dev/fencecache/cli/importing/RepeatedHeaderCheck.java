@@ -53,6 +53,12 @@ final class RepeatedHeaderCheck {
             lineNumber,
             "the line above this repeated header looks like a title; import each export separately");
       }
+      if (names.size() == 1 && !hasMark && (previousCells.isEmpty() || !hasOnlyNumericKeys)) {
+        throw new InputException(
+            lineNumber,
+            "this line can be a repeated header or a key; delete it, or if it is a key, rename the column on line %d and pass --key-column"
+                .formatted(header.lineNumber()));
+      }
       return true;
     }
     // One cell that equals the key column's name can be data, such as "id" among country codes.

@@ -92,6 +92,8 @@ class ImportCommandTest {
             "id,title\nlamp,Lamp\nprice,ID\n3,desk\n", "line 3: this line may be the header"),
         Arguments.of("id,title\nlamp,Lamp\nid,2026\n", "line 3: this line may be the header"),
         Arguments.of("id,title\nid,price\ndesk,3\n", "line 2: this line may be the header"),
+        Arguments.of("id\na\nid\nb\n", "line 3: this line can be a repeated header or a key"),
+        Arguments.of("id,\nID,\n1,\n", "line 2: this line can be a repeated header or a key"),
         Arguments.of("May,\nid,name\n1,Pan\nJune,\nid,name\n2,Pot\n", "line 5: the line above"),
         Arguments.of("key,value\n4.01e+012,1\n", "line 2: key=4.01e+012 is a number"),
         Arguments.of("{\"id\":1}\n{\"id\":2,\"key\":\"C major\"}\n", "line 2: only some records"),
@@ -159,6 +161,12 @@ class ImportCommandTest {
   void keepsSpacesBelowAQuotedNameWithADelimiter() throws IOException {
     assertThat(parseRows(importText("id,\"a, b\"\n1,  7\nid,\"a, b\"\n", UTF_8)))
         .isEqualTo(Map.of("1", "{\"id\":\"1\",\"a, b\":\"  7\"}"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id\n1\nid\na\n", "id\na\n\uFEFFid\n1\n"})
+  void skipsUnambiguousRepeatedHeaderOfOneColumn(String text) throws IOException {
+    assertThat(parseRows(importText(text, UTF_8))).containsOnlyKeys("1", "a");
   }
 
   @Test
