@@ -2,6 +2,7 @@ package dev.fencecache.postgres;
 
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.CommitStatement.Outcome;
 import dev.fencecache.postgres.CommitStatement.Request;
@@ -82,6 +83,9 @@ final class CommitQueue {
     boolean mustRunAlone;
     int conflictCount;
 
+    /** Whether another call with the same chosen request id was queued when this one arrived. */
+    boolean isRepeat;
+
     /** The earliest start of another {@link Pool#NON_WAITING} attempt. */
     long backoffEndNanos;
 
@@ -105,6 +109,7 @@ final class CommitQueue {
   /** The key prefixes whose commits must run alone, with their bytes. */
   private final Map<String, byte[]> exclusivePrefixes = new HashMap<>();
 
+  private final Map<RequestId, Integer> entryCountsByChosenId = new HashMap<>();
   private final Map<Pool, Integer> attemptCounts = new EnumMap<>(Pool.class);
   private long queuedBytes;
   private long groupStartNanos;
@@ -125,11 +130,16 @@ final class CommitQueue {
   }
 
   void addCommit(PendingCommit commit) {
+    var entry = new Entry(commit, context.getClock().readNanos());
+    RequestId chosenId = commit.findChosenId();
+    entry.isRepeat = chosenId != null && entryCountsByChosenId.containsKey(chosenId);
     if (entries.size() >= MAX_QUEUED_COMMIT_COUNT || queuedBytes >= MAX_QUEUED_BYTES) {
-      refuseCommit(commit);
+      refuseCommit(entry);
       return;
     }
-    var entry = new Entry(commit, context.getClock().readNanos());
+    if (chosenId != null) {
+      entryCountsByChosenId.merge(chosenId, 1, Integer::sum);
+    }
     entry.mustRunAlone =
         commit.getKeys().size() > MAX_SHARING_ROW_COUNT || hasExclusivePrefix(commit);
     entries.add(entry);
@@ -157,9 +167,11 @@ final class CommitQueue {
     }
   }
 
-  private void refuseCommit(PendingCommit commit) {
-    commit.fail(
-        ErrorCode.OVERLOADED, "commit_count=" + entries.size() + " commits await PostgreSQL");
+  /** The earlier call of a repeated request id can commit, so the client must ask again. */
+  private void refuseCommit(Entry entry) {
+    entry.commit.fail(
+        entry.isRepeat ? ErrorCode.INDETERMINATE : ErrorCode.OVERLOADED,
+        "commit_count=" + entries.size() + " commits await PostgreSQL");
   }
 
   private void refuseOverdueCommits(long nowNanos) {
@@ -175,7 +187,7 @@ final class CommitQueue {
       if (entry.commit.isExpired()) {
         entry.commit.fail(ErrorCode.UNAVAILABLE, "the commit waited too long at the origin");
       } else {
-        refuseCommit(entry.commit);
+        refuseCommit(entry);
       }
       releaseEntry(entry);
     }
@@ -375,6 +387,11 @@ final class CommitQueue {
     if (entry.commit.isFinished()) {
       entries.remove(entry);
       queuedBytes -= entry.byteCount;
+      RequestId chosenId = entry.commit.findChosenId();
+      if (chosenId != null) {
+        entryCountsByChosenId.computeIfPresent(
+            chosenId, (_, count) -> count > 1 ? count - 1 : null);
+      }
     }
     scheduleSingleStart();
     scheduleGroupStart();

@@ -8,6 +8,7 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Callback;
@@ -79,6 +80,10 @@ final class PendingCommit {
 
   boolean hasFailedAttempt() {
     return failureCount > 0;
+  }
+
+  @Nullable RequestId findChosenId() {
+    return transaction.callerChosenId() ? transaction.requestId() : null;
   }
 
   List<Key> getKeys() {

@@ -4,7 +4,10 @@ import static dev.fencecache.postgres.TestOrigin.createTransaction;
 import static dev.fencecache.postgres.TestOrigin.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.core.data.Transaction;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -42,6 +45,28 @@ class CommitQueueIT extends PostgresFixture {
 
     assertThat(commits).extracting(TestOrigin::getOutcome).containsOnly("OK");
     assertThat(queryLong(connection, "SELECT price FROM product WHERE id = 1")).isEqualTo(2);
+  }
+
+  @Test
+  void reportsUnknownOutcomeForRepeatThatWaitedBehindItsFirstAttempt() throws Exception {
+    Connection lockHolder = blockWrites("product");
+    var transaction = createTransaction(createWrite("product:1", "{\"price\":1}"));
+    var chosen =
+        new Transaction(transaction.requestId(), transaction.writes(), /* callerChosenId= */ true);
+    var _ = origin.startCommit(chosen);
+    waitForBlockedSession();
+    var repeat = origin.startCommit(chosen);
+    var other = origin.startCommit(createTransaction(createWrite("product:1", "{}")));
+    // The state is read on the event loop, so both commits are queued before the sleep.
+    var _ = origin.getState();
+    // Exceeds CommitQueue.MAX_QUEUE_TIME.
+    Thread.sleep(Duration.ofMillis(2100));
+
+    lockHolder.commit();
+
+    assertThat(TestOrigin.getOutcome(other)).isEqualTo("OVERLOADED");
+    assertThat(TestOrigin.getOutcome(repeat)).isEqualTo("INDETERMINATE");
+    assertThat(TestOrigin.getOutcome(origin.startCommit(chosen))).isEqualTo("OK");
   }
 
   @Test
