@@ -107,6 +107,33 @@ class InterruptedBlockTest {
   }
 
   @Test
+  void refusesDelayedCommitAfterLaterWriteOfItsKey() {
+    interruptBlock("Lettuce");
+    Caller delayed = openConnection("Lettuce");
+    delayed.sendCommands("DB.PUT a old", "DB.PUT b old", "DB.PUT c old");
+    delayed.channel().advanceTimeBy(5, TimeUnit.SECONDS);
+    delayed.channel().runPendingTasks();
+    Caller other = openConnection("Jedis");
+    other.sendCommands("DB.PUT b new");
+
+    delayed.channel().advanceTimeBy(25, TimeUnit.SECONDS);
+
+    assertThat(delayed.receiveText()).matches(":\\d+\r\n-UNAVAILABLE .*\r\n:\\d+\r\n");
+    assertThat(other.sendCommands("GET b")).isEqualTo(joinLines("$3", "new"));
+    assertThat(delayed.sendCommands("DB.PUT b newest")).startsWith(":");
+  }
+
+  @Test
+  void commitsBrieflyDelayedWriteAfterConcurrentWriteOfItsKey() {
+    interruptBlock("Lettuce");
+    Caller delayed = openConnection("Lettuce");
+    delayed.sendCommands("DB.PUT b 1");
+    openConnection("Jedis").sendCommands("DB.PUT b 2");
+
+    assertThat(delayed.sendCommands("GET b")).isEqualTo(joinLines(":2", "$1", "1"));
+  }
+
+  @Test
   void delaysFirstCommitOnlyBrieflyLongAfterInterruption() {
     caller.sendCommands("MULTI", "DB.PUT a 1");
     caller.channel().pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);

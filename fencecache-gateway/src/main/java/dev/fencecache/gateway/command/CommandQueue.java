@@ -147,7 +147,7 @@ public final class CommandQueue {
     return client;
   }
 
-  CommitGate getCommitGate() {
+  public CommitGate getCommitGate() {
     return commitGate;
   }
 

@@ -28,7 +28,10 @@ public final class CommitCommand extends Command {
   private @Nullable List<WriteResult> results;
   private @Nullable FenceCacheException error;
 
-  /** Set if an earlier commit of one of its keys ended without an outcome while it was queued. */
+  /**
+   * Set if an earlier commit of one of its keys ended without an outcome while it was queued, or if
+   * a later one overtook it while it was delayed.
+   */
   @Nullable FenceCacheException predecessorError;
 
   /**
@@ -100,7 +103,7 @@ public final class CommitCommand extends Command {
 
   /** Returns whether the commit may be in flight together with others of its connection. */
   boolean isGroupable() {
-    return groupable;
+    return groupable && predecessorError == null;
   }
 
   void setResults(List<WriteResult> newResults) {

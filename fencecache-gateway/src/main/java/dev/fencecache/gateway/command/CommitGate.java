@@ -27,6 +27,7 @@ public final class CommitGate {
   private boolean inputEnded;
   private boolean readingLog;
   private long inputEndSequence;
+  private long delayStartSequence;
   private boolean abandoned;
 
   // A pause matters only to a connection that has unanswered input during it.
@@ -113,6 +114,25 @@ public final class CommitGate {
     pausedWhileBusy &= !idle || !socketDrained;
   }
 
+  /** Records that commits start to wait outside the queue, until {@link #recordDelayEnd}. */
+  public void recordDelayStart() {
+    delayStartSequence = writeLog.addReader();
+  }
+
+  public void recordDelayEnd() {
+    writeLog.removeReader();
+  }
+
+  /** Makes {@code command} fail if another connection has written its key during the delay. */
+  public void refuseIfOvertaken(Command command) {
+    if (command instanceof CommitCommand commit
+        && hasLaterWrite(commit.getTransaction().writes(), delayStartSequence)) {
+      commit.predecessorError =
+          new UnavailableException(
+              "another connection has written the key while the commit was delayed");
+    }
+  }
+
   boolean hasInputEnded() {
     return inputEnded;
   }
@@ -153,10 +173,7 @@ public final class CommitGate {
     } else if (inputExpired) {
       refusalHandler.accept(
           new UnavailableException("the commit may have waited through a pause of the gateway"));
-    } else if (inputEnded
-        && writes.stream()
-            .anyMatch(
-                write -> writeLog.hasLaterWrite(write.key().getHash(), this, inputEndSequence))) {
+    } else if (inputEnded && hasLaterWrite(writes, inputEndSequence)) {
       refusalHandler.accept(
           new UnavailableException(
               "another connection has written the key since this connection's input ended"));
@@ -164,6 +181,11 @@ public final class CommitGate {
       writes.forEach(write -> writeLog.recordWrite(write.key().getHash(), this));
       startAction.run();
     }
+  }
+
+  private boolean hasLaterWrite(List<Write> writes, long startSequence) {
+    return writes.stream()
+        .anyMatch(write -> writeLog.hasLaterWrite(write.key().getHash(), this, startSequence));
   }
 
   private void expireInput() {

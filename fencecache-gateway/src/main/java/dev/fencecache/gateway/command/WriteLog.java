@@ -5,8 +5,8 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The session's latest write of each key, recorded only while some connection has commands left
- * after the end of its input. Confined to the event loop.
+ * The session's latest write of each key, recorded only while some connection has delayed commits,
+ * or commands left after the end of its input. Confined to the event loop.
  */
 public final class WriteLog {
   private static final int MAX_KEY_COUNT = 65_536;

@@ -30,6 +30,10 @@ final class LeadingCommits {
   private long byteCount;
   private boolean resolutionScheduled;
   private boolean resolved;
+  private boolean hasLongDelay;
+
+  /** Whether the commits have waited so long that their caller can have written again. */
+  private boolean isOverdue;
 
   /** {@code interruptedLibraries} have just lost a connection within a block. */
   LeadingCommits(
@@ -82,8 +86,12 @@ final class LeadingCommits {
 
   void addCommit(Command commit, long commitBytes) {
     if (commits.isEmpty()) {
-      long delayMillis =
-          followsInterruption(LETTUCE) ? DELAY_AFTER_INTERRUPTION_MILLIS : DELAY_MILLIS;
+      hasLongDelay = followsInterruption(LETTUCE);
+      if (hasLongDelay) {
+        queue.getCommitGate().recordDelayStart();
+        var _ = eventLoop.schedule(() -> isOverdue = true, DELAY_MILLIS, TimeUnit.MILLISECONDS);
+      }
+      long delayMillis = hasLongDelay ? DELAY_AFTER_INTERRUPTION_MILLIS : DELAY_MILLIS;
       var _ = eventLoop.schedule(this::releaseCommits, delayMillis, TimeUnit.MILLISECONDS);
     }
     commits.add(commit);
@@ -102,8 +110,10 @@ final class LeadingCommits {
 
   /** Queues the commits as separate commands. */
   void releaseCommits() {
-    resolved = true;
-    byteCount = 0;
+    if (isOverdue) {
+      commits.forEach(queue.getCommitGate()::refuseIfOvertaken);
+    }
+    endDelay();
     while (!commits.isEmpty()) {
       queue.add(commits.remove());
     }
@@ -112,9 +122,17 @@ final class LeadingCommits {
   /** Discards the commits and returns their count. */
   int discardCommits() {
     int commitCount = commits.size();
-    resolved = true;
-    byteCount = 0;
+    endDelay();
     commits.clear();
     return commitCount;
+  }
+
+  private void endDelay() {
+    resolved = true;
+    byteCount = 0;
+    if (hasLongDelay) {
+      hasLongDelay = false;
+      queue.getCommitGate().recordDelayEnd();
+    }
   }
 }
