@@ -360,6 +360,34 @@ class OriginTest {
   }
 
   @Test
+  void dropsOnlyLargeRepliesOfReadsInProgressAboveUnsentByteLimit() {
+    Key smallKey = Key.of("small");
+    cluster.group.commitWrites(
+        List.of(
+            new Write(KEY, new byte[1_000_000], Write.ANY_VERSION),
+            new Write(smallKey, new byte[1], Write.ANY_VERSION)));
+    var floor = new LogPosition(cluster.group.getHead().historyId(), 0);
+    var connection = new ApplicationConnection();
+    connection.writable = false;
+    // All reads start before the first reply, so the check before each read refuses none.
+    cluster.databases.get("primary-1").setLatency(() -> 500_000_000);
+
+    for (int callId = 1; callId <= 61; callId++) {
+      List<Key> keys = List.of(callId <= 60 ? KEY : smallKey);
+      cluster
+          .origins
+          .get("primary-1")
+          .onMessage(
+              connection, new ReadRequest(callId, keys, floor, ReadPriority.NORMAL, 1000, false));
+      cluster.runMillis(2);
+    }
+    cluster.runMillis(1000);
+
+    // The 51st large reply exceeds 48 MiB.
+    assertThat(connection.errorCodes).hasSize(60 - 51).containsOnly(ErrorCode.OVERLOADED);
+  }
+
+  @Test
   void refusesReadsOfUnwritableConnectionOnlyAfterSeveralLargeReplies() {
     cluster.group.commitWrites(List.of(new Write(KEY, new byte[1_000_000], Write.ANY_VERSION)));
     var connection = new ApplicationConnection();
