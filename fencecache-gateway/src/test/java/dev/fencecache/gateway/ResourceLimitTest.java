@@ -60,7 +60,7 @@ class ResourceLimitTest {
     client.putRow("a", LARGEST_VALUE);
     caller.sendCommands("GET b");
     client.paused = true;
-    caller.exchange("EXISTS a\r\n".repeat(100));
+    caller.exchange("GET a\r\n".repeat(12));
     while (client.pendingCalls.size() > 1) {
       client.pendingCalls.removeLast().run();
     }
@@ -69,7 +69,23 @@ class ResourceLimitTest {
 
     client.resume();
 
-    assertThat(caller.receiveText()).isEqualTo(joinLines(":1").repeat(100));
+    assertThat(caller.receiveText()).isEqualTo(joinLines("$1048576", LARGEST_VALUE).repeat(12));
+  }
+
+  @Test
+  void retainsNoValuesForExists() {
+    client.putRow("a", LARGEST_VALUE);
+    client.putRow("empty", "");
+    client.paused = true;
+    caller.sendCommands("EXISTS" + " a".repeat(20) + " empty absent");
+    for (int count = 0; count < 10; count++) {
+      client.pendingCalls.removeFirst().run();
+    }
+    assertThat(gateway.getBufferedBytes()).isLessThan(10_000);
+
+    client.resume();
+
+    assertThat(caller.receiveText()).isEqualTo(joinLines(":21"));
   }
 
   /** One shared read can answer thousands of connections before any of them checks the limit. */

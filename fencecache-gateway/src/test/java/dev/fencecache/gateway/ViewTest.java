@@ -40,6 +40,12 @@ class ViewTest {
   }
 
   @Test
+  void countsExistingViewWithoutReadingItsParts() {
+    assertThat(caller.sendCommands("EXISTS page absent")).isEqualTo(joinLines(":1"));
+    assertThat(client.requirements).hasSize(2);
+  }
+
+  @Test
   void hasVersionOfRootAndTokenOfNewestPart() {
     caller.sendCommands("DB.TOKEN");
     client.putRow("label", "3");

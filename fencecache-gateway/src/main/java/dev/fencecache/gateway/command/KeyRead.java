@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One key of a {@link ReadCommand}. When the reply is written, it has an answer or an error. */
 public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
+  private static final byte[] EMPTY_VALUE = {};
+
   private final ReadCommand command;
   private final Key key;
   private @Nullable Answer answer;
@@ -59,7 +61,10 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
   public void onAnswer(FreshAnswer fresh) {
     Answer newAnswer = fresh.getAnswer();
     command.getQueue().getReadWindow().completeRead(chargedBytes, countValueBytes(newAnswer));
-    if (ViewExpansion.needsExpansion(newAnswer)) {
+    if (command.omitsValues()) {
+      // A view exists if its root does, so its parts are not read.
+      completeWithAnswer(omitValue(newAnswer), null);
+    } else if (ViewExpansion.needsExpansion(newAnswer)) {
       expandView(fresh);
     } else {
       completeWithAnswer(newAnswer, null);
@@ -119,6 +124,17 @@ public final class KeyRead implements ReadWindow.PacedRead, ReadCallback {
   static int countValueBytes(Answer answer) {
     byte[] value = answer.value();
     return value == null ? 0 : value.length;
+  }
+
+  private static Answer omitValue(Answer answer) {
+    return answer.value() == null
+        ? answer
+        : new Answer(
+            answer.historyId(),
+            EMPTY_VALUE,
+            answer.version(),
+            answer.validFrom(),
+            answer.validThrough());
   }
 
   private void expandView(FreshAnswer root) {

@@ -200,6 +200,10 @@ public final class ReadCommand extends Command {
     addValueBytes(-byteCount);
   }
 
+  boolean omitsValues() {
+    return parameters.omitsValues();
+  }
+
   ReadRequirement getRequirement() {
     return requirement;
   }

@@ -8,9 +8,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param token untrusted text
  * @param syncsConnection whether the request first raises its connection's floor to a new probe
+ * @param omitsValues whether the value of each existing row is replaced by an empty one
  */
 public record ReadParameters(
-    long maxStalenessNanos, boolean primaryOnly, @Nullable String token, boolean syncsConnection) {
+    long maxStalenessNanos,
+    boolean primaryOnly,
+    @Nullable String token,
+    boolean syncsConnection,
+    boolean omitsValues) {
   public static final ReadParameters DEFAULT =
       new ReadParameters(ReadRequirement.MAX_STALENESS_NANOS, /* primaryOnly= */ false, null);
   public static final ReadParameters SYNC =
@@ -18,9 +23,22 @@ public record ReadParameters(
           ReadRequirement.MAX_STALENESS_NANOS,
           /* primaryOnly= */ false,
           null,
-          /* syncsConnection= */ true);
+          /* syncsConnection= */ true,
+          /* omitsValues= */ false);
+  public static final ReadParameters EXISTS =
+      new ReadParameters(
+          ReadRequirement.MAX_STALENESS_NANOS,
+          /* primaryOnly= */ false,
+          null,
+          /* syncsConnection= */ false,
+          /* omitsValues= */ true);
 
   public ReadParameters(long maxStalenessNanos, boolean primaryOnly, @Nullable String token) {
-    this(maxStalenessNanos, primaryOnly, token, /* syncsConnection= */ false);
+    this(
+        maxStalenessNanos,
+        primaryOnly,
+        token,
+        /* syncsConnection= */ false,
+        /* omitsValues= */ false);
   }
 }

@@ -27,7 +27,7 @@ final class DataCommands {
           new Operation.Read(request.takeKeys(), ReadParameters.DEFAULT, DataCommands::writeValues);
       case "EXISTS" ->
           new Operation.Read(
-              request.takeKeys(), ReadParameters.DEFAULT, DataCommands::writeRowCount);
+              request.takeKeys(), ReadParameters.EXISTS, DataCommands::writeRowCount);
       case "DB.GET" -> translateVersionedGet(request);
       case "DB.TOKEN" -> translateTokenRequest(request, ReadParameters.DEFAULT);
       case "DB.SYNC" -> translateTokenRequest(request, ReadParameters.SYNC);
