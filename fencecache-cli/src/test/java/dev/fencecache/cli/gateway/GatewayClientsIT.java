@@ -11,7 +11,11 @@ import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.process.Polling;
+import io.lettuce.core.ClientOptions;
+import io.lettuce.core.RedisCommandExecutionException;
+import io.lettuce.core.RedisCommandTimeoutException;
 import io.lettuce.core.RedisFuture;
+import io.lettuce.core.api.StatefulRedisConnection;
 import io.lettuce.core.codec.StringCodec;
 import io.lettuce.core.output.ArrayOutput;
 import io.lettuce.core.output.IntegerOutput;
@@ -28,7 +32,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,11 +52,15 @@ import redis.clients.jedis.exceptions.JedisConnectionException;
  * burst of primary reads is refused on a connection that stays open.
  */
 @Timeout(180)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class GatewayClientsIT {
   private static final String HOST = "127.0.0.1";
   private static final Path SCRIPT_DIRECTORY = Path.of("src/test/redis-clients");
   private static final String PYTHON = System.getProperty("python", "/usr/bin/python3");
   private static final int OVERLOAD_READ_COUNT = 250;
+
+  /** Last, since an interrupted block affects its library's next connections to that gateway. */
+  private static final int INTERRUPTED_BLOCK_ORDER = Order.DEFAULT + 1;
 
   private static TestCluster cluster;
   private static MemberConfig first;
@@ -173,6 +184,39 @@ class GatewayClientsIT {
   }
 
   @Test
+  @Order(INTERRUPTED_BLOCK_ORDER)
+  void lettuceWithoutReconnectsSendsNoWriteOnAnotherConnection() throws Exception {
+    try (var proxy = new ReplyDroppingProxy(first.respPort(), second.respPort());
+        var client =
+            io.lettuce.core.RedisClient.create("redis://" + HOST + ":" + proxy.getPort())) {
+      client.setOptions(ClientOptions.builder().autoReconnect(false).build());
+      try (var connection = client.connect()) {
+        assertWriteFailsInLibrary(connection, "lettuce", "edited", "IFVERSION", "0");
+      }
+      try (var connection = client.connect()) {
+        connection.sync().multi();
+        var _ = sendWrite(connection, "lettuce:first", "edited");
+        proxy.closeLastConnection();
+        assertThat(Polling.waitUntil(Duration.ofSeconds(60), () -> !connection.isOpen())).isTrue();
+        assertWriteFailsInLibrary(connection, "lettuce:second", "edited");
+      }
+    }
+    assertOnlyFirstWriteCommitted("lettuce");
+  }
+
+  @Test
+  @Order(INTERRUPTED_BLOCK_ORDER)
+  void ioredisWithoutReconnectsSendsNoWriteOnAnotherConnection() throws Exception {
+    try (var proxy = new ReplyDroppingProxy(first.respPort(), second.respPort())) {
+      Path script = SCRIPT_DIRECTORY.resolve("without-resends.js");
+
+      assertThat(runProgram("node", script, proxy.getPort(), "ioredis").lines())
+          .containsExactly("Connection is closed.", "Connection is closed.");
+    }
+    assertOnlyFirstWriteCommitted("ioredis");
+  }
+
+  @Test
   void servesRedisCliAndRefusesCacheAsideWrites() throws Exception {
     assertThat(runProgram("redis-cli", "-p", second.respPort(), "SET", "cli", "row"))
         .isEqualTo("OK");
@@ -270,6 +314,29 @@ class GatewayClientsIT {
           .contains(proxy.getDroppedVersion() + " edited null OVERLOADED open");
     }
     waitUntilPrimaryHasCapacity();
+  }
+
+  private static RedisFuture<Long> sendWrite(
+      StatefulRedisConnection<String, String> connection, String... arguments) {
+    return connection
+        .async()
+        .dispatch(
+            RawCommand.PUT, new IntegerOutput<>(StringCodec.UTF8), createArguments(arguments));
+  }
+
+  private static void assertWriteFailsInLibrary(
+      StatefulRedisConnection<String, String> connection, String... arguments) {
+    assertThatThrownBy(() -> sendWrite(connection, arguments).get())
+        .cause()
+        .isNotInstanceOfAny(
+            RedisCommandExecutionException.class, RedisCommandTimeoutException.class);
+  }
+
+  private static void assertOnlyFirstWriteCommitted(String key) {
+    try (var jedis = new Jedis(HOST, second.respPort(), 30_000)) {
+      assertThat(jedis.mget(key, key + ":first", key + ":second"))
+          .containsExactly("edited", null, null);
+    }
   }
 
   private static void waitUntilPrimaryHasCapacity() throws InterruptedException {
