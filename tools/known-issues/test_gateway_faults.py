@@ -35,6 +35,21 @@ def test_reordered_block_is_one_transaction(cluster: Cluster) -> None:
     assert len(versions) == 1
 
 
+@expect_failure("a reordered pipeline has the same bytes as one that was sent in that order")
+def test_reordered_pipeline_keeps_later_write(cluster: Cluster) -> None:
+    cluster.start_nodes("--replicas=0")
+    connection = connect_as_library(cluster, "Lettuce")
+
+    # What Lettuce can resend if its earlier connection was reset before either write arrived.
+    for title in ("second", "first"):
+        for _ in range(20):
+            with contextlib.suppress(redis.ResponseError):
+                connection.execute_command("DB.PUT", "title:1", title, "ID", title)
+                break
+
+    assert connection.execute_command("DB.GET", "title:1", "PRIMARY")[0] != b"first"
+
+
 @expect_failure("the resend has the same bytes as a competing compare-and-set")
 def test_resend_does_not_conflict_with_write_of_open_connection(cluster: Cluster) -> None:
     cluster.start_nodes("--replicas=0")
