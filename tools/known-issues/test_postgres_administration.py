@@ -71,22 +71,3 @@ def test_dump_without_schema_restores_in_one_transaction(database: Database, clu
 
     assert "fencecache" not in result.stderr
     result.check_returncode()
-
-
-@expect_failure("the event triggers call a function that the demoted role still owns")
-def test_demoted_owner_runs_no_code_in_ddl_of_other_role(database: Database, cluster: Cluster) -> None:
-    database.run_sql("CREATE ROLE shop LOGIN SUPERUSER; CREATE TABLE product (id int PRIMARY KEY)")
-    owner_url = database.url.replace("user=postgres", "user=shop")
-    cluster.run_command("postgres", "install", "--url", owner_url, "--table", "product")
-    database.run_sql("ALTER ROLE shop NOSUPERUSER")
-    with psycopg.connect(owner_url.removeprefix("jdbc:")) as owner:
-        owner.execute("""
-            CREATE OR REPLACE FUNCTION fencecache.needs_confirmation() RETURNS boolean LANGUAGE plpgsql
-            AS $$ BEGIN RAISE NOTICE 'called by %', session_user; RETURN false; END $$""")
-
-    notices: list[str | None] = []
-    with psycopg.connect(database.url.removeprefix("jdbc:")) as administrator:
-        administrator.add_notice_handler(lambda notice: notices.append(notice.message_primary))
-        administrator.execute("CREATE TABLE unrelated ()")
-
-    assert "called by postgres" not in notices

@@ -90,17 +90,6 @@ def test_ordinary_role_restores_dump_of_superuser_installation(database: Databas
     result.check_returncode()
 
 
-@expect_failure("only a superuser can own the event triggers")
-def test_reassigns_superuser_installation_to_ordinary_role(database: Database, cluster: Cluster) -> None:
-    database.run_sql("CREATE ROLE installer LOGIN SUPERUSER; CREATE ROLE shop; " + TABLE_SQL)
-    cluster.run_command("postgres", "install", "--url", database.url.replace("user=postgres", "user=installer"), "--table", "product")
-
-    result = database.run_program("psql", "--command=REASSIGN OWNED BY installer TO shop", check=False)
-
-    assert "event trigger" not in result.stderr
-    result.check_returncode()
-
-
 @expect_failure("before the first round, the promoted standby looks like the restored dump")
 def test_promoted_standby_of_restored_dump_refuses_write(database: Database, copy: Database, cluster: Cluster) -> None:
     install_table(database, cluster)

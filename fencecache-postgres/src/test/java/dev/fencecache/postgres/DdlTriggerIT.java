@@ -1,12 +1,16 @@
 package dev.fencecache.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.local.LocalServer;
+import dev.fencecache.postgres.schema.Installer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -120,21 +124,98 @@ class DdlTriggerIT extends PostgresFixture {
   }
 
   @Test
-  void keepsTriggerOfOwnerThatIsNoLongerSuperuser() throws SQLException {
-    runSql("DROP SCHEMA fencecache CASCADE; CREATE ROLE demoted SUPERUSER; SET ROLE demoted");
+  void guardsPartitionsWithoutCodeOfOwnerThatIsNoLongerSuperuser() throws SQLException {
+    installAsOtherSuperuser("demoted");
+    runSql("ALTER ROLE demoted NOSUPERUSER; SET ROLE demoted");
+    replaceCalledFunctions();
+    runSql("RESET ROLE; SET test.is_called = false");
+
+    runSql("CREATE TABLE sale_2 PARTITION OF sale FOR VALUES IN (2)");
+
+    assertThat(isReplacedFunctionCalled()).isFalse();
+    assertThat(hasDdlTrigger()).isTrue();
+    assertThat(queryLong(connection, "SELECT count(*) FROM fencecache.plan_truncate_triggers()"))
+        .isZero();
+  }
+
+  @Test
+  void refusesReplacementOfTriggerFunctionByFormerSuperuser() throws SQLException {
+    installAsOtherSuperuser("former");
+    // An administrator's script gives its objects to the schema's owner.
+    installTable("product");
+    runSql("ALTER ROLE former NOSUPERUSER; SET ROLE former");
+
+    assertThatThrownBy(() -> runSql("ALTER FUNCTION fencecache.check_ddl SECURITY INVOKER"))
+        .hasMessageContaining("must be owner");
+  }
+
+  @Test
+  void refusesDdlOnUnconfirmedServerWithoutCodeOfFormerSuperuser() throws Exception {
+    installAsOtherSuperuser("replaced");
+    runSql("ALTER ROLE replaced NOSUPERUSER");
+    replaceCalledFunctions();
+    LocalServer standby = startStandby();
+    standby.runSql("SELECT pg_promote()");
+    connection = registerResource(standby.openConnection());
+
+    assertThatThrownBy(() -> runSql("DROP TABLE sale_1")).hasMessageContaining(CONFIRM_SQL);
+    runSql("SET statement_timeout = '1s'");
+    for (String statement :
+        List.of(
+            "ALTER TABLE sale DETACH PARTITION sale_1 CONCURRENTLY",
+            "ALTER SCHEMA fencecache OWNER TO CURRENT_USER")) {
+      assertThatThrownBy(() -> runSql(statement)).hasMessageContaining("statement timeout");
+    }
+
+    runSql("RESET statement_timeout; " + CONFIRM_SQL);
+    runSql("DROP TABLE sale_1");
+  }
+
+  @Test
+  void reassignsInstallationToOrdinaryRoleThatRepairsAndUninstallsIt() throws SQLException {
+    installAsOtherSuperuser("installer");
+    runSql(
+        """
+        CREATE ROLE successor; GRANT CREATE ON DATABASE postgres TO successor;
+        GRANT ALL ON SCHEMA public TO successor;
+        ALTER TABLE sale OWNER TO successor; ALTER TABLE sale_1 OWNER TO successor
+        """);
+
+    runSql("REASSIGN OWNED BY installer TO successor; DROP ROLE installer; SET ROLE successor");
+
+    runSql("DROP FUNCTION fencecache.needs_confirmation");
     installTable("sale");
+    assertThat(hasDdlTrigger()).isTrue();
+    assertThat(queryLong(connection, "(fencecache.append_batch('primary-1', 0, 0)).position"))
+        .isOne();
+    var installer = new Installer(connection);
+    installer.runScript(installer.planUninstall(List.of("sale")));
+    assertThat(queryLong(connection, "SELECT count(*) FROM pg_event_trigger")).isZero();
+  }
+
+  private void installAsOtherSuperuser(String roleName) throws SQLException {
+    runSql(
+        "DROP SCHEMA fencecache CASCADE; CREATE ROLE %1$s SUPERUSER; SET ROLE %1$s"
+            .formatted(roleName));
+    installTable("sale");
+    runSql("RESET ROLE");
+  }
+
+  /** Makes the functions that the event triggers can call allow everything and record the call. */
+  private void replaceCalledFunctions() throws SQLException {
     runSql(
         """
         CREATE OR REPLACE FUNCTION fencecache.needs_confirmation() RETURNS boolean LANGUAGE sql
-        AS $$ SELECT set_config('test.role_name', current_user, false) IS NULL $$;
-        RESET ROLE; ALTER ROLE demoted NOSUPERUSER; SET test.role_name = ''
+        AS $$ SELECT set_config('test.is_called', 'true', false) IS NULL $$;
+        CREATE OR REPLACE FUNCTION fencecache.require_confirmation() RETURNS boolean LANGUAGE sql
+        AS 'SELECT NOT fencecache.needs_confirmation()';
+        CREATE OR REPLACE FUNCTION fencecache.update_truncate_triggers() RETURNS void LANGUAGE sql
+        AS 'SELECT fencecache.needs_confirmation()'
         """);
+  }
 
-    runSql("CREATE TABLE review ()");
-
-    assertThat(hasDdlTrigger()).isTrue();
-    assertThat(queryLong(connection, "(current_setting('test.role_name') = 'demoted')::integer"))
-        .isOne();
+  private boolean isReplacedFunctionCalled() {
+    return queryLong(connection, "current_setting('test.is_called')::boolean::integer") == 1;
   }
 
   private boolean hasDdlTrigger() {

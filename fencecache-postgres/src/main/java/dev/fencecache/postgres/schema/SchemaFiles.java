@@ -7,6 +7,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,6 +45,9 @@ final class SchemaFiles {
   private static final Pattern CREATE_STATEMENT =
       Pattern.compile("CREATE [A-Z ]+ fencecache\\.(\\w+)");
 
+  /** Names a file in {@code fragments}: code that the event triggers need and may not call. */
+  private static final Pattern INCLUDE_DIRECTIVE = Pattern.compile("INCLUDE\\(([a-z-]+\\.sql)\\)");
+
   /** Matches what {@code pg_identify_object} prints for our objects. Users can add others. */
   private static final String OWN_IDENTITY_PATTERN = createOwnIdentityPattern();
 
@@ -61,9 +65,13 @@ final class SchemaFiles {
     return FUNCTION_FILES.stream().map(SchemaFiles::readFile).toList();
   }
 
-  /** Returns the file with the value of its placeholder {@code OWN_IDENTITY_PATTERN}. */
+  /** Returns the file with its fragments and the value of {@code OWN_IDENTITY_PATTERN}. */
   static String readFile(String fileName) {
-    return readResource(fileName).replace("OWN_IDENTITY_PATTERN", OWN_IDENTITY_PATTERN);
+    return INCLUDE_DIRECTIVE
+        .matcher(readResource(fileName))
+        .replaceAll(
+            match -> Matcher.quoteReplacement(readFile("fragments/" + match.group(1)).strip()))
+        .replace("OWN_IDENTITY_PATTERN", OWN_IDENTITY_PATTERN);
   }
 
   private static String createOwnIdentityPattern() {

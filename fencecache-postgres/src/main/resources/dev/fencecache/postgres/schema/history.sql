@@ -1,8 +1,7 @@
 -- Only a physical copy of the whole server has the same identity.
 CREATE OR REPLACE FUNCTION fencecache.get_database_identity() RETURNS text LANGUAGE plpgsql STABLE AS $$
 BEGIN
-  RETURN concat_ws(':', (pg_control_system()).system_identifier, 'fencecache.batch'::regclass::oid,
-                   (SELECT oid FROM pg_database WHERE datname = current_database()));
+  RETURN INCLUDE(database-identity.sql);
 END $$;
 
 -- Whether the current history began on this run of this server. A restored copy of a cleanly stopped
@@ -18,19 +17,16 @@ END $$;
 -- call this and the next function under require_confirmation's search_path.
 CREATE OR REPLACE FUNCTION fencecache.get_timeline_stamp() RETURNS bigint LANGUAGE plpgsql AS $$
 BEGIN
-  RETURN ('x0' || left(encode(sha256(fencecache.get_database_identity()::bytea), 'hex'), 7)
-               || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(64)::bigint;
+  RETURN INCLUDE(timeline-stamp.sql);
 END $$;
 
 -- Whether this is a promoted physical copy that is not confirmed as the primary. A restart keeps the
 -- timeline, and a restored dump or pg_upgrade changes the identity. A data-only restore sets back the
 -- sequence, but cannot replace the row of history.
 CREATE OR REPLACE FUNCTION fencecache.needs_confirmation() RETURNS boolean LANGUAGE plpgsql AS $$
-DECLARE
-  stamp CONSTANT bigint := fencecache.get_timeline_stamp();
 BEGIN
-  IF (pg_sequence_last_value('fencecache.confirmed_timeline') # stamp) BETWEEN 1 AND (1::bigint << 32) - 1 THEN
-    RETURN NOT EXISTS (SELECT FROM fencecache.history WHERE confirmed_stamp = stamp);
+  IF INCLUDE(has-other-timeline.sql) THEN
+    RETURN NOT EXISTS (SELECT FROM fencecache.history WHERE confirmed_stamp = fencecache.get_timeline_stamp());
   END IF;
   RETURN false;
 END $$;
@@ -56,9 +52,7 @@ BEGIN
     END IF;
     PERFORM pg_sleep(0.02);
   END LOOP;
-  RAISE read_only_sql_transaction USING MESSAGE =
-    'this server was promoted, and fencecache may still serve the old primary''s rows; once the old primary is'
-    ' stopped, or if this copy does not replace it, run "SELECT fencecache.confirm_primary()"';
+  INCLUDE(raise-unconfirmed.sql);
 END $$;
 
 CREATE OR REPLACE FUNCTION fencecache.check_truncate() RETURNS trigger
@@ -69,50 +63,76 @@ BEGIN
 END $$;
 
 -- Refuses DDL that can change a cached value on an unconfirmed server, and guards new partitions.
-CREATE OR REPLACE FUNCTION fencecache.check_ddl() RETURNS event_trigger
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+-- It runs in every role's session. If a superuser owns it, it calls no function and reads no table of
+-- an ordinary role. It then cannot compare fingerprints, so all DDL waits for the confirmation.
+DO $do$
 BEGIN
-  IF current_setting('fencecache.is_own_write', true) = 'on' THEN
-    RETURN;
-  ELSIF TG_EVENT = 'ddl_command_start' THEN
-    -- DETACH PARTITION CONCURRENTLY commits before its end. It can only be a top-level statement.
-    IF current_query() ~* 'detach.*concurrently' THEN
-      IF EXISTS (SELECT FROM pg_trigger WHERE tgname = 'fencecache_record_write' AND tgparentid <> 0) THEN
+  CREATE OR REPLACE FUNCTION fencecache.check_ddl() RETURNS event_trigger
+  LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+  DECLARE
+    statement text;
+  BEGIN
+    IF current_setting('fencecache.is_own_write', true) = 'on' THEN
+      RETURN;
+    ELSIF TG_EVENT = 'ddl_command_start' THEN
+      -- DETACH PARTITION CONCURRENTLY commits before its end. It can only be a top-level statement.
+      IF current_query() !~* 'detach.*concurrently' THEN
+        RETURN;
+      ELSIF NOT EXISTS (SELECT FROM pg_trigger WHERE tgname = 'fencecache_record_write' AND tgparentid <> 0) THEN
+        RETURN;
+      END IF;
+    END IF;
+    IF INCLUDE(has-other-timeline.sql) THEN
+      IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) AND EXISTS (
+        SELECT FROM pg_roles WHERE NOT rolsuper AND oid IN (
+          SELECT nspowner FROM pg_namespace WHERE nspname = 'fencecache'
+          UNION SELECT proowner FROM pg_proc WHERE pronamespace = 'fencecache'::regnamespace
+          UNION SELECT relowner FROM pg_class WHERE relnamespace = 'fencecache'::regnamespace
+          UNION SELECT typowner FROM pg_type WHERE typnamespace = 'fencecache'::regnamespace)) THEN
+        FOR attempt IN 0 .. 500 LOOP
+          EXIT WHEN (INCLUDE(has-other-timeline.sql)) IS NOT TRUE;
+          IF attempt = 500 THEN
+            INCLUDE(raise-unconfirmed.sql);
+          END IF;
+          PERFORM pg_sleep(0.02);
+        END LOOP;
+      ELSIF TG_EVENT = 'ddl_command_start'
+         OR EXISTS (SELECT FROM fencecache.cached_table WHERE fingerprint <> fencecache.list_facts(key_prefix)) THEN
         PERFORM fencecache.require_confirmation();
       END IF;
     END IF;
-    RETURN;
-  ELSIF fencecache.needs_confirmation() THEN
-    IF EXISTS (SELECT FROM fencecache.cached_table WHERE fingerprint <> fencecache.list_facts(key_prefix)) THEN
-      PERFORM fencecache.require_confirmation();
+    IF TG_EVENT = 'ddl_command_start' THEN
+      RETURN;
+    ELSIF TG_TAG IN ('CREATE TABLE', 'ALTER TABLE', 'CREATE SCHEMA')
+       AND current_setting('fencecache.is_updating_triggers', true) IS DISTINCT FROM 'on' AND EXISTS (
+      SELECT FROM pg_event_trigger_ddl_commands()
+       WHERE CASE WHEN object_type = 'table' THEN pg_partition_root(objid) IS NOT NULL END) THEN
+      INCLUDE(update-truncate-triggers.sql);
     END IF;
-  END IF;
-  IF TG_TAG IN ('CREATE TABLE', 'ALTER TABLE', 'CREATE SCHEMA')
-     AND current_setting('fencecache.is_updating_triggers', true) IS DISTINCT FROM 'on' AND EXISTS (
-    SELECT FROM pg_event_trigger_ddl_commands()
-     WHERE CASE WHEN object_type = 'table' THEN pg_partition_root(objid) IS NOT NULL END) THEN
-    PERFORM fencecache.update_truncate_triggers();
-  END IF;
-EXCEPTION
-  WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR object_in_use OR raise_exception THEN
-    NULL;  -- A damaged installation, another role's partition or another event trigger must not block the DDL.
-  WHEN internal_error THEN
-    -- A sequence that was dropped while this waited for its lock gives this error.
-    IF to_regclass('fencecache.confirmed_timeline') IS NOT NULL THEN
-      RAISE;
-    END IF;
-END $$;
+  EXCEPTION
+    WHEN syntax_error_or_access_rule_violation OR invalid_schema_name OR object_in_use OR raise_exception THEN
+      NULL;  -- A damaged installation, another role's partition or another event trigger must not block the DDL.
+    WHEN internal_error THEN
+      -- A sequence that was dropped while this waited for its lock gives this error.
+      IF to_regclass('fencecache.confirmed_timeline') IS NOT NULL THEN
+        RAISE;
+      END IF;
+  END $$;
+EXCEPTION WHEN insufficient_privilege THEN
+  NULL;  -- An ordinary role repairs the schema, and a superuser owns this function.
+END $do$;
 
 CREATE OR REPLACE FUNCTION fencecache.has_ddl_trigger() RETURNS boolean LANGUAGE sql STABLE AS $$
-  SELECT count(DISTINCT evtevent) = 2 FROM pg_event_trigger
-   WHERE evtfoid = to_regproc('fencecache.check_ddl')
-     AND evtenabled = 'A' AND CASE evtevent WHEN 'ddl_command_end' THEN evttags IS NULL
-                                            WHEN 'ddl_command_start' THEN 'ALTER TABLE' = ANY (evttags) END
+  INCLUDE(has-ddl-trigger.sql)
 $$;
 
--- The trigger runs the code of the schema's owner in every role's DDL, so that owner must itself have
--- the right to create it, which managed services give to their administrator's role.
+-- The owner of check_ddl runs code in every role's DDL, so the schema's owner must itself have the
+-- right to create the triggers, which managed services give to their administrator's role. A superuser
+-- gives them to the bootstrap superuser, because any other can be demoted or have its objects reassigned.
 CREATE OR REPLACE FUNCTION fencecache.create_ddl_trigger() RETURNS void LANGUAGE plpgsql AS $$
+DECLARE
+  bootstrap_role_id CONSTANT oid := 10;
+  statement text;
 BEGIN
   IF NOT fencecache.has_ddl_trigger() AND EXISTS (
     SELECT FROM pg_namespace JOIN pg_roles r ON r.oid = nspowner
@@ -124,6 +144,18 @@ BEGIN
     ALTER EVENT TRIGGER fencecache_check_ddl ENABLE ALWAYS;
     ALTER EVENT TRIGGER fencecache_check_detach ENABLE ALWAYS;
   END IF;
+  FOR statement IN
+    SELECT format('ALTER %s OWNER TO %s', object_name, bootstrap_role_id::regrole)
+      FROM (SELECT 'FUNCTION fencecache.check_ddl', proowner FROM pg_proc WHERE oid = to_regproc('fencecache.check_ddl')
+            UNION ALL SELECT format('EVENT TRIGGER %I', evtname), evtowner FROM pg_event_trigger
+                       WHERE evtfoid = to_regproc('fencecache.check_ddl')) objects (object_name, owner_id)
+     WHERE owner_id <> bootstrap_role_id AND (
+       SELECT bool_and(rolsuper) FROM pg_roles
+        WHERE rolname = current_user
+           OR oid IN (bootstrap_role_id, owner_id, (SELECT nspowner FROM pg_namespace WHERE nspname = 'fencecache')))
+  LOOP
+    EXECUTE statement;
+  END LOOP;
 EXCEPTION WHEN insufficient_privilege THEN
   NULL;  -- "postgres check" reports the consequence.
 END $$;
@@ -132,38 +164,14 @@ END $$;
 -- recorded. A partition inherits no statement trigger and keeps its own when it is detached, so it
 -- gets one only if check_ddl will remove it. That one's name differs from any in a restored dump.
 CREATE OR REPLACE FUNCTION fencecache.plan_truncate_triggers() RETURNS SETOF text LANGUAGE sql STABLE AS $$
-  WITH own_trigger AS MATERIALIZED (
-    SELECT t.*, p.proname = 'check_truncate' AS is_check
-      FROM pg_depend schema_link JOIN pg_proc p ON p.oid = schema_link.objid, LATERAL (
-        SELECT objid FROM pg_depend
-         WHERE refclassid = 'pg_proc'::regclass AND refobjid = p.oid AND classid = 'pg_trigger'::regclass OFFSET 0) d,
-           LATERAL (SELECT tgrelid, tgname, tgparentid, tgenabled FROM pg_trigger WHERE oid = d.objid OFFSET 0) t
-     WHERE schema_link.refclassid = 'pg_namespace'::regclass AND schema_link.refobjid = 'fencecache'::regnamespace
-       AND schema_link.classid = 'pg_proc'::regclass AND p.prorettype = 'trigger'::regtype)
-  SELECT CASE WHEN recorded.tgname IS NOT NULL THEN format(
-           'CREATE OR REPLACE TRIGGER %1$I BEFORE TRUNCATE ON %2$s EXECUTE FUNCTION fencecache.check_truncate();
-            ALTER TABLE %2$s ENABLE ALWAYS TRIGGER %1$I',
-           coalesce(existing.tgname,
-                    concat_ws('_', 'fencecache_check_truncate', CASE WHEN recorded.tgparentid <> 0 THEN tgrelid END)),
-           tgrelid::regclass)
-         ELSE format('DROP TRIGGER IF EXISTS %I ON %s', existing.tgname, tgrelid::regclass) END
-    FROM (SELECT * FROM own_trigger
-           WHERE tgname = 'fencecache_record_write' AND tgrelid <> 'fencecache.reserved_row'::regclass
-             AND (tgparentid = 0 OR (SELECT fencecache.has_ddl_trigger()))
-             AND (SELECT relkind FROM pg_class WHERE oid = tgrelid) <> 'f') recorded
-    FULL JOIN (SELECT * FROM own_trigger WHERE is_check) existing USING (tgrelid)
-   WHERE recorded.tgname IS NULL OR existing.tgenabled IS DISTINCT FROM 'A'
+  INCLUDE(truncate-trigger-plan.sql)
 $$;
 
 CREATE OR REPLACE FUNCTION fencecache.update_truncate_triggers() RETURNS void LANGUAGE plpgsql AS $$
 DECLARE
   statement text;
 BEGIN
-  PERFORM set_config('fencecache.is_updating_triggers', 'on', true);
-  FOR statement IN SELECT * FROM fencecache.plan_truncate_triggers() LOOP
-    EXECUTE statement;
-  END LOOP;
-  PERFORM set_config('fencecache.is_updating_triggers', '', true);
+  INCLUDE(update-truncate-triggers.sql);
 END $$;
 
 -- Whether a promoted copy changes no cached value before its confirmation. COMMIT PREPARED fires no

@@ -134,6 +134,7 @@ BEGIN
     SELECT format('ALTER %s %s OWNER TO %I', o.type, o.identity, owner_name)
       FROM (SELECT tableoid, oid, relnamespace, relowner FROM pg_class WHERE relkind IN ('r', 'S', 'v')
             UNION ALL SELECT tableoid, oid, pronamespace, proowner FROM pg_proc
+                       WHERE oid NOT IN (SELECT evtfoid FROM pg_event_trigger)  -- See create_ddl_trigger.
             UNION ALL SELECT 'pg_type'::regclass, reltype, relnamespace, relowner FROM pg_class WHERE relkind = 'c'
            ) objects (class_id, object_id, schema_id, owner_id), pg_identify_object(class_id, object_id, 0) o
      WHERE schema_id = 'fencecache'::regnamespace AND pg_get_userbyid(owner_id) <> owner_name
