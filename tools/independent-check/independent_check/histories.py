@@ -36,9 +36,10 @@ def assign_histories(record: Record) -> tuple[Assignment, list[Violation]]:
         for call in record.calls
         if call.answers or call.is_acknowledged()
     }
+    overlapping_commits = find_overlapping_token_commits(histories)
     scopes: dict[str, list[Call]] = defaultdict(list)
     for call in record.calls:
-        if call.history_scope:
+        if call.history_scope and call not in overlapping_commits:
             scopes[call.history_scope].append(call)
     assignment = Assignment(histories)
     violations = [
@@ -47,6 +48,26 @@ def assign_histories(record: Record) -> tuple[Assignment, list[Violation]]:
         for violation in narrow_histories(calls, changes, assignment)
     ]
     return assignment, remove_connection_reports(violations, record)
+
+
+def find_overlapping_token_commits(histories: dict[Call, set[int]]) -> set[Call]:
+    """Returns the commits whose token a gateway can have checked before it knew their history.
+
+    Such a commit is acknowledged, and its token stays in the earlier history for the next call.
+    """
+    adopted_by: dict[tuple[str, int], float] = defaultdict(lambda: math.inf)
+    for call, possible in histories.items():
+        name = call.process, min(possible, default=0)
+        adopted_by[name] = min(adopted_by[name], call.end)
+    return {
+        call
+        for call, possible in histories.items()
+        if call.writes
+        and call.interface in {"http", "resp"}
+        and call.history_scope == call.actor
+        and min(possible, default=0) > 0
+        and call.start < adopted_by[call.process, min(possible)]
+    }
 
 
 def remove_connection_reports(violations: list[Violation], record: Record) -> list[Violation]:

@@ -331,6 +331,25 @@ class CheckerTest(unittest.TestCase):
         self.add_call(25, error="HISTORYCHANGED", history_scope="session")
         self.assert_violations("history_change_reported_once")
 
+    def add_commit_with_lost_token(self) -> None:
+        self.add_history_change(retained_before=5)
+        self.add_read(11, "new", actor="token", history_scope="token")
+        self.add_commit(
+            30, "later", 3, actor="token", history_scope="token", interface="http", process="one"
+        )
+
+    def test_lost_token_fails_after_commit_that_overlaps_adoption(self) -> None:
+        self.add_commit_with_lost_token()
+        self.add_call(31, error="HISTORYCHANGED", actor="token", history_scope="token")
+        self.assert_violations()
+        self.add_read(29, "old", process="one")
+        self.assert_violations("history_change_reported", "history_change_reported_once")
+
+    def test_lost_token_continues_after_commit_that_overlaps_adoption(self) -> None:
+        self.add_commit_with_lost_token()
+        self.add_read(31, "later", actor="token", history_scope="token")
+        self.assert_violations("history_change_reported")
+
     def test_connection_fails_current_token_twice(self) -> None:
         self.add_history_change(retained_before=5)
         self.add_read(30, "old", actor="token", history_scope="token")
