@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,7 +108,12 @@ final class RowHistory {
   }
 
   /** Fixes the order and the commit times of the writes that are known to have committed. */
-  void orderCommits(int id, CheckSettings settings, long auditedThrough, Findings findings) {
+  void orderCommits(
+      int id,
+      CheckSettings settings,
+      long auditedThrough,
+      Predicate<WriteRecord> mayBeLost,
+      Findings findings) {
     attributeAmbiguousAnswers(settings);
     var ordered = new ArrayList<WriteRecord>();
     if (settings.exactPositions()) {
@@ -141,10 +147,7 @@ final class RowHistory {
       // Whatever the positions mean, every write had committed when the last record was observed.
       WriteRecord last = ordered.getLast();
       // A write in plain SQL that a promotion lost can lack a record.
-      boolean mayLackRecord =
-          last.plainSql
-              && settings.faultLog().endedHistories().stream()
-                  .anyMatch(ended -> last.commitMicros >= ended.lossStartMicros());
+      boolean mayLackRecord = last.plainSql && mayBeLost.test(last);
       if (!mayLackRecord) {
         last.recordObservation(
             last.historyIndex, last.version, outboxRecords.getLast().observedMicros());

@@ -64,7 +64,7 @@ final class WriteHistory {
     long auditedThrough = settings.auditComplete() ? Long.MAX_VALUE : history.auditedThrough;
     history.visitRows(
         (id, row) -> {
-          row.orderCommits(id, settings, auditedThrough, findings);
+          row.orderCommits(id, settings, auditedThrough, history::mayBeLostByPromotion, findings);
           history.markLostByPromotion(row, findings);
         });
     return history;
@@ -165,17 +165,24 @@ final class WriteHistory {
   }
 
   private void markLostByPromotion(RowHistory row, Findings findings) {
-    for (EndedHistory ended : settings.faultLog().endedHistories()) {
-      int historyIndex = findHistoryIndex(ended.historyId());
-      for (WriteRecord write : row.getCommits().listWrites()) {
-        boolean acknowledgedByCache = write.acknowledged && !write.plainSql;
-        if (!acknowledgedByCache
-            && write.historyIndex == historyIndex
-            && write.commitMicros >= ended.lossStartMicros()) {
-          write.mayBeLost = true;
-          findings.databaseLostWriteCount.add(write.acknowledged ? 1 : 0);
-        }
+    for (WriteRecord write : row.getCommits().listWrites()) {
+      if (mayBeLostByPromotion(write)) {
+        write.mayBeLost = true;
+        findings.databaseLostWriteCount.add(write.acknowledged ? 1 : 0);
       }
     }
+  }
+
+  private boolean mayBeLostByPromotion(WriteRecord write) {
+    if (write.acknowledged && !write.plainSql) {
+      return false;
+    }
+    for (EndedHistory ended : settings.faultLog().endedHistories()) {
+      if (write.historyIndex == findHistoryIndex(ended.historyId())
+          && write.commitMicros >= ended.lossStartMicros()) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -325,6 +325,18 @@ class CheckerTest {
   }
 
   @Test
+  void takesCommitTimeOfSqlWriteOnPromotedServerFromItsOutboxRecord() {
+    history.usePlainSql();
+    history.addWrite(WRITER, 1000, FIRST);
+    history.addRemoteWrite(5000, SECOND);
+    history.addRead(READER, 12_000, moveToSecondHistory(FIRST));
+    history.setFinalState(moveToSecondHistory(SECOND));
+
+    assertThat(checkPromotion(ConstructedHistory.FIRST_HISTORY, 2_000_000).violationCounts())
+        .isEqualTo(Map.of(Promise.P2, 1L));
+  }
+
+  @Test
   void ordersAHistoryThatTheAuditMissedBeforeThePromotedOne() {
     history.usePlainSql();
     long crashHistoryId = 9;
