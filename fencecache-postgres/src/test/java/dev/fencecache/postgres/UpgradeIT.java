@@ -54,8 +54,10 @@ class UpgradeIT extends PostgresFixture {
     runSql("INSERT INTO product VALUES (3)");
     origin.commit(TestOrigin.createWrite("product:1", "{\"price\": 12}", version));
     assertThat(origin.listInvalidations(upgraded))
-        .filteredOn(key -> !key.startsWith("price:"))
-        .containsExactly("product:3", "product:1");
+        .containsExactlyElementsOf(
+            formatVersion == 3
+                ? List.of("price:3", "product:3", "price:1", "product:1")
+                : List.of("product:3", "product:1"));
     assertThat(origin.read("product:1").version()).isGreaterThan(version);
   }
 
