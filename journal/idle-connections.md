@@ -15,7 +15,7 @@ A C server without TLS took 22, 26 and 31 µs for the same traffic with epoll, a
 | Option | Node CPU per read, µs | Decision |
 |---|---|---|
 | Records encrypted between the socket and reused buffers, past Netty's pipeline | Three alternating pairs: 44 to 39, 73 to 69, 72 to 61 | Kept |
-| Polling every 1 ms while most reads come from idle connections (ad3e880) | 45 to 40, and 46 in a second session. The median latency rose from 0.12 to 0.74 ms. | Reverted |
+| Polling every 1 ms while most reads come from idle connections (ad3e880) | 45 to 40, and 46 in a second series of runs. The median latency rose from 0.12 to 0.74 ms. | Reverted |
 | The same every 0.5 ms | 43, at 0.40 ms | |
 | Netty's io_uring with a buffer ring, through the pipeline (780c5a2) | 58, against 45 | Reverted |
 
