@@ -1,0 +1,7 @@
+# A backward step of PostgreSQL's clock extends a commit's deadline
+
+- **Found by:** a review of the manual's caveats.
+- **Symptom:** A commit timed out in a trigger, the server's clock stepped back 60 s, and the caller wrote the row again. The first commit then overwrote that write. Without the step it rolled back.
+- **Cause:** The transaction compares [its deadline](postgres-commit-started-after-deadline.md) with `clock_timestamp()`, and looks for later writes only once that has passed. SQL has no monotonic clock.
+- **Fix:** None, and none was tried.
+- **Test:** `test_timed_out_commit_keeps_later_write_after_backward_clock_step`, as an expected failure.
