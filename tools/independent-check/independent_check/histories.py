@@ -38,14 +38,19 @@ def assign_histories(record: Record) -> tuple[Assignment, list[Violation]]:
     }
     overlapping_commits = find_overlapping_token_commits(histories)
     scopes: dict[str, list[Call]] = defaultdict(list)
-    for call in record.calls:
-        if call.history_scope and call not in overlapping_commits:
-            scopes[call.history_scope].append(call)
+    # A chain whose next call succeeds has entered the history of its overlapping commit.
+    next_call_succeeds: dict[str, bool] = defaultdict(bool)
+    for call in reversed(record.calls):
+        scope = call.history_scope
+        if scope and (call not in overlapping_commits or next_call_succeeds[scope]):
+            scopes[scope].append(call)
+            if call in histories or call.error == "HISTORYCHANGED":
+                next_call_succeeds[scope] = call in histories
     assignment = Assignment(histories)
     violations = [
         violation
         for calls in scopes.values()
-        for violation in narrow_histories(calls, changes, assignment)
+        for violation in narrow_histories(calls[::-1], changes, assignment)
     ]
     return assignment, remove_connection_reports(violations, record)
 

@@ -350,6 +350,14 @@ class CheckerTest(unittest.TestCase):
         self.add_read(31, "later", actor="token", history_scope="token")
         self.assert_violations("history_change_reported")
 
+    def test_token_misses_own_commit_that_overlaps_adoption(self) -> None:
+        self.add_history_change(retained_before=15)
+        self.add_commit(
+            22, "later", 3, actor="token", history_scope="token", interface="http", process="one"
+        )
+        self.add_read(23, "new", actor="token", history_scope="token")
+        self.assert_violations("read_your_writes")
+
     def test_connection_fails_current_token_twice(self) -> None:
         self.add_history_change(retained_before=5)
         self.add_read(30, "old", actor="token", history_scope="token")
