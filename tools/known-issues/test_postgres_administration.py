@@ -16,14 +16,18 @@ def wait_until(condition: Callable[[], bool], timeout_seconds: float) -> bool:
     return is_met
 
 
-@expect_failure("the commit waits for a lock on every partition")
+@expect_failure("without privileges on the partitions, the commit can only lock all of them")
 def test_repeatable_read_commit_ignores_lock_on_other_partition(database: Database, cluster: Cluster) -> None:
     database.run_sql("""
         ALTER DATABASE postgres SET default_transaction_isolation = 'repeatable read';
+        CREATE ROLE shop LOGIN IN ROLE pg_monitor; ALTER DATABASE postgres OWNER TO shop; SET ROLE shop;
         CREATE TABLE sale (id int PRIMARY KEY, amount int) PARTITION BY LIST (id);
         CREATE TABLE sale_current PARTITION OF sale FOR VALUES IN (1, 2);
         CREATE TABLE sale_archive PARTITION OF sale FOR VALUES IN (3)""")
-    database.serve_table("sale", cluster)
+    url = database.url.replace("user=postgres", "user=shop")
+    cluster.run_command("postgres", "install", "--url", url, "--table", "sale")
+    database.run_sql("ALTER TABLE sale_current OWNER TO postgres")
+    cluster.start_nodes("--postgres-url", url)
     connection = cluster.connect_gateway()
     connection.execute_command("DB.PUT", "sale:1", '{"amount":1}')
 

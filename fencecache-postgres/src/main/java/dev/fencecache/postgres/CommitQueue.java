@@ -81,6 +81,7 @@ final class CommitQueue {
     long queuedAtNanos;
     boolean isRunning;
     boolean mustRunAlone;
+    boolean wasBlocked;
     int conflictCount;
 
     /** Whether another call with the same chosen request id was queued when this one arrived. */
@@ -308,6 +309,7 @@ final class CommitQueue {
     group.forEach(entry -> entry.isRunning = true);
     List<Request> requests = group.stream().map(entry -> entry.commit.startAttempt()).toList();
     boolean isRetry = group.getFirst().commit.hasFailedAttempt();
+    boolean wasBlocked = group.getFirst().wasBlocked;
     executor.submitTask(
         CommitFailure.classifyFailures(
             connection ->
@@ -316,7 +318,8 @@ final class CommitQueue {
                     isRetry ? catalogCache.reloadCatalog(connection) : catalogCache.getCatalog(),
                     addDeadlines(connection, requests),
                     pool.lockTimeout.toMillis(),
-                    requestRetention)),
+                    requestRetention,
+                    wasBlocked)),
         results -> {
           finishAttempt(pool, "succeeded");
           for (int index = 0; index < group.size(); index++) {
@@ -364,6 +367,7 @@ final class CommitQueue {
     }
     boolean isBlocked = Sql.hasState(exception, CommitFailure.LOCK_TIMEOUT_STATE);
     entry.mustRunAlone = true;
+    entry.wasBlocked |= isBlocked;
     if (!isBlocked || pool == Pool.WAITING) {
       entry.commit.handleFailure(exception, () -> requeueEntry(entry));
     } else if (pool == Pool.GROUP) {

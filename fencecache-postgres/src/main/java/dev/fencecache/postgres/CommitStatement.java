@@ -157,18 +157,37 @@ final class CommitStatement {
 
   private CommitStatement() {}
 
-  /**
-   * Returns a result per transaction, once the synchronous standbys have each commit that it
-   * reports.
-   *
-   * @param requestRetention how long generated request ids are kept
-   */
+  /** Applies a first attempt, which skips no partition. */
   static List<Result> applyTransactions(
       Connection connection,
       TableCatalog catalog,
       List<Request> requests,
       long lockTimeoutMillis,
       Duration requestRetention)
+      throws SQLException {
+    return applyTransactions(
+        connection,
+        catalog,
+        requests,
+        lockTimeoutMillis,
+        requestRetention,
+        /* wasBlocked= */ false);
+  }
+
+  /**
+   * Returns a result per transaction, once the synchronous standbys have each commit that it
+   * reports.
+   *
+   * @param requestRetention how long generated request ids are kept
+   * @param wasBlocked whether an earlier attempt had a lock timeout
+   */
+  static List<Result> applyTransactions(
+      Connection connection,
+      TableCatalog catalog,
+      List<Request> requests,
+      long lockTimeoutMillis,
+      Duration requestRetention,
+      boolean wasBlocked)
       throws SQLException {
     if (requests.stream().map(request -> request.transaction.requestId()).distinct().count()
         < requests.size()) {
@@ -180,7 +199,8 @@ final class CommitStatement {
     List<List<Row>> results =
         Sql.runReplicatedStatements(
             connection,
-            createSql(catalog.defaultIsolation(), writes, lockTimeoutMillis),
+            createSql(
+                connection, catalog.defaultIsolation(), writes, lockTimeoutMillis, wasBlocked),
             Long.toString(lockTimeoutMillis),
             writes.stream().mapToInt(PlannedWrite::transactionIndex).toArray(),
             writes.stream().map(PlannedWrite::formatRequestId).toArray(String[]::new),
@@ -230,22 +250,30 @@ final class CommitStatement {
    * for which it has waited.
    */
   private static String createSql(
-      IsolationLevel isolationLevel, List<PlannedWrite> writes, long lockTimeoutMillis) {
+      Connection connection,
+      IsolationLevel isolationLevel,
+      List<PlannedWrite> writes,
+      long lockTimeoutMillis,
+      boolean wasBlocked)
+      throws SQLException {
     if (isolationLevel == IsolationLevel.READ_COMMITTED) {
       return READ_COMMITTED_SQL;
     }
-    String tableNames =
+    List<String> tableNames =
         writes.stream()
             .filter(planned -> planned.request.rejection == null)
-            .map(planned -> planned.address.table().table().toSql() + ", ")
+            .map(planned -> planned.address.table().table().toSql())
             .distinct()
             .sorted()
-            .collect(Collectors.joining());
+            .toList();
+    TableLocks locks =
+        wasBlocked
+            ? TableLocks.skipLockedPartitions(connection, tableNames)
+            : TableLocks.includeAllPartitions(tableNames);
     return Sql.wrapInLockedSnapshot(
         isolationLevel,
-        "SET LOCAL lock_timeout = %s; LOCK %sfencecache.key_version IN ROW EXCLUSIVE MODE"
-            .formatted(lockTimeoutMillis, tableNames),
-        SQL);
+        "SET LOCAL lock_timeout = %s; %s".formatted(lockTimeoutMillis, locks.lockStatements()),
+        SQL + locks.checkStatement());
   }
 
   /**

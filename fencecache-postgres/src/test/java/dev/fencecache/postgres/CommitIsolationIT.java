@@ -66,7 +66,10 @@ class CommitIsolationIT extends PostgresFixture {
     TableCatalog catalogOfOlderSession = TableCatalog.load(connection);
 
     var attempt =
-        startAttempt(catalogOfOlderSession, createTransaction(createWrite("product:1", "{}")));
+        startAttempt(
+            catalogOfOlderSession,
+            createTransaction(createWrite("product:1", "{}")),
+            /* wasBlocked= */ false);
 
     assertThatThrownBy(attempt::get).hasMessageContaining("default_transaction_isolation");
   }
@@ -141,6 +144,67 @@ class CommitIsolationIT extends PostgresFixture {
     assertThat(TestOrigin.getOutcome(commits.getFirst())).isIn("UNAVAILABLE", "OVERLOADED");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"repeatable read", "serializable"})
+  void commitsBesideLockedPartition(String level) throws SQLException {
+    installPartitionedTable();
+    TestOrigin origin = startOriginAtLevel(level);
+    origin.commit(createWrite("sale:1", "{\"amount\":1}"));
+    beginTransaction("LOCK sale_archive");
+    var transaction = createTransaction(createWrite("sale:2", "{\"amount\":2}"));
+
+    // On a stalled machine a commit can exceed its queue time.
+    TestOrigin.waitUntil(() -> TestOrigin.getOutcome(origin.startCommit(transaction)).equals("OK"));
+
+    assertThat(queryLong(connection, "SELECT amount FROM sale_current WHERE id = 2")).isEqualTo(2);
+  }
+
+  @Test
+  void deletesRowWhileOtherPartitionIsIndexed() throws Exception {
+    installPartitionedTable();
+    runSql("INSERT INTO sale VALUES (1, 1)");
+    installAtLevel("repeatable read");
+    beginTransaction("CREATE INDEX ON sale_archive (amount)");
+
+    var attempt =
+        startAttempt(
+            TableCatalog.load(openSession()),
+            createTransaction(createWrite("sale:1", null)),
+            /* wasBlocked= */ true);
+
+    TestOrigin.waitUntil(attempt::isDone);
+    assertThat(queryLong(connection, "SELECT count(*) FROM sale")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ALTER TABLE sale_archive DISABLE TRIGGER USER", "TRUNCATE sale_archive"})
+  void rollsBackAttemptThatUsedSkippedPartition(String statement) throws Exception {
+    installPartitionedTable();
+    installAtLevel("repeatable read");
+    Connection migration = beginTransaction(statement);
+    var attempt =
+        startAttempt(
+            TableCatalog.load(openSession()),
+            createTransaction(createWrite("sale:3", "{\"amount\":3}")),
+            /* wasBlocked= */ true);
+    waitForBlockedSession();
+
+    migration.commit();
+
+    assertThatThrownBy(attempt::get).hasMessageContaining("partition that was locked");
+    assertThat(queryLong(connection, "SELECT count(*) FROM sale")).isZero();
+  }
+
+  private void installPartitionedTable() throws SQLException {
+    runSql(
+        """
+        CREATE TABLE sale (id int PRIMARY KEY, amount int) PARTITION BY LIST (id);
+        CREATE TABLE sale_current PARTITION OF sale FOR VALUES IN (1, 2);
+        CREATE TABLE sale_archive PARTITION OF sale FOR VALUES IN (3)
+        """);
+    installTable("sale");
+  }
+
   private void installAtLevel(String level) throws SQLException {
     runSql(
         "ALTER DATABASE postgres SET default_transaction_isolation = " + Sql.quoteLiteral(level));
@@ -154,11 +218,11 @@ class CommitIsolationIT extends PostgresFixture {
   }
 
   private Future<?> startAttempt(Transaction transaction) throws SQLException {
-    return startAttempt(TableCatalog.load(openSession()), transaction);
+    return startAttempt(TableCatalog.load(openSession()), transaction, /* wasBlocked= */ false);
   }
 
   /** Runs one attempt without a lock timeout in a new session. */
-  private Future<?> startAttempt(TableCatalog catalog, Transaction transaction)
+  private Future<?> startAttempt(TableCatalog catalog, Transaction transaction, boolean wasBlocked)
       throws SQLException {
     Connection session = openSession();
     var requests = List.of(new CommitStatement.Request(transaction, Long.MAX_VALUE, null));
@@ -166,7 +230,7 @@ class CommitIsolationIT extends PostgresFixture {
         new FutureTask<>(
             () ->
                 CommitStatement.applyTransactions(
-                    session, catalog, requests, 0, Duration.ofMinutes(1)));
+                    session, catalog, requests, 0, Duration.ofMinutes(1), wasBlocked));
     Thread.startVirtualThread(attempt);
     return attempt;
   }
