@@ -3,6 +3,7 @@ import urllib.request
 import zipfile
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 from deployment import FENCECACHE, Cluster, Database, expect_failure
@@ -42,20 +43,42 @@ def read_port(server: subprocess.Popen[str]) -> int:
     raise RuntimeError("the shop exited before it opened its port")
 
 
-@expect_failure("the response has no cookie, and only its end is delayed", is_race=True)
-def test_user_sees_edit_before_end_of_cacheable_response(shop_url: str, cluster: Cluster) -> None:
-    browser = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPCookieProcessor())
+class Browser:
+    """One user of the shop."""
 
-    def fetch_number(path: str) -> int:
-        with browser.open(shop_url + path, timeout=120) as response:
+    def __init__(self, shop_url: str) -> None:
+        self.shop_url = shop_url
+        self.opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPCookieProcessor())
+
+    def open_response(self, path: str) -> Any:
+        return self.opener.open(self.shop_url + path, timeout=120)
+
+    def fetch_number(self, path: str) -> int:
+        with self.open_response(path) as response:
             return int(response.read())
 
+
+@pytest.fixture(name="browser")
+def open_browser(shop_url: str, cluster: Cluster) -> Browser:
+    """The count is cached, and its invalidations are delayed."""
+    browser = Browser(shop_url)
     cluster.run_command("stop", "relay-1")
     for _ in range(50):
-        fetch_number("/count")
+        browser.fetch_number("/count")
+    return browser
 
-    with browser.open(shop_url + "/edit", timeout=120) as edit_response:
+
+@expect_failure("the response has no cookie, and only its end is delayed", is_race=True)
+def test_user_sees_edit_before_end_of_cacheable_response(browser: Browser) -> None:
+    with browser.open_response("/edit") as edit_response:
         if edit_response.read(1) != b"1":
             raise RuntimeError("the edit changed no row")
 
-        assert fetch_number("/count") == 1
+        assert browser.fetch_number("/count") == 1
+
+
+@expect_failure("the application's TaskDecorator replaces the one that passes on the user's session", is_race=True)
+def test_user_sees_edit_of_task_with_own_decorator(browser: Browser) -> None:
+    browser.fetch_number("/edit-in-task")
+
+    assert browser.fetch_number("/count") == 1
