@@ -24,6 +24,7 @@ import org.apache.ratis.util.FileUtils;
  * snapshot.partial            a snapshot being written
  * snapshot.retired            a snapshot being deleted
  * raft/GROUP_ID/starts        the recorded starts of the members
+ * raft/GROUP_ID/upgrade       what the member knows about the leaders of an earlier release
  * raft/GROUP_ID/current/      log segments, term and vote
  * raft/GROUP_ID/sm/           the latest snapshot
  * raft/GROUP_ID/tmp/          a snapshot being received
@@ -91,11 +92,6 @@ public final class DataDirectory implements Closeable {
         .flatMap(path -> LogSegment.parsePath(path).stream())
         .sorted(Comparator.comparingLong(LogSegment::startIndex))
         .toList();
-  }
-
-  /** Returns the saved term if its vote is for {@code nodeId}, and otherwise 0. */
-  public long readCandidateTerm(String nodeId) throws IOException {
-    return LogVerifier.readCandidateTerm(getLogDirectory(), nodeId);
   }
 
   /** Verifies and repairs the log. */
@@ -235,6 +231,17 @@ public final class DataDirectory implements Closeable {
     try (Stream<Path> files = Files.list(directory)) {
       return files.toList();
     }
+  }
+
+  /** Replaces {@code path} atomically and durably with one frame of {@link FrameWriter}. */
+  static void replaceFile(Path path, byte[] block) throws IOException {
+    Path temporaryPath = path.resolveSibling(path.getFileName() + ".partial");
+    try (var writer = new FrameWriter(temporaryPath, IoMode.BUFFERED)) {
+      writer.writeBlock(block);
+      writer.finishFile();
+    }
+    Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
+    syncPath(path.resolveSibling("."));
   }
 
   static void syncPath(Path path) throws IOException {

@@ -13,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -115,13 +116,13 @@ final class LogVerifier {
     }
   }
 
-  /** See {@link DataDirectory#readCandidateTerm}. */
-  static long readCandidateTerm(Path logDirectory, String nodeId) throws IOException {
+  /** Returns the saved vote by its term, or an empty map if there is none. */
+  static Map<Long, String> readVote(Path logDirectory) throws IOException {
     Path file = logDirectory.resolve(TERM_FILE_NAME);
     Matcher matcher = TERM_FILE.matcher(Files.exists(file) ? readTermFile(file) : "");
-    return matcher.matches() && matcher.group(2).equals(nodeId)
-        ? Long.parseLong(matcher.group(1))
-        : 0;
+    return matcher.matches() && !matcher.group(2).isEmpty()
+        ? Map.of(Long.parseLong(matcher.group(1)), matcher.group(2))
+        : Map.of();
   }
 
   private static OptionalLong readTerm(LogSegment segment) throws IOException {

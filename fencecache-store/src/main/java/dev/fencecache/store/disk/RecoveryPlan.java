@@ -7,6 +7,7 @@ import dev.fencecache.store.state.StoreState;
 import java.io.IOException;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -27,6 +28,11 @@ public final class RecoveryPlan {
 
   /** Allows for the framing of the entries. */
   private static final long MIN_TAIL_BYTES = MAX_UNCOMMITTED_BYTES * 9 / 8;
+
+  /** Supplies the digests that followers have computed of this member's rows. Can block. */
+  public interface RowDigestSource {
+    Set<Long> fetchRowDigests() throws InterruptedException;
+  }
 
   private final @Nullable SnapshotFile snapshot;
   private final List<VerifiedSegment> segments;
@@ -51,13 +57,14 @@ public final class RecoveryPlan {
    * Returns this plan, or a new one after {@link ShiftedStateRecovery} has replaced the snapshot in
    * {@code directory}.
    */
-  public RecoveryPlan recoverShiftedState(DataDirectory directory, LongConsumer memoryListener)
+  public RecoveryPlan recoverShiftedState(
+      DataDirectory directory, RowDigestSource digestSource, LongConsumer memoryListener)
       throws IOException, InterruptedException {
     if (snapshot == null || committedSegments.isEmpty()) {
       return this;
     }
     var recovery = new ShiftedStateRecovery(snapshot, segments, memoryListener);
-    if (!recovery.isShifted()) {
+    if (!recovery.isShifted(digestSource)) {
       return this;
     }
     recovery.saveShiftedState(directory);

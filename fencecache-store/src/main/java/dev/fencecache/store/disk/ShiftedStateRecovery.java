@@ -1,6 +1,7 @@
 package dev.fencecache.store.disk;
 
 import dev.fencecache.store.disk.LogVerifier.VerifiedSegment;
+import dev.fencecache.store.disk.RecoveryPlan.RowDigestSource;
 import dev.fencecache.store.state.AppliedEntry;
 import dev.fencecache.store.state.ConflictLog;
 import dev.fencecache.store.state.LogEntry;
@@ -14,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -25,7 +27,8 @@ import org.slf4j.LoggerFactory;
  * Recovers a state that an earlier release had only in memory. When a release of format 1 or 2
  * started with a long log, it applied the entries of the first segment through the snapshot's index
  * a second time, which could shift the versions of all later writes. The files do not record such a
- * start, but the conditional writes that the member then received as the leader name its versions.
+ * start. If the member then led, its truncations of the outbox and the conditional writes that it
+ * received name its versions, and an upgraded follower has a digest of its rows.
  *
  * @param segments those with entries after {@code snapshot}
  * @param memoryListener receives the heap space of each state as it grows
@@ -36,35 +39,52 @@ record ShiftedStateRecovery(
 
   private static final int MAX_REJECTED_VERSION_COUNT = 262_144;
 
+  /** What one replay of the log has shown. */
+  private record Replay(ConflictLog conflicts, boolean matchesRowDigest) {}
+
   /**
-   * Returns whether the shifted state has fewer conflicts, and a condition names a version that
-   * only it has created. A stale condition can hold in the shifted state by coincidence, but names
-   * a version of the unshifted one. Loads one state at a time.
+   * Returns whether a follower's digest or a truncation fits only the shifted state. Otherwise that
+   * state must have fewer conflicts, and a condition must name a version that only it has created.
+   * A stale condition can hold in the shifted state by coincidence, but names a version of the
+   * unshifted one. Loads one state at a time.
    */
-  boolean isShifted() throws IOException {
-    if (snapshot.readFormatVersion() >= 3) {
+  boolean isShifted(RowDigestSource digestSource) throws IOException, InterruptedException {
+    OptionalLong minTerm =
+        snapshot.readFormatVersion() >= 3 ? OptionalLong.empty() : findFirstShiftableTerm();
+    if (minTerm.isEmpty()) {
       return false;
     }
-    OptionalLong minTerm = findFirstShiftableTerm();
+    Set<Long> rowDigests = digestSource.fetchRowDigests();
     var rejectedVersions = new LinkedHashSet<RowVersion>();
-    ConflictLog unshifted =
-        minTerm.isEmpty()
-            ? null
-            : replayUnshiftedState(applied -> addRejectedVersions(applied, rejectedVersions));
-    if (unshifted == null || rejectedVersions.isEmpty()) {
+    Replay unshifted =
+        replayUnshiftedState(rowDigests, applied -> addRejectedVersions(applied, rejectedVersions));
+    if (unshifted == null) {
+      return false;
+    }
+    long writeTerm = unshifted.conflicts.getLastWriteTerm();
+    boolean lacksRows = !rowDigests.isEmpty() && !unshifted.matchesRowDigest;
+    boolean lacksPosition = unshifted.conflicts.hasUnknownTruncation(writeTerm);
+    if (!lacksRows && !lacksPosition && rejectedVersions.isEmpty()) {
       return false;
     }
     var shiftedVersions = new HashSet<RowVersion>();
-    ConflictLog shifted =
+    Replay shifted =
         replayShiftedState(
+            rowDigests,
             applied ->
                 RowVersion.listWrittenVersions(applied).stream()
                     .filter(rejectedVersions::contains)
                     .forEach(shiftedVersions::add));
-    if (shifted == null || shifted.compareConflicts(unshifted, minTerm.getAsLong()) >= 0) {
+    if (shifted == null) {
+      return false;
+    } else if ((lacksRows && shifted.matchesRowDigest)
+        || (lacksPosition && !shifted.conflicts.hasUnknownTruncation(writeTerm))) {
+      return true;
+    } else if (shifted.conflicts.compareConflicts(unshifted.conflicts, minTerm.getAsLong()) >= 0) {
       return false;
     }
     replayUnshiftedState(
+        Set.of(),
         applied -> RowVersion.listWrittenVersions(applied).forEach(shiftedVersions::remove));
     return !shiftedVersions.isEmpty();
   }
@@ -84,7 +104,7 @@ record ShiftedStateRecovery(
     directory.retireOtherSnapshots(file);
     LOG.warn(
         "Saved the versions that a restart of the earlier release had shifted to {}, because"
-            + " conditional writes name them",
+            + " it served them",
         file.path());
   }
 
@@ -113,24 +133,36 @@ record ShiftedStateRecovery(
   }
 
   /** Returns null if the log already continues in format 3. */
-  private @Nullable ConflictLog replayUnshiftedState(Consumer<AppliedEntry> entryListener)
-      throws IOException {
+  private @Nullable Replay replayUnshiftedState(
+      Set<Long> rowDigests, Consumer<AppliedEntry> entryListener) throws IOException {
     StoreState state = snapshot.readState(memoryListener);
-    RecoveryPlan.replaySegments(state, segments, memoryListener, entryListener);
-    return state.hasFormat3() ? null : state.getConflictLog();
+    Replay replay = replayLog(state, rowDigests, entryListener);
+    return state.hasFormat3() ? null : replay;
   }
 
   /** Returns null if a shift changes nothing. */
-  private @Nullable ConflictLog replayShiftedState(Consumer<AppliedEntry> entryListener)
-      throws IOException {
+  private @Nullable Replay replayShiftedState(
+      Set<Long> rowDigests, Consumer<AppliedEntry> entryListener) throws IOException {
     StoreState state = snapshot.readState(memoryListener);
     long snapshotDigest = state.computeDigest();
     repeatSnapshotEntries(state, entryListener);
     if (state.computeDigest() == snapshotDigest) {
       return null;
     }
-    RecoveryPlan.replaySegments(state, segments, memoryListener, entryListener);
-    return state.getConflictLog();
+    return replayLog(state, rowDigests, entryListener);
+  }
+
+  private Replay replayLog(
+      StoreState state, Set<Long> rowDigests, Consumer<AppliedEntry> entryListener)
+      throws IOException {
+    var unmatchedDigests = new HashSet<>(rowDigests);
+    unmatchedDigests.remove(state.getRowDigest());
+    RecoveryPlan.replaySegments(
+        state,
+        segments,
+        memoryListener,
+        entryListener.andThen(_ -> unmatchedDigests.remove(state.getRowDigest())));
+    return new Replay(state.getConflictLog(), unmatchedDigests.size() < rowDigests.size());
   }
 
   private void repeatSnapshotEntries(StoreState state, Consumer<AppliedEntry> entryListener)

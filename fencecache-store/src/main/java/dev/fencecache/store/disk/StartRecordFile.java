@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -44,13 +43,7 @@ public final class StartRecordFile {
       Files.createDirectories(directory.getGroupDirectory());
       directory.syncParentDirectories();
     }
-    Path temporaryPath = path.resolveSibling("starts.partial");
-    try (var writer = new FrameWriter(temporaryPath, IoMode.BUFFERED)) {
-      writer.writeBlock(startRecord.encode());
-      writer.finishFile();
-    }
-    Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);
-    DataDirectory.syncPath(directory.getGroupDirectory());
+    DataDirectory.replaceFile(path, startRecord.encode());
   }
 
   private OptionalLong findVersion1HistoryId() throws IOException {

@@ -99,7 +99,8 @@ final class GuardedProtocol {
           REPORT_DIVERGENCE,
           RECORD_STOP,
           CLAIM_STOP_RECORD,
-          GET_STATE_EVIDENCE ->
+          GET_STATE_EVIDENCE,
+          GET_UPGRADE_RECORD ->
           throw new IllegalArgumentException(
               "Ratis does not serve procedure=" + request.procedure());
       case START_ELECTION ->

@@ -5,6 +5,8 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.store.disk.DamagedDataException;
 import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.RecoveryPlan;
+import dev.fencecache.store.disk.UpgradeRecord;
+import dev.fencecache.store.disk.UpgradeRecordFile;
 import dev.fencecache.store.group.GroupMember;
 import java.io.Closeable;
 import java.io.IOException;
@@ -63,6 +65,7 @@ final class MemberRun implements Closeable {
   private final DelayMonitor delayMonitor = new DelayMonitor();
   private final DirectoryGuard directoryGuard;
   private final StopRecords stopRecords;
+  private final UpgradeRecordFile upgradeFile;
   private final StateVerifier verifier;
   private final AppendForwarder forwarder;
   private final RaftRequestHandler requestHandler;
@@ -84,7 +87,10 @@ final class MemberRun implements Closeable {
         new DirectoryGuard(
             context.getNodeId(), services.memberIds, peers, directory, this::handlePeerStart);
     stopRecords = new StopRecords(peers, directory);
-    verifier = new StateVerifier(context, peers, member, () -> tasks.startTask(this::rewriteFiles));
+    upgradeFile = new UpgradeRecordFile(directory);
+    verifier =
+        new StateVerifier(
+            context, peers, member, upgradeFile, () -> tasks.startTask(this::rewriteFiles));
     forwarder = new AppendForwarder(context, peers);
     requestHandler =
         new RaftRequestHandler(
@@ -214,7 +220,11 @@ final class MemberRun implements Closeable {
 
   private boolean canLeaveStopRecord() {
     RatisMember ratis = getRatis();
-    if (ratis == null) {
+    if (upgradeFile.findRecord().filter(UpgradeRecord::hasDiverged).isPresent()
+        && !verifier.isVerified()) {
+      // The next start could lead without the only member that has the served state.
+      return false;
+    } else if (ratis == null) {
       // The member has taken part in nothing since the stop whose record it has claimed.
       return stopRecordClaimed;
     }
@@ -245,6 +255,7 @@ final class MemberRun implements Closeable {
   private RatisMember recoverMember() throws IOException, InterruptedException {
     try {
       directoryGuard.loadStartRecord();
+      upgradeFile.loadRecord();
       return startRatis();
     } catch (DamagedDataException e) {
       stopRecordClaimed = false;
@@ -252,6 +263,7 @@ final class MemberRun implements Closeable {
       LOG.error("{}. Waiting until both other members report data of their own", e.getMessage());
       context.getMetrics().getCounter("raft_damaged_files_total").increment();
       directoryGuard.clearStartRecord();
+      upgradeFile.clearRecord();
       peers.waitForStatuses(status -> !status.lastEntry().equals(MemberStatus.NO_ENTRY));
       discardData();
       return startRatis();
@@ -260,14 +272,17 @@ final class MemberRun implements Closeable {
 
   private void discardData() throws IOException {
     directoryGuard.clearStartRecord();
+    upgradeFile.clearRecord();
     LOG.warn("Moved the data to {}; refilling from the leader", directory.moveDamagedData());
   }
 
   /** Loads the state on another thread while the other members answer and Ratis indexes the log. */
   private RatisMember startRatis() throws IOException, InterruptedException {
     RecoveryPlan plan =
-        directory.planRecovery().recoverShiftedState(directory, member::setLoadingBytes);
-    verifier.getElection().setCandidateTerm(directory.readCandidateTerm(context.getNodeId()));
+        directory
+            .planRecovery()
+            .recoverShiftedState(
+                directory, verifier.getElection()::fetchRowDigests, member::setLoadingBytes);
     var state = new FutureTask<>(() -> plan.loadState(member::setLoadingBytes));
     tasks.startTask(state::run);
     stopRecordClaimed = stopRecords.tryClaimRecord();

@@ -18,7 +18,8 @@ public sealed interface RaftMessage extends Message {
     REPORT_DIVERGENCE,
     RECORD_STOP,
     CLAIM_STOP_RECORD,
-    GET_STATE_EVIDENCE
+    GET_STATE_EVIDENCE,
+    GET_UPGRADE_RECORD
   }
 
   /** The {@code processId} of a sender whose release has no such field. */

@@ -128,6 +128,8 @@ final class RaftRequestHandler implements ConnectionHandler {
       if (!exchangeCalls.offer(call)) {
         throw new CallRefusedException("the exchange queue is full");
       }
+    } else if (request.procedure() == Procedure.GET_UPGRADE_RECORD) {
+      connection.send(new Reply(request.callId(), verifier.getElection().getRecord().encode()));
     } else if (!serving) {
       throw new CallRefusedException("the member is starting");
     } else if (request.procedure() == Procedure.GET_STATE_REPORT) {

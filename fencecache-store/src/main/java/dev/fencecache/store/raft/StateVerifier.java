@@ -4,6 +4,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.store.SnapshotDownload;
+import dev.fencecache.store.disk.UpgradeRecordFile;
 import dev.fencecache.store.group.GroupMember;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.raft.StateReport.Comparison;
@@ -38,6 +39,7 @@ final class StateVerifier {
   private final NodeContext context;
   private final GroupPeers peers;
   private final GroupMember member;
+  private final UpgradeRecordFile upgradeFile;
   private final Runnable fileRewriter;
   private final UpgradeElection election;
   private final SequencedMap<Long, Digests> digestsByIndex = new LinkedHashMap<>();
@@ -48,12 +50,18 @@ final class StateVerifier {
    *
    * @param fileRewriter replaces this member's snapshot and log with its state in memory
    */
-  StateVerifier(NodeContext context, GroupPeers peers, GroupMember member, Runnable fileRewriter) {
+  StateVerifier(
+      NodeContext context,
+      GroupPeers peers,
+      GroupMember member,
+      UpgradeRecordFile upgradeFile,
+      Runnable fileRewriter) {
     this.context = context;
     this.peers = peers;
     this.member = member;
+    this.upgradeFile = upgradeFile;
     this.fileRewriter = fileRewriter;
-    this.election = new UpgradeElection(context, peers, member);
+    this.election = new UpgradeElection(context, peers, member, upgradeFile);
   }
 
   UpgradeElection getElection() {
@@ -143,7 +151,7 @@ final class StateVerifier {
       // The leader may still transfer its leadership to this member.
       return;
     }
-    waitForLogIndex(ratis, expected.logIndex());
+    waitForLogIndex(ratis, expected.logIndex(), /* maxTerm= */ Long.MAX_VALUE);
     synchronized (this) {
       Digests digests = digestsByIndex.get(expected.logIndex());
       if (digests != null) {
@@ -163,8 +171,16 @@ final class StateVerifier {
       download.openSnapshot();
       waitForLeaderLog(ratis, leader);
       List<Long> ownDigests = listRowDigests(minIndex);
-      comparison =
-          ownDigests.contains(download.computeRowDigest()) ? Comparison.EQUAL : Comparison.DIVERGED;
+      long leaderDigest = download.computeRowDigest();
+      if (ownDigests.contains(leaderDigest)) {
+        comparison = Comparison.EQUAL;
+      } else {
+        try {
+          upgradeFile.saveRowDigest(leader.getPeerId(), leaderDigest);
+        } finally {
+          comparison = Comparison.DIVERGED;
+        }
+      }
     }
   }
 
@@ -179,16 +195,20 @@ final class StateVerifier {
   /** Waits until this member has applied the leader's current last entry, and returns its index. */
   private long waitForLeaderLog(RatisMember ratis, PeerChannel leader)
       throws IOException, InterruptedException {
-    long logIndex = leader.fetchStatus(GroupPeers.CALL_TIMEOUT).lastEntry().getIndex();
-    waitForLogIndex(ratis, logIndex);
+    MemberStatus status = leader.fetchStatus(GroupPeers.CALL_TIMEOUT);
+    long logIndex = status.lastEntry().getIndex();
+    waitForLogIndex(ratis, logIndex, status.term());
     return logIndex;
   }
 
-  private void waitForLogIndex(RatisMember ratis, long logIndex)
+  /** Fails after {@code maxTerm}, because a later leader can discard an uncommitted entry. */
+  private void waitForLogIndex(RatisMember ratis, long logIndex, long maxTerm)
       throws IOException, InterruptedException {
     while (getReport().logIndex() < logIndex) {
       if (ratis.getInfo().isLeader()) {
         throw new IOException("this member leads before it has reached log_index=" + logIndex);
+      } else if (ratis.getInfo().getCurrentTerm() > maxTerm) {
+        throw new IOException("term=" + maxTerm + " has ended before log_index=" + logIndex);
       }
       Thread.sleep(RETRY_DELAY);
     }

@@ -1,6 +1,8 @@
 package dev.fencecache.store.raft;
 
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.store.disk.UpgradeRecord;
+import dev.fencecache.store.disk.UpgradeRecordFile;
 import dev.fencecache.store.group.GroupMember;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.raft.StateReport.Comparison;
@@ -9,9 +11,18 @@ import dev.fencecache.store.state.StoreState;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.Supplier;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,45 +37,59 @@ final class UpgradeElection {
   /** Bounds the wait for a member that is reachable and cannot apply the log or lead. */
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  /** What indicates that clients have seen a member's state. */
-  private record Evidence(long candidateTerm, ConflictLog conflicts) {
-    static Evidence decode(byte[] payload) {
-      ByteBuffer buffer = ByteBuffer.wrap(payload);
-      return new Evidence(buffer.getLong(), ConflictLog.decode(buffer));
-    }
-
-    boolean isPreferredTo(Evidence other) {
-      long difference = conflicts.compareConflicts(other.conflicts, 0);
-      return difference == 0 ? candidateTerm > other.candidateTerm : difference < 0;
-    }
-  }
+  /** A member whose state can be kept. */
+  private record Candidate(
+      String id, StateReport report, UpgradeRecord upgradeRecord, ConflictLog conflicts) {}
 
   private final NodeContext context;
   private final GroupPeers peers;
   private final GroupMember member;
-  private volatile long candidateTerm;
+  private final UpgradeRecordFile upgradeFile;
 
   // The preference is not transitive, so each member transfers its leadership at most once.
   private boolean transferred;
 
-  UpgradeElection(NodeContext context, GroupPeers peers, GroupMember member) {
+  UpgradeElection(
+      NodeContext context, GroupPeers peers, GroupMember member, UpgradeRecordFile upgradeFile) {
     this.context = context;
     this.peers = peers;
     this.member = member;
+    this.upgradeFile = upgradeFile;
   }
 
-  /** Sets the member's last term before this start if it voted for itself in it, or else 0. */
-  void setCandidateTerm(long term) {
-    candidateTerm = term;
+  /** Serves {@link Procedure#GET_UPGRADE_RECORD}. */
+  UpgradeRecord getRecord() throws CallRefusedException {
+    return upgradeFile
+        .findRecord()
+        .orElseThrow(() -> new CallRefusedException("the member is starting"));
   }
 
   /** Serves {@link Procedure#GET_STATE_EVIDENCE}. Must be called on the event loop. */
   byte[] encodeEvidence() {
-    byte[] conflicts = member.getConflictLog().encode();
-    return ByteBuffer.allocate(Long.BYTES + conflicts.length)
-        .putLong(candidateTerm)
-        .put(conflicts)
-        .array();
+    return member.getConflictLog().encode();
+  }
+
+  /**
+   * Returns the digests that peers have of the rows that this member served under an earlier
+   * release. One peer is enough: it has a digest, or else those rows. Blocks until it answers.
+   */
+  Set<Long> fetchRowDigests() throws InterruptedException {
+    return GroupPeers.repeatUntilSuccess(
+        () -> {
+          List<PeerChannel> reachablePeers =
+              peers.channels().stream().filter(PeerChannel::isReachable).toList();
+          if (reachablePeers.isEmpty()) {
+            throw new IOException("both other members are unreachable");
+          }
+          var digests = new HashSet<Long>();
+          for (PeerChannel peer : reachablePeers) {
+            if (!peer.isEarlierRelease()) {
+              Optional.ofNullable(fetchRecord(peer).rowDigestsByLeader().get(context.getNodeId()))
+                  .ifPresent(digests::add);
+            }
+          }
+          return digests;
+        });
   }
 
   /**
@@ -79,7 +104,7 @@ final class UpgradeElection {
         () ->
             result.add(
                 member.canOrderCommits() ? Optional.empty() : Optional.of(encodeEvidence())));
-    Optional<Evidence> evidence = result.take().map(Evidence::decode);
+    Optional<ConflictLog> evidence = result.take().map(ByteBuffer::wrap).map(ConflictLog::decode);
     StateReport report = reportSupplier.get();
     if (transferred || evidence.isEmpty() || report.logIndex() == StoreState.NO_INDEX) {
       return true;
@@ -87,7 +112,7 @@ final class UpgradeElection {
     long deadlineNanos = context.getClock().readNanos() + TIMEOUT.toNanos();
     while (ratis.getInfo().isLeader() && context.getClock().readNanos() - deadlineNanos < 0) {
       try {
-        String leaderId = selectLeader(report, evidence.get());
+        String leaderId = selectLeader(ratis, report, evidence.get());
         if (leaderId.equals(context.getNodeId())) {
           break;
         }
@@ -101,28 +126,85 @@ final class UpgradeElection {
     return ratis.getInfo().isLeader();
   }
 
-  private String selectLeader(StateReport ownReport, Evidence ownEvidence) throws IOException {
-    String leaderId = context.getNodeId();
-    Evidence bestEvidence = ownEvidence;
+  private String selectLeader(RatisMember ratis, StateReport ownReport, ConflictLog ownConflicts)
+      throws IOException {
+    var candidates = new ArrayList<Candidate>();
+    candidates.add(new Candidate(context.getNodeId(), ownReport, getRecord(), ownConflicts));
+    var records = new ArrayList<>(List.of(getRecord()));
     for (PeerChannel peer : peers.channels()) {
       if (peer.isEarlierRelease() || peer.isDisconnected()) {
         continue;
       }
+      UpgradeRecord upgradeRecord = fetchRecord(peer);
+      records.add(upgradeRecord);
       StateReport report = StateVerifier.fetchReport(peer);
       if (report.comparison() == Comparison.DIVERGED) {
         continue;
       } else if (report.logIndex() != ownReport.logIndex()) {
         throw new IOException(peer.getPeerId() + " is at log_index=" + report.logIndex());
       }
-      Evidence evidence =
-          Evidence.decode(
-              peer.callProcedure(
-                  Procedure.GET_STATE_EVIDENCE, new byte[0], GroupPeers.CALL_TIMEOUT));
-      if (evidence.isPreferredTo(bestEvidence)) {
-        bestEvidence = evidence;
-        leaderId = report.digest() == ownReport.digest() ? context.getNodeId() : peer.getPeerId();
-      }
+      byte[] evidence =
+          peer.callProcedure(Procedure.GET_STATE_EVIDENCE, new byte[0], GroupPeers.CALL_TIMEOUT);
+      candidates.add(
+          new Candidate(
+              peer.getPeerId(),
+              report,
+              upgradeRecord,
+              ConflictLog.decode(ByteBuffer.wrap(evidence))));
     }
-    return leaderId;
+    Candidate selected =
+        selectCandidate(candidates, records, findTerm(ratis, ownReport.logIndex()));
+    return selected.report.digest() == ownReport.digest() ? context.getNodeId() : selected.id;
+  }
+
+  /**
+   * Returns the candidate with the best evidence, or the first of those with equal evidence.
+   *
+   * @param lastTerm the term of the last applied entry
+   */
+  private static Candidate selectCandidate(
+      List<Candidate> candidates, List<UpgradeRecord> records, long lastTerm) {
+    long writeTerm =
+        candidates.stream()
+            .mapToLong(candidate -> candidate.conflicts.getLastWriteTerm())
+            .max()
+            .orElseThrow();
+    List<String> votes = listLeaderVotes(records, writeTerm, lastTerm);
+    Comparator<Candidate> preference =
+        Comparator.<Candidate, Boolean>comparing(candidate -> candidate.upgradeRecord.hasDiverged())
+            .thenComparing(candidate -> candidate.conflicts.hasUnknownTruncation(writeTerm))
+            .thenComparing(
+                (first, second) ->
+                    Long.signum(first.conflicts.compareConflicts(second.conflicts, 0)))
+            .thenComparing(candidate -> -Collections.frequency(votes, candidate.id));
+    return Collections.min(candidates, preference);
+  }
+
+  /**
+   * Returns the votes of {@code writeTerm}, whose leader acknowledged the last writes, or else of
+   * the last known term through {@code lastTerm}. No leader of a later term has served a client.
+   */
+  private static List<String> listLeaderVotes(
+      List<UpgradeRecord> records, long writeTerm, long lastTerm) {
+    var votesByTerm = new TreeMap<Long, List<String>>();
+    for (UpgradeRecord upgradeRecord : records) {
+      upgradeRecord
+          .votesByTerm()
+          .forEach((term, id) -> votesByTerm.computeIfAbsent(term, _ -> new ArrayList<>()).add(id));
+    }
+    Map.Entry<Long, List<String>> votes =
+        votesByTerm.floorEntry(votesByTerm.containsKey(writeTerm) ? writeTerm : lastTerm);
+    return votes == null ? List.of() : votes.getValue();
+  }
+
+  /** Returns the term of the applied entry at {@code logIndex}, which can end the snapshot. */
+  private static long findTerm(RatisMember ratis, long logIndex) {
+    TermIndex entry = ratis.getLog().getTermIndex(logIndex);
+    return entry == null ? ratis.getStateMachine().getLatestSnapshot().getTerm() : entry.getTerm();
+  }
+
+  private static UpgradeRecord fetchRecord(PeerChannel peer) throws IOException {
+    return UpgradeRecord.decode(
+        peer.callProcedure(Procedure.GET_UPGRADE_RECORD, new byte[0], GroupPeers.CALL_TIMEOUT));
   }
 }

@@ -268,6 +268,9 @@ public final class StoreState {
           "the leader has history_id=%d, but the local data has history_id=%d"
               .formatted(header.historyId(), getHistoryId()));
     }
+    if (header.time() == null) {
+      recordLeaderEvidence(header, transactions);
+    }
     long after = position;
     applyHeader(header);
     requests.generated.prefetchRequests(entry.bytes(), transactions);
@@ -322,6 +325,19 @@ public final class StoreState {
             openSnapshots::remove);
     openSnapshots.add(snapshot);
     return snapshot;
+  }
+
+  /** A leader truncates through the position of one of its own outbox records, or not at all. */
+  private void recordLeaderEvidence(LogEntry.Header header, List<EncodedTransaction> transactions) {
+    if (!transactions.isEmpty()) {
+      conflictLog.recordWrite();
+    }
+    long leaderPosition = header.truncateThrough();
+    if (leaderPosition > outbox.getTruncatedThrough()
+        && outbox.readRecords(leaderPosition - 1, 1).stream()
+            .noneMatch(outboxRecord -> outboxRecord.position() == leaderPosition)) {
+      conflictLog.recordUnknownTruncation();
+    }
   }
 
   private void applyHeader(LogEntry.Header header) {

@@ -145,6 +145,130 @@ class ShiftedVersionsIT {
     assertWriteSurvives();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"primary-2", "primary-3"})
+  void candidateOfLaterTermDoesNotReplaceLastLeader(String leaderId) throws Exception {
+    createLog(/* shifted= */ true, /* pageCount= */ 0);
+    for (String id : TestGroup.IDS) {
+      writeDirectory(id, log.size() - 1, id.equals(leaderId), leaderId);
+    }
+    writeVote("primary-1", 3, "primary-1");
+
+    group.startAll();
+
+    assertWriteSurvives();
+  }
+
+  @Test
+  void successorWithoutWritesDoesNotReplaceCrashedLeader() throws Exception {
+    createLog(/* shifted= */ true, /* pageCount= */ 0);
+    int snapshotIndex = log.size() - 1;
+    appendWrite(2, createPut("other", "value"));
+    writeDirectory("primary-3", snapshotIndex, /* shifted= */ true, "primary-3");
+    appendStartEntry(3);
+    for (String id : TestGroup.listOthers("primary-3")) {
+      writeDirectory(id, snapshotIndex, /* shifted= */ false, "primary-3");
+      writeVote(id, 3, "primary-1");
+    }
+
+    group.startAll();
+
+    assertWriteSurvives();
+  }
+
+  @Test
+  void votesSurviveInterruptedStart() throws Exception {
+    createLog(/* shifted= */ true, /* pageCount= */ 0);
+    for (String id : TestGroup.IDS) {
+      writeDirectory(id, log.size() - 1, id.equals("primary-3"), "primary-3");
+    }
+    group.startMember("primary-3");
+    group.waitUntil(() -> Files.exists(getGroupDirectory("primary-3").resolve("upgrade")));
+    group.stopMember("primary-3");
+    for (String id : TestGroup.IDS) {
+      writeVote(id, 3, "primary-1");
+    }
+
+    group.startAll();
+
+    assertWriteSurvives();
+  }
+
+  @ParameterizedTest(name = "shifted={0}")
+  @ValueSource(booleans = {true, false})
+  void truncationRevealsStateOfLongLog(boolean shifted) throws Exception {
+    createLogWithTruncation(shifted, /* pageCount= */ 96);
+    writeDirectory("primary-1", SNAPSHOT_INDEX, /* shifted= */ false, "primary-1");
+
+    group.startAll();
+
+    assertEveryMemberHasVersion(readVersion(shifted));
+  }
+
+  @ParameterizedTest(name = "shifted={0}")
+  @ValueSource(booleans = {true, false})
+  void truncationRevealsStateOfLeaderThatStoppedFirst(boolean shifted) throws Exception {
+    createLogWithTruncation(shifted, /* pageCount= */ 0);
+    appendStartEntry(3);
+    for (String id : TestGroup.IDS) {
+      writeDirectory(id, SNAPSHOT_INDEX, shifted && id.equals("primary-3"), "primary-3");
+      writeVote(id, 3, "primary-1");
+    }
+
+    group.startAll();
+
+    assertEveryMemberHasVersion(readVersion(shifted));
+  }
+
+  @ParameterizedTest(name = "restartsFollowers={0}")
+  @ValueSource(booleans = {true, false})
+  void followersDigestRevealsStateInLeadersMemory(boolean restartsFollowers) throws Exception {
+    appendFirstTerm(/* pageCount= */ 96);
+    appendStartEntry(2);
+    List<String> followerIds = TestGroup.listOthers("primary-3");
+    for (String id : followerIds) {
+      writeDirectory(id, log.size() - 1, /* shifted= */ false, "primary-3");
+    }
+    // Only the member with the longest log passes the start-up gates.
+    appendWrite(2, createPut("other", "value"));
+    writeDirectory("primary-3", SNAPSHOT_INDEX, /* shifted= */ true, "primary-3");
+    group.startEarlierRelease("primary-3");
+    followerIds.forEach(group::startMember);
+    group.waitUntil(() -> followerIds.stream().allMatch(this::hasDiverged));
+    group.stopMember("primary-3");
+    // A real leader of that release has the shift only in memory.
+    writeSnapshot("primary-3", SNAPSHOT_INDEX, /* shifted= */ false);
+    for (String id : restartsFollowers ? followerIds : List.<String>of()) {
+      group.stopMember(id);
+      group.startMember(id);
+    }
+
+    group.startMember("primary-3");
+
+    assertEveryMemberHasVersion(readVersion(/* shifted= */ true));
+  }
+
+  private void assertEveryMemberHasVersion(long expectedVersion) {
+    group.waitForLeader();
+    Receipt receipt = group.commitValue("other", "value");
+    for (String id : TestGroup.IDS) {
+      assertThat(group.readAt(id, receipt.position(), "key").version())
+          .as("version on %s", id)
+          .isEqualTo(expectedVersion);
+    }
+  }
+
+  /** The leader of term 2 commits a write without a condition, and truncates term 1's records. */
+  private void createLogWithTruncation(boolean shifted, int pageCount) {
+    appendFirstTerm(pageCount);
+    long position = createState(log.size() - 1, shifted).getPosition();
+    appendStartEntry(2);
+    var header = new LogEntry.Header(0, HISTORY_ID, position, 0, 0, 0, 0);
+    log.add(
+        new Entry(
+            2, LogEntry.encode(header, List.of(createTransaction(createPut("other", "value"))))));
+  }
+
   private boolean hasDiverged(String id) {
     return group.getCount(id, "raft_diverged_states_total") > 0;
   }
@@ -209,23 +333,38 @@ class ShiftedVersionsIT {
 
   private void writeDirectory(String id, int snapshotIndex, boolean shifted, String votedFor)
       throws IOException, InterruptedException {
+    writeSnapshot(id, snapshotIndex, shifted);
+    Path logDirectory = Files.createDirectory(getGroupDirectory(id).resolve("current"));
+    writeVote(id, 2, votedFor);
+    for (int start = 1, end = 2; start < log.size(); end++) {
+      if (end == log.size()
+          || end - start == MAX_SEGMENT_ENTRY_COUNT
+          || log.get(end).term != log.get(start).term) {
+        writeSegment(logDirectory.resolve("log_" + start + "-" + (end - 1)), start, end);
+        start = end;
+      }
+    }
+  }
+
+  private void writeSnapshot(String id, int snapshotIndex, boolean shifted)
+      throws IOException, InterruptedException {
     try (var directory = new DataDirectory(group.getDirectory(id), IoMode.BUFFERED);
         Snapshot snapshot = createState(snapshotIndex, shifted).openSnapshot(true)) {
       SnapshotFile file = directory.resolveSnapshot(log.get(snapshotIndex).term, snapshotIndex);
       file.writeTo(
           directory.getPartialSnapshotPath(), _ -> snapshot.readBlock(LogEntry.TARGET_BYTES));
       directory.publishSnapshot(file);
-      Path logDirectory = Files.createDirectory(file.path().getParent().resolveSibling("current"));
-      Files.writeString(logDirectory.resolve("raft-meta"), "term=2\nvotedFor=" + votedFor + "\n");
-      for (int start = 1, end = 2; start < log.size(); end++) {
-        if (end == log.size()
-            || end - start == MAX_SEGMENT_ENTRY_COUNT
-            || log.get(end).term != log.get(start).term) {
-          writeSegment(logDirectory.resolve("log_" + start + "-" + (end - 1)), start, end);
-          start = end;
-        }
-      }
     }
+  }
+
+  private void writeVote(String id, long term, String votedFor) throws IOException {
+    Files.writeString(
+        getGroupDirectory(id).resolve("current/raft-meta"),
+        "term=" + term + "\nvotedFor=" + votedFor + "\n");
+  }
+
+  private Path getGroupDirectory(String id) {
+    return group.getDirectory(id).resolve("raft").resolve(DataDirectory.GROUP_ID.toString());
   }
 
   private void writeSegment(Path path, int startIndex, int endIndex) throws IOException {
