@@ -29,8 +29,12 @@ public final class FileOperations {
               ".",
               ".tmp",
               PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString(permissions)));
-      Files.writeString(temporaryFile, contents);
-      moveDurably(temporaryFile, file);
+      try {
+        Files.writeString(temporaryFile, contents);
+        moveDurably(temporaryFile, file);
+      } finally {
+        Files.deleteIfExists(temporaryFile);
+      }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -7,12 +7,16 @@ import dev.fencecache.server.origin.RetainedPrefixes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UncachedPrefixFileTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
   @ParameterizedTest
   @ValueSource(strings = {"", "{\"version\": 1, \"pre", "{}", "null"})
   void replacesDamagedFileWithNextView(String contents, @TempDir Path directory)
@@ -25,5 +29,25 @@ class UncachedPrefixFileTest {
 
     assertThat(new UncachedPrefixFile(directory).getPrefixes())
         .isEqualTo(new RetainedPrefixes(1, List.of("stock:")));
+  }
+
+  @Test
+  void repeatsFailedWriteAndLeavesNoTemporaryFile(@TempDir Path directory) throws Exception {
+    var file = new UncachedPrefixFile(directory);
+    // A file cannot replace a directory.
+    Path path = Files.createDirectory(directory.resolve("uncached-prefixes.json"));
+    file.savePrefixes(new ClusterView(1, List.of(), 1, List.of("stock:")));
+    file.getLastWrite().join();
+
+    Files.delete(path);
+
+    long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+    while (Files.notExists(path) && System.nanoTime() - deadlineNanos < 0) {
+      Thread.sleep(10);
+    }
+    file.getLastWrite().join();
+    assertThat(new UncachedPrefixFile(directory).getPrefixes())
+        .isEqualTo(new RetainedPrefixes(1, List.of("stock:")));
+    assertThat(directory.toFile().list()).containsExactly("uncached-prefixes.json");
   }
 }
