@@ -5,7 +5,6 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.store.disk.DamagedDataException;
 import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.RecoveryPlan;
-import dev.fencecache.store.disk.UpgradeRecord;
 import dev.fencecache.store.disk.UpgradeRecordFile;
 import dev.fencecache.store.group.GroupMember;
 import java.io.Closeable;
@@ -220,11 +219,7 @@ final class MemberRun implements Closeable {
 
   private boolean canLeaveStopRecord() {
     RatisMember ratis = getRatis();
-    if (upgradeFile.findRecord().filter(UpgradeRecord::hasDiverged).isPresent()
-        && !verifier.isVerified()) {
-      // The next start could lead without the only member that has the served state.
-      return false;
-    } else if (ratis == null) {
+    if (ratis == null) {
       // The member has taken part in nothing since the stop whose record it has claimed.
       return stopRecordClaimed;
     }

@@ -23,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.function.Supplier;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,7 +84,7 @@ final class UpgradeElection {
           }
           var digests = new HashSet<Long>();
           for (PeerChannel peer : reachablePeers) {
-            if (!peer.isEarlierRelease()) {
+            if (peer.supportsFormat3()) {
               Optional.ofNullable(fetchRecord(peer).rowDigestsByLeader().get(context.getNodeId()))
                   .ifPresent(digests::add);
             }
@@ -94,7 +95,7 @@ final class UpgradeElection {
 
   /**
    * Transfers this member's leadership if a peer has another state with better evidence. Returns
-   * whether this member still leads. Blocks; the member must propose no entry meanwhile.
+   * whether this member may serve. Blocks; the member must propose no entry meanwhile.
    */
   boolean confirmLeader(RatisMember ratis, Supplier<StateReport> reportSupplier)
       throws InterruptedException {
@@ -113,7 +114,9 @@ final class UpgradeElection {
     while (ratis.getInfo().isLeader() && context.getClock().readNanos() - deadlineNanos < 0) {
       try {
         String leaderId = selectLeader(ratis, report, evidence.get());
-        if (leaderId.equals(context.getNodeId())) {
+        if (leaderId == null) {
+          return false;
+        } else if (leaderId.equals(context.getNodeId())) {
           break;
         }
         LOG.warn("Transferring leadership to {}, whose state the earlier release served", leaderId);
@@ -126,8 +129,9 @@ final class UpgradeElection {
     return ratis.getInfo().isLeader();
   }
 
-  private String selectLeader(RatisMember ratis, StateReport ownReport, ConflictLog ownConflicts)
-      throws IOException {
+  /** Returns null while only a disconnected member can have the state that clients have seen. */
+  private @Nullable String selectLeader(
+      RatisMember ratis, StateReport ownReport, ConflictLog ownConflicts) throws IOException {
     var candidates = new ArrayList<Candidate>();
     candidates.add(new Candidate(context.getNodeId(), ownReport, getRecord(), ownConflicts));
     var records = new ArrayList<>(List.of(getRecord()));
@@ -154,7 +158,19 @@ final class UpgradeElection {
     }
     Candidate selected =
         selectCandidate(candidates, records, findTerm(ratis, ownReport.logIndex()));
+    if (isServedStateUnreachable(selected.upgradeRecord)) {
+      return null;
+    }
     return selected.report.digest() == ownReport.digest() ? context.getNodeId() : selected.id;
+  }
+
+  /** A peer of the earlier release can have that state too, and must be able to lead. */
+  private boolean isServedStateUnreachable(UpgradeRecord upgradeRecord) {
+    return upgradeRecord.rowDigestsByLeader().keySet().stream()
+            .flatMap(id -> peers.findChannel(id).stream())
+            .anyMatch(PeerChannel::isDisconnected)
+        && peers.channels().stream()
+            .noneMatch(peer -> peer.isEarlierRelease() && !peer.isDisconnected());
   }
 
   /**
@@ -176,7 +192,7 @@ final class UpgradeElection {
             .thenComparing(
                 (first, second) ->
                     Long.signum(first.conflicts.compareConflicts(second.conflicts, 0)))
-            .thenComparing(candidate -> -Collections.frequency(votes, candidate.id));
+            .thenComparingInt(candidate -> -Collections.frequency(votes, candidate.id));
     return Collections.min(candidates, preference);
   }
 

@@ -47,6 +47,7 @@ class ShiftedVersionsIT {
   private static final long HISTORY_ID = 7;
   private static final int SNAPSHOT_INDEX = 3;
   private static final int MAX_SEGMENT_ENTRY_COUNT = 16;
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(5);
 
   private record Entry(long term, LogEntry content) {}
 
@@ -220,9 +221,9 @@ class ShiftedVersionsIT {
     assertEveryMemberHasVersion(readVersion(shifted));
   }
 
-  @ParameterizedTest(name = "restartsFollowers={0}")
-  @ValueSource(booleans = {true, false})
-  void followersDigestRevealsStateInLeadersMemory(boolean restartsFollowers) throws Exception {
+  @ParameterizedTest(name = "restartedFollowerCount={0}")
+  @ValueSource(ints = {0, 1, 2})
+  void followersDigestRevealsStateInLeadersMemory(int restartedFollowerCount) throws Exception {
     appendFirstTerm(/* pageCount= */ 96);
     appendStartEntry(2);
     List<String> followerIds = TestGroup.listOthers("primary-3");
@@ -232,15 +233,24 @@ class ShiftedVersionsIT {
     // Only the member with the longest log passes the start-up gates.
     appendWrite(2, createPut("other", "value"));
     writeDirectory("primary-3", SNAPSHOT_INDEX, /* shifted= */ true, "primary-3");
+    // A new snapshot would save the shift.
+    group.setMinLogBytes(256L << 20);
     group.startEarlierRelease("primary-3");
     followerIds.forEach(group::startMember);
     group.waitUntil(() -> followerIds.stream().allMatch(this::hasDiverged));
     group.stopMember("primary-3");
     // A real leader of that release has the shift only in memory.
     writeSnapshot("primary-3", SNAPSHOT_INDEX, /* shifted= */ false);
-    for (String id : restartsFollowers ? followerIds : List.<String>of()) {
+    for (String id : followerIds.subList(0, restartedFollowerCount)) {
+      group.waitUntil(() -> !group.isReachable(id, "primary-3"));
       group.stopMember(id);
       group.startMember(id);
+    }
+    if (restartedFollowerCount == 1) {
+      // Its stop record lets the follower win an election without primary-3.
+      assertThat(TestGroup.pollCondition(() -> !group.findPrimaries().isEmpty(), ELECTION_TIMEOUT))
+          .as("a diverged member serves")
+          .isFalse();
     }
 
     group.startMember("primary-3");

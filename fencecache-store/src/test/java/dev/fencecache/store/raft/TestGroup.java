@@ -74,6 +74,7 @@ final class TestGroup implements AutoCloseable {
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private final Map<String, Long> diskBytesById = new ConcurrentHashMap<>();
   private final Map<String, Object> freeSpaceLocksById = new ConcurrentHashMap<>();
+  private long minLogBytes = MIN_LOG_BYTES;
   private long maxLogEntryCount = Integer.MAX_VALUE;
 
   /** Owns the address of every stopped member, so that no member dials a port of another test. */
@@ -96,6 +97,11 @@ final class TestGroup implements AutoCloseable {
   /** Applies to the members that start later. */
   void setMaxLogEntryCount(long entryCount) {
     maxLogEntryCount = entryCount;
+  }
+
+  /** Applies to the members that start later. */
+  void setMinLogBytes(long byteCount) {
+    minLogBytes = byteCount;
   }
 
   /** Sets the size of the file system that the member sees. Writes beyond it do not fail. */
@@ -142,7 +148,7 @@ final class TestGroup implements AutoCloseable {
         new RaftSettings(
             getDirectory(id),
             Duration.ofMillis(300),
-            MIN_LOG_BYTES,
+            minLogBytes,
             minSnapshotInterval,
             1L << 30,
             maxLogEntryCount);
