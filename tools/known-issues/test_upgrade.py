@@ -1,40 +1,54 @@
+"""Upgrades of stores that 26d684c wrote and stopped, after a restart had shifted each member.
+
+Each archive has the members' files, and in rows.json the value and version that the last leader
+served for each key, after it had acknowledged `DB.PUT KEY acknowledged IFVERSION 0` for most keys.
+"""
+
+import json
 import shutil
+import tarfile
 import time
 from pathlib import Path
 
 import redis
-from deployment import FENCECACHE, Cluster, expect_failure
+from deployment import Cluster, expect_failure
 
-# The members of 26d684c have different rows, and primary-1 has led the last term, 7.
-DIVERGED_DIRECTORIES = FENCECACHE.parent / "fencecache-store/src/test/resources/format-version-2-diverged"
-TERM_FILE = "raft/00000000-0000-0000-0000-000000000001/current/raft-meta"
+STORE_DIRECTORY = Path(__file__).parent / "stores"
 
 
-def read_upgraded_rows(cluster: Cluster, member_directories: Path) -> list[list[object]]:
-    """Starts the cluster on a copy of member_directories, and returns values and versions."""
-    cluster.stop_nodes()
-    for source in member_directories.iterdir():
-        shutil.rmtree(cluster.directory / "nodes" / source.name / "raft")
-        shutil.copytree(source / "raft", cluster.directory / "nodes" / source.name / "raft")
-    cluster.run_command("up")
+def read_rows(cluster: Cluster, keys: list[str]) -> dict[str, list[object]]:
     deadline = time.monotonic() + 60
     while True:
         try:
             connection = cluster.connect_gateway()
-            return [connection.execute_command("DB.GET", f"claim:{index}", "PRIMARY")[:2] for index in range(93)]
+            replies = {key: connection.execute_command("DB.GET", key, "PRIMARY") for key in keys}
+            return {key: [reply[0] and reply[0].decode(), reply[1]] for key, reply in replies.items()}
         except redis.ResponseError:
             # A refill changes the history, which fails a session once.
             if time.monotonic() > deadline:
                 raise
 
 
-@expect_failure("the files do not distinguish the last leader from a later candidate", is_race=True)
-def test_diverged_store_keeps_leaders_rows_if_leader_stops_first(cluster: Cluster, directory: Path) -> None:
+def assert_upgrade_keeps_rows(cluster: Cluster, archive_name: str) -> None:
     cluster.start_nodes("--replicas=0")
-    expected_rows = read_upgraded_rows(cluster, DIVERGED_DIRECTORIES)
-    member_directories = Path(shutil.copytree(DIVERGED_DIRECTORIES, directory / "members"))
+    cluster.stop_nodes()
+    nodes_directory = cluster.directory / "nodes"
+    for raft_directory in nodes_directory.glob("*/raft"):
+        shutil.rmtree(raft_directory)
+    with tarfile.open(STORE_DIRECTORY / archive_name) as archive:
+        archive.extractall(nodes_directory)
+    expected_rows = json.loads((nodes_directory / "rows.json").read_text())
 
-    # A leader that stops first makes a follower campaign.
-    (member_directories / "primary-3" / TERM_FILE).write_text("term=8\nvotedFor=primary-3\n")
+    cluster.run_command("up")
 
-    assert read_upgraded_rows(cluster, member_directories) == expected_rows
+    assert read_rows(cluster, list(expected_rows)) == expected_rows
+
+
+@expect_failure("the handover has overwritten each vote for the leader of the last writes", is_race=True)
+def test_upgrade_keeps_rows_of_leader_that_stopped_first(cluster: Cluster) -> None:
+    assert_upgrade_keeps_rows(cluster, "leader-stopped-first.tar.xz")
+
+
+@expect_failure("no file records the shift that the leader had in memory")
+def test_upgrade_keeps_rows_that_stopped_leader_had_in_memory(cluster: Cluster) -> None:
+    assert_upgrade_keeps_rows(cluster, "shift-in-memory.tar.xz")
