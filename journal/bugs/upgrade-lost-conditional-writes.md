@@ -8,6 +8,6 @@
   - A follower compares all its rows with those of a leader of the earlier release. If they differ it does not campaign, so that leader leads again after its own upgrade.
   - After a start of all members, `UpgradeElection` transfers the leadership to a member with another state and fewer such conflicts, or else to the last leader.
 - **Rejected:** refusing to start, because the old process and its memory are gone by then. Adopting the old leader's downloaded state, because it has no log index.
-- **Not recoverable:** the earlier release loses these writes itself at each change of leader, so the leader must stop last, and `restart` now uses that order. If no condition names a shifted version, the files equal those of a member without the shift. The member then has the state that the log defines, with the unshifted versions. A follower that campaigns and then restarts looks like the last leader. In an independent test, a stop in random order changed 29 of 432 values, and an upgrade without such conditions 3 of 231. `tools/known-issues/test_upgrade.py` shows the first case.
+- **Left open:** the earlier release loses these writes itself at each change of leader, so the leader must stop last, and `restart` now uses that order. In an independent test, a stop in random order changed 29 of 432 values, and an upgrade without such conditions 3 of 231. [A later fix](upgrade-kept-another-state.md) uses more evidence.
 - **Test:** `ShiftedVersionsIT`, `ConflictLogTest`, `RestartCommandTest`.
 - **Cost:** a member whose log could have been shifted loads its state up to five times, until its next snapshot. In a rolling upgrade, each follower reads the table from the leader once. If both followers differ, commits stop while the leader restarts: 15 s with 100 MiB of data on a loaded machine.
