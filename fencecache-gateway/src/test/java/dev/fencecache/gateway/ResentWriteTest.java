@@ -300,6 +300,99 @@ class ResentWriteTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"DB.PUT a 1 ID first", "DB.PUT a 1 ID first;DB.PUT a 2 ID second"})
+  void commitsResentPipelineInOrderIfNoWriteFollowedItsOverloads(String refusedCommands) {
+    Caller caller = openConnection("ioredis");
+    sendWhileOverloaded(caller, refusedCommands.split(";"));
+    caller.sendCommands("DB.PUT b 1 ID other-key");
+    resetConnection(caller);
+
+    assertThat(
+            openConnection("ioredis")
+                .sendCommands("DB.PUT a 1 ID first", "DB.PUT a 2 ID second", "DB.PUT a 3 ID third"))
+        .isEqualTo(joinLines(":2", ":3", ":4"));
+  }
+
+  @Test
+  void repeatsOverloadWhileLaterWriteOfItsKeyIsInProgress() {
+    Caller caller = openConnection("ioredis");
+    sendWhileOverloaded(caller, "DB.PUT a 1 ID first");
+    gateway.client.paused = true;
+    caller.sendCommands("DB.PUT a 2 ID second");
+
+    assertThat(openConnection("ioredis").sendCommands("DB.PUT a 1 ID first"))
+        .startsWith("-OVERLOADED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, -OVERLOADED", "10, :"})
+  void repeatsOverloadOnlyWithinRetention(int elapsedMinutes, String expectedReply) {
+    sendWriteAfterOverload();
+    gateway.registry.getResendIndex().expireEntries(0);
+    gateway.registry.getResendIndex().expireEntries(TimeUnit.MINUTES.toNanos(elapsedMinutes));
+
+    assertThat(openConnection("ioredis").sendCommands("DB.PUT a 1 ID first"))
+        .startsWith(expectedReply);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"PING, -OVERLOADED", "QUIT, :", "DB.PUT a 1 ID first, :"})
+  void repeatsOverloadOfAnotherGatewayUnlessItsReplyWasRead(
+      String lastCommand, String expectedReply) {
+    EmbeddedGateway other = createPeerGateway();
+    Caller caller = sendWriteAfterOverload();
+    caller.sendCommands(lastCommand);
+    resetConnection(caller);
+    Caller resender = other.openResp(RedisWriteMode.REJECT);
+
+    assertThat(resender.sendCommands("DB.PUT a 1 ID first")).startsWith(expectedReply);
+    assertThat(resender.sendCommands("DB.PUT a 1 ID first")).startsWith(":");
+  }
+
+  @Test
+  void reportsOverloadIfLaterWriteStartsAfterEndOfInput() {
+    EmbeddedGateway other = createPeerGateway();
+    Caller caller = openConnection("ioredis");
+    sendWhileOverloaded(caller, "DB.PUT a 1 ID first");
+    gateway.client.paused = true;
+    caller.sendCommands("DB.PUT b 1 ID other-key", "DB.PUT a 2 ID second");
+    caller.channel().pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    gateway.client.resume();
+
+    assertThat(other.openResp(RedisWriteMode.REJECT).sendCommands("DB.PUT a 1 ID first"))
+        .startsWith("-OVERLOADED");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"9, -OVERLOADED", "10, :"})
+  void repeatsOverloadAfterRestartWithinRetention(
+      int downtimeMinutes, String expectedReply, @TempDir Path directory) {
+    sendWriteAfterOverload();
+    new ResendIndexFile(directory, () -> Instant.EPOCH)
+        .writeEntries(gateway.registry.getResendIndex().exportEntries(0));
+    var file = new ResendIndexFile(directory, () -> Instant.ofEpochSecond(60L * downtimeMinutes));
+    var restarted = new EmbeddedGateway(EmbeddedGateway.ANONYMOUS);
+
+    restarted.registry.getResendIndex().importEntries(file.takeEntries(), 0);
+
+    assertThat(restarted.openResp(RedisWriteMode.REJECT).sendCommands("DB.PUT a 1 ID first"))
+        .startsWith(expectedReply);
+  }
+
+  @Test
+  void discardsOldestOverloadAboveWriteLimit() {
+    Caller caller = sendWriteAfterOverload();
+    for (int index = 0; index < ResendIndex.MAX_WRITE_COUNT; index++) {
+      sendWhileOverloaded(caller, "DB.PUT b 1 ID edit-" + index);
+    }
+    caller.sendCommands("DB.PUT b 2 ID last");
+
+    assertThat(gateway.registry.getResendIndex().exportEntries(0))
+        .hasSize(ResendIndex.MAX_WRITE_COUNT);
+    assertThat(openConnection("ioredis").sendCommands("DB.PUT a 1 ID first")).startsWith(":");
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"redis-py", "ioredis", "Lettuce", "other"})
   void acceptsEarlierValuesFromOneConnectionPerWrite(String library) {
     for (String command :
@@ -376,11 +469,7 @@ class ResentWriteTest {
 
   @Test
   void withdrawsReportOfSupersededWrite() {
-    var other = new EmbeddedGateway(EmbeddedGateway.ANONYMOUS);
-    gateway
-        .registry
-        .getResendIndex()
-        .setLostReplyListener(other.registry.getResendIndex()::addLostReply);
+    EmbeddedGateway other = createPeerGateway();
     sendAndClose("ioredis", "SET a on");
     sendAndClose("ioredis", "SET a off");
 
@@ -404,6 +493,28 @@ class ResentWriteTest {
     assertThat(editor.sendCommands("DEL a"))
         .startsWith("-INDETERMINATE")
         .doesNotContain("request_id");
+  }
+
+  private EmbeddedGateway createPeerGateway() {
+    var peer = new EmbeddedGateway(EmbeddedGateway.ANONYMOUS);
+    gateway
+        .registry
+        .getResendIndex()
+        .setLostReplyListener(peer.registry.getResendIndex()::addLostReply);
+    return peer;
+  }
+
+  private Caller sendWriteAfterOverload() {
+    Caller caller = openConnection("ioredis");
+    sendWhileOverloaded(caller, "DB.PUT a 1 ID first");
+    assertThat(caller.sendCommands("DB.PUT a 2 ID second")).startsWith(":");
+    return caller;
+  }
+
+  private void sendWhileOverloaded(Caller caller, String... commands) {
+    gateway.client.errorForKey = key -> new OverloadedException("full", Duration.ofMillis(1));
+    caller.sendCommands(commands);
+    gateway.client.errorForKey = key -> null;
   }
 
   private String sendAndClose(String library, String... commands) {

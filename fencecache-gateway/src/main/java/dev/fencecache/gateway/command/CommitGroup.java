@@ -68,7 +68,8 @@ final class CommitGroup {
     FenceCacheException lostOverload =
         queue.getResendDetector().takeLostOverload(first.getTransaction().requestId());
     if (lostOverload != null) {
-      // Its successors can have committed on the earlier connection, so they are not marked.
+      // A successor was sent on the earlier connection. It is not marked, since a retry of both
+      // would then be acknowledged with this commit last.
       first.setError(lostOverload);
       queue.advance();
     } else if (first.predecessorError != null) {
@@ -198,6 +199,7 @@ final class CommitGroup {
 
   private void sendCommit(
       Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback) {
+    queue.getResendDetector().recordAttempt(transaction);
     queue
         .getClient()
         .commit(
@@ -212,6 +214,7 @@ final class CommitGroup {
                   }
                 },
                 error -> {
+                  queue.getResendDetector().recordAttemptFailure(transaction, error);
                   if (error instanceof HistoryChangedException) {
                     // This is the shared session's report. Each connection has its own.
                     commitTransaction(transaction, options, callback);
@@ -239,7 +242,7 @@ final class CommitGroup {
           keys, new UnavailableException("an earlier pipelined commit of the key has failed"));
     } else if (transaction.callerChosenId() && ErrorKind.of(error) == ErrorKind.OVERLOADED) {
       queue.markSuccessors(keys, error);
-      queue.getResendDetector().recordOverload(transaction.requestId(), error);
+      queue.getResendDetector().recordOverload(transaction);
     }
     // UNAVAILABLE would deny the effect of an earlier copy of the request.
     boolean unavailable = ErrorKind.of(error) == ErrorKind.UNAVAILABLE;

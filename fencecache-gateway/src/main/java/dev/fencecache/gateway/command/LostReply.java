@@ -4,7 +4,8 @@ import dev.fencecache.core.data.RequestId;
 import java.util.List;
 
 /**
- * A commit without a caller's request id, whose connection ended before its reply was confirmed.
+ * A commit whose connection ended before its reply was confirmed. It has no caller's request id,
+ * unless {@code status} is {@code OVERLOADED}.
  *
  * @param versions the version condition of each write, or empty if the outcome is unknown
  */
@@ -22,6 +23,8 @@ public record LostReply(
     /** The connection was closed after all replies, so only a proxy can have dropped this one. */
     CLOSED,
     /** An earlier report is withdrawn. */
-    CONFIRMED
+    CONFIRMED,
+    /** The reply was {@code OVERLOADED}, and a later write overtook the commit. Has only an id. */
+    OVERLOADED
   }
 }

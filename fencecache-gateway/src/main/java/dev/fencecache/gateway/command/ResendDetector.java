@@ -1,6 +1,7 @@
 package dev.fencecache.gateway.command;
 
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.OverloadedException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
@@ -8,6 +9,7 @@ import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.UnconfirmedCommit.RowChange;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -26,9 +28,11 @@ public final class ResendDetector {
   static final long NO_FINGERPRINT = 0;
 
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final Duration LOST_OVERLOAD_RETRY_DELAY = Duration.ofMillis(100);
 
   private final ResendIndex index;
   private final long connectionNumber;
+  private final OverloadIndex.Owner overloadOwner;
   final SequencedSet<UnconfirmedCommit> ownEntries = new LinkedHashSet<>();
 
   // Entries of other connections whose resends this one has received.
@@ -45,6 +49,7 @@ public final class ResendDetector {
   public ResendDetector(ResendIndex index) {
     this.index = index;
     this.connectionNumber = index.allocateConnectionNumber();
+    this.overloadOwner = new OverloadIndex.Owner(connectionNumber);
   }
 
   public void setPolicy(ResendPolicy newPolicy) {
@@ -98,6 +103,7 @@ public final class ResendDetector {
     }
     ownEntries.forEach(index::reportEntry);
     resentEntries.clear();
+    reportOverloadsAfterInputEnd();
   }
 
   static long computeFingerprint(Transaction transaction) {
@@ -209,22 +215,48 @@ public final class ResendDetector {
     }
   }
 
-  void recordOverload(RequestId requestId, FenceCacheException error) {
+  /**
+   * Records that {@code transaction} is sent, and so overtakes earlier refused ones of its keys.
+   */
+  void recordAttempt(Transaction transaction) {
+    overloadOwner.countWrites(transaction.writes(), 1);
+    reportOverloadsAfterInputEnd();
+  }
+
+  /** Undoes {@link #recordAttempt} if {@code error} leaves the request id without an outcome. */
+  void recordAttemptFailure(Transaction transaction, FenceCacheException error) {
+    if (ErrorKind.of(error) == ErrorKind.OVERLOADED) {
+      overloadOwner.countWrites(transaction.writes(), -1);
+    }
+  }
+
+  void recordOverload(Transaction transaction) {
     if (policy == ResendPolicy.MULTIPLEXED || policy == ResendPolicy.SYNCHRONOUS) {
-      index.addOverload(requestId, error, connectionNumber + 1);
+      index.getOverloads().addLocalEntry(overloadOwner, transaction);
     }
   }
 
   /**
-   * Returns, at most once, an earlier connection's {@code OVERLOADED} reply to {@code requestId}.
+   * Returns {@code OVERLOADED}, at most once, if that was an earlier connection's reply to {@code
+   * requestId} and a later write overtook it there.
    */
   @Nullable FenceCacheException takeLostOverload(RequestId requestId) {
-    return index.takeOverload(requestId, resendsEnded ? 0 : connectionNumber);
+    return index.getOverloads().takeOvertakenEntry(requestId, connectionNumber) && !resendsEnded
+        ? new OverloadedException(
+            "this write was refused on an earlier connection, which then sent a later write of its key",
+            LOST_OVERLOAD_RETRY_DELAY)
+        : null;
   }
 
   /** Removes the entry of a commit that has changed nothing. */
   void recordRefusal(UnconfirmedCommit entry) {
     index.confirmEntry(entry);
+  }
+
+  private void reportOverloadsAfterInputEnd() {
+    if (inputEnded && policy != ResendPolicy.NEVER) {
+      index.reportOverloads(overloadOwner);
+    }
   }
 
   private UnconfirmedCommit addEntry(CommitCommand command) {

@@ -2,8 +2,6 @@ package dev.fencecache.gateway.command;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.fencecache.client.exception.FenceCacheException;
-import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.LostReply.Status;
 import java.time.Duration;
@@ -13,16 +11,20 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The unconfirmed commits of all connections of a gateway. Confined to the event loop. */
 public final class ResendIndex {
   public static final int MAX_WRITE_COUNT = 16_384;
+
+  /** The limit applies separately to unconfirmed commits and to {@code OVERLOADED} replies. */
+  public static final int MAX_SAVED_ENTRY_COUNT = 2 * MAX_WRITE_COUNT;
+
   private static final Duration RETENTION = Duration.ofMinutes(10);
 
   /** Covers a library's reconnect after a proxy has closed its connection. */
@@ -31,14 +33,11 @@ public final class ResendIndex {
   /** An entry for the gateway's next process, with the elapsed part of its retention. */
   public record SavedEntry(LostReply reply, Duration age) {}
 
-  /** An {@code OVERLOADED} reply, which the database does not record under its request id. */
-  private record Overload(FenceCacheException error, long minResenderNumber) {}
-
   private final Map<Long, Map<ResendDetector, UnconfirmedCommit>> entriesByFingerprint =
       new HashMap<>();
   private final Map<Long, Set<UnconfirmedCommit>> closedEntriesByKeyHash = new HashMap<>();
   private final SequencedSet<UnconfirmedCommit> entries = new LinkedHashSet<>();
-  private final SequencedMap<RequestId, Overload> overloads = new LinkedHashMap<>();
+  private final OverloadIndex overloads = new OverloadIndex();
   private long nextConnectionNumber = 1;
 
   // The values of nextConnectionNumber at the last two calls of expireEntries.
@@ -65,14 +64,15 @@ public final class ResendIndex {
   }
 
   public List<SavedEntry> exportEntries(long nowNanos) {
-    return entries.stream()
-        .map(
-            entry ->
-                new SavedEntry(
-                    entry.createReport(requireNonNullElse(entry.status, Status.INTERRUPTED)),
-                    Duration.ofNanos(
-                        nowNanos - requireNonNullElse(entry.firstSampledAtNanos, nowNanos))))
-        .toList();
+    Stream<SavedEntry> commits =
+        entries.stream()
+            .map(
+                entry ->
+                    new SavedEntry(
+                        entry.createReport(requireNonNullElse(entry.status, Status.INTERRUPTED)),
+                        Duration.ofNanos(
+                            nowNanos - requireNonNullElse(entry.firstSampledAtNanos, nowNanos))));
+    return Stream.concat(commits, overloads.exportEntries(nowNanos).stream()).toList();
   }
 
   public void importEntries(List<SavedEntry> savedEntries, long nowNanos) {
@@ -88,6 +88,10 @@ public final class ResendIndex {
   }
 
   private void addReportedEntry(LostReply reply, @Nullable Long firstSampledAtNanos) {
+    if (reply.status() == Status.OVERLOADED) {
+      overloads.addReportedEntry(reply.requestId(), firstSampledAtNanos);
+      return;
+    }
     var owner = new ResendDetector(this);
     owner.setPolicy(reply.policy());
     var entry =
@@ -108,6 +112,7 @@ public final class ResendIndex {
   public void expireEntries(long nowNanos) {
     minRecentConnectionNumber = lastSampledConnectionNumber;
     lastSampledConnectionNumber = nextConnectionNumber;
+    overloads.expireEntries(nowNanos, RETENTION);
     for (UnconfirmedCommit entry : List.copyOf(entries)) {
       Duration retention = getRetention(entry.status);
       if (entry.firstSampledAtNanos == null) {
@@ -118,19 +123,13 @@ public final class ResendIndex {
     }
   }
 
-  void addOverload(RequestId requestId, FenceCacheException error, long minResenderNumber) {
-    overloads.putLast(requestId, new Overload(error, minResenderNumber));
-    if (overloads.size() > MAX_WRITE_COUNT) {
-      overloads.pollFirstEntry();
-    }
+  OverloadIndex getOverloads() {
+    return overloads;
   }
 
-  /** Removes the reply to {@code requestId}, and returns it if this connection can be resending. */
-  @Nullable FenceCacheException takeOverload(RequestId requestId, long connectionNumber) {
-    Overload overload = overloads.remove(requestId);
-    return overload != null && connectionNumber >= overload.minResenderNumber()
-        ? overload.error()
-        : null;
+  /** Tells the other gateways the overtaken commits of a connection that has ended. */
+  void reportOverloads(OverloadIndex.Owner owner) {
+    owner.takeReports().forEach(lostReplyListener);
   }
 
   long allocateConnectionNumber() {

@@ -61,7 +61,7 @@ public final class ResendIndexFile {
       ByteBuf buffer = Unpooled.wrappedBuffer(Files.readAllBytes(file));
       Files.delete(file);
       return WireReader.decodeFully(
-          buffer, in -> in.readList(ResendIndex.MAX_WRITE_COUNT, this::readEntry));
+          buffer, in -> in.readList(ResendIndex.MAX_SAVED_ENTRY_COUNT, this::readEntry));
     } catch (IOException | MalformedMessageException e) {
       LOGGER.warn(
           "Cannot read file={}, so resends of earlier writes will not be recognized: {}",
