@@ -10,6 +10,8 @@ import dev.fencecache.gateway.EmbeddedGateway.Caller;
 import dev.fencecache.gateway.command.ResendIndex;
 import dev.fencecache.gateway.resp.RedisWriteMode;
 import dev.fencecache.gateway.shared.ResendIndexFile;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -211,7 +213,64 @@ class ResentWriteTest {
     openConnection("redis-py").sendCommands("DB.PUT a 1");
     editor.sendCommands("DB.PUT a 2");
 
-    assertThat(pooled.sendCommands("DB.PUT a 1")).isEqualTo(joinLines(":3"));
+    String reply = pooled.sendCommands("DB.PUT a 1");
+    pooled.channel().advanceTimeBy(100, TimeUnit.MILLISECONDS);
+
+    assertThat(reply + pooled.receiveText()).isEqualTo(joinLines(":3"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"redis-py, true, 2", "ioredis, true, 2", "ioredis, false, 1", "other, true, 1"})
+  void refusesFirstCopyThatArrivesAfterItsResendOnlyIfItsLibraryHasClosed(
+      String library, boolean endsInput, String expectedValue) {
+    Caller older = openConnection(library);
+    Caller resender = openConnection(library);
+    resender.sendCommands("DB.PUT a 1");
+    resender.sendCommands("DB.PUT a 2");
+    older.channel().freezeTime();
+
+    older.sendCommands("DB.PUT a 1");
+    if (endsInput) {
+      older.channel().pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    }
+    older.channel().advanceTimeBy(1, TimeUnit.SECONDS);
+    older.receiveText();
+
+    assertThat(editor.sendCommands("GET a")).endsWith(joinLines(expectedValue));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "redis-py, DB.PUT a 1, -UNAVAILABLE",
+    "redis-py, DB.PUT a 1 ID x, :",
+    "other, DB.PUT a 1, :"
+  })
+  void refusesWriteWithoutIdThatArrivesWithCloseOfSynchronousLibrary(
+      String library, String command, String expectedReply) {
+    Caller caller = openConnection(library);
+    // Like epoll, this runs no task between the input and its end.
+    var inputCloser =
+        new ChannelInboundHandlerAdapter() {
+          @Override
+          public void channelReadComplete(ChannelHandlerContext context) {
+            context
+                .fireChannelReadComplete()
+                .fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+          }
+        };
+    caller.channel().pipeline().addFirst(inputCloser);
+
+    assertThat(caller.sendCommands(command)).startsWith(expectedReply);
+  }
+
+  @Test
+  void doesNotDelayRepeatOnConnectionThatWasActiveAfterOtherOneOpened() {
+    Caller older = openConnection("ioredis");
+    openConnection("ioredis").sendCommands("DB.PUT a 1");
+    older.channel().freezeTime();
+    older.sendCommands("PING");
+
+    assertThat(older.sendCommands("DB.PUT a 1")).isEqualTo(joinLines(":2"));
   }
 
   @Test

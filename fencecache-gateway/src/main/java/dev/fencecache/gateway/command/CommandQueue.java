@@ -6,6 +6,7 @@ import dev.fencecache.client.view.ViewExpansion;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Set;
@@ -26,6 +27,9 @@ public final class CommandQueue {
 
     /** Called after each run of the queue, which can write replies and change its size. */
     void onProgress();
+
+    /** Runs {@code task} on the event loop, after {@code delay} and the current I/O event. */
+    void scheduleTask(Runnable task, Duration delay);
   }
 
   private final ClusterClient client;
@@ -141,6 +145,10 @@ public final class CommandQueue {
     floor.discardWaiters();
     readWindow.discardUnsentReads();
     byteCount = 0;
+  }
+
+  void scheduleTask(Runnable task, Duration delay) {
+    output.scheduleTask(task, delay);
   }
 
   ClusterClient getClient() {

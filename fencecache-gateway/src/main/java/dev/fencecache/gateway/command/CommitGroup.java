@@ -15,6 +15,7 @@ import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -75,8 +76,27 @@ final class CommitGroup {
     } else if (first.predecessorError != null) {
       failCommands(first.predecessorError);
     } else {
-      queue.getCommitGate().admitCommits(this::verifyToken, this::failCommands);
+      Duration delay = queue.getResendDetector().findCloseCheckDelay(commands);
+      if (delay == null) {
+        admitCommands();
+      } else {
+        queue.scheduleTask(this::admitCommandsUnlessClosed, delay);
+      }
     }
+  }
+
+  private void admitCommandsUnlessClosed() {
+    if (queue.getCommitGate().hasInputEnded()) {
+      failCommands(
+          new UnavailableException(
+              "the library has closed this connection, and may have resent the write on another"));
+    } else {
+      admitCommands();
+    }
+  }
+
+  private void admitCommands() {
+    queue.getCommitGate().admitCommits(this::verifyToken, this::failCommands);
   }
 
   private void verifyToken() {
@@ -110,7 +130,7 @@ final class CommitGroup {
       return;
     }
     UnconfirmedCommit resent = original;
-    queue.getResendDetector().recordResend(resent);
+    queue.getResendDetector().recordResend(resent, command);
     if (ResendDetector.hasVersionCondition(command)) {
       sendNewCommand(command, options);
       return;

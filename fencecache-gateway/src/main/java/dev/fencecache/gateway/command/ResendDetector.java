@@ -30,6 +30,9 @@ public final class ResendDetector {
   private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
   private static final Duration LOST_OVERLOAD_RETRY_DELAY = Duration.ofMillis(100);
 
+  /** Covers the round trip after which TCP retransmits the FIN that follows retransmitted data. */
+  private static final Duration CLOSE_CHECK_DELAY = Duration.ofMillis(100);
+
   private final ResendIndex index;
   private final long connectionNumber;
   private final OverloadIndex.Owner overloadOwner;
@@ -46,10 +49,14 @@ public final class ResendDetector {
   // Whether an orderly end of input is known to precede no resend.
   private boolean expectsClose;
 
+  // The first connection that opened after this one was last known to be in use.
+  private long minReplacementNumber;
+
   public ResendDetector(ResendIndex index) {
     this.index = index;
     this.connectionNumber = index.allocateConnectionNumber();
     this.overloadOwner = new OverloadIndex.Owner(connectionNumber);
+    minReplacementNumber = index.getNextConnectionNumber();
   }
 
   public void setPolicy(ResendPolicy newPolicy) {
@@ -67,6 +74,9 @@ public final class ResendDetector {
 
   /** Sets whether all input so far has been answered, and all replies have been sent. */
   public void setIdle(boolean value) {
+    if (value && !idle) {
+      minReplacementNumber = index.getNextConnectionNumber();
+    }
     idle = value;
   }
 
@@ -169,9 +179,32 @@ public final class ResendDetector {
     return original;
   }
 
+  /**
+   * Returns how long {@code commands} must wait for an end of input that refuses them, or null if
+   * they start at once. TCP keeps retransmitting the data of a closed socket, so a write's first
+   * copy can arrive after its resend and after later writes, followed only by the end of input.
+   */
+  @Nullable Duration findCloseCheckDelay(List<CommitCommand> commands) {
+    Duration delay = null;
+    for (CommitCommand command : commands) {
+      if (!canCommitTwice(command)) {
+        continue;
+      }
+      if (index.hasLeadingCommit(command.getFingerprint(), minReplacementNumber)) {
+        minReplacementNumber = index.getNextConnectionNumber();
+        return CLOSE_CHECK_DELAY;
+      }
+      if (policy == ResendPolicy.SYNCHRONOUS) {
+        // It closes with an unanswered write only after giving up, and may resend to any gateway.
+        delay = Duration.ZERO;
+      }
+    }
+    return delay;
+  }
+
   /** Returns the entry of a commit that starts, or null if it needs none. */
   @Nullable UnconfirmedCommit recordCommit(CommitCommand command) {
-    commitStarted = true;
+    recordCommitStart(command);
     if (command.getFingerprint() == NO_FINGERPRINT || policy == ResendPolicy.NEVER) {
       return null;
     }
@@ -201,8 +234,8 @@ public final class ResendDetector {
     index.supersedeEntries(entry);
   }
 
-  void recordResend(UnconfirmedCommit original) {
-    commitStarted = true;
+  void recordResend(UnconfirmedCommit original, CommitCommand command) {
+    recordCommitStart(command);
     resentEntries.add(original);
   }
 
@@ -231,7 +264,7 @@ public final class ResendDetector {
   }
 
   void recordOverload(Transaction transaction) {
-    if (policy == ResendPolicy.MULTIPLEXED || policy == ResendPolicy.SYNCHRONOUS) {
+    if (hasResendingLibrary()) {
       index.getOverloads().addLocalEntry(overloadOwner, transaction);
     }
   }
@@ -251,6 +284,23 @@ public final class ResendDetector {
   /** Removes the entry of a commit that has changed nothing. */
   void recordRefusal(UnconfirmedCommit entry) {
     index.confirmEntry(entry);
+  }
+
+  private boolean hasResendingLibrary() {
+    return policy == ResendPolicy.MULTIPLEXED || policy == ResendPolicy.SYNCHRONOUS;
+  }
+
+  private boolean canCommitTwice(CommitCommand command) {
+    return hasResendingLibrary()
+        && command.getFingerprint() != NO_FINGERPRINT
+        && !hasVersionCondition(command);
+  }
+
+  private void recordCommitStart(CommitCommand command) {
+    commitStarted = true;
+    if (!resendsEnded && canCommitTwice(command)) {
+      index.addLeadingCommit(command.getFingerprint(), connectionNumber);
+    }
   }
 
   private void reportOverloadsAfterInputEnd() {

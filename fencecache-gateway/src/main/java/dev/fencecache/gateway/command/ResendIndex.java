@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -38,6 +39,10 @@ public final class ResendIndex {
   private final Map<Long, Set<UnconfirmedCommit>> closedEntriesByKeyHash = new HashMap<>();
   private final SequencedSet<UnconfirmedCommit> entries = new LinkedHashSet<>();
   private final OverloadIndex overloads = new OverloadIndex();
+
+  // For each recent commit that a library can have resent, the newest connection that began with
+  // it.
+  private final SequencedMap<Long, Long> connectionNumbersByFingerprint = new LinkedHashMap<>();
   private long nextConnectionNumber = 1;
 
   // The values of nextConnectionNumber at the last two calls of expireEntries.
@@ -130,6 +135,23 @@ public final class ResendIndex {
   /** Tells the other gateways the overtaken commits of a connection that has ended. */
   void reportOverloads(OverloadIndex.Owner owner) {
     owner.takeReports().forEach(lostReplyListener);
+  }
+
+  void addLeadingCommit(long fingerprint, long connectionNumber) {
+    connectionNumbersByFingerprint.putLast(
+        fingerprint,
+        Math.max(connectionNumber, connectionNumbersByFingerprint.getOrDefault(fingerprint, 0L)));
+    if (connectionNumbersByFingerprint.size() > MAX_WRITE_COUNT) {
+      connectionNumbersByFingerprint.pollFirstEntry();
+    }
+  }
+
+  boolean hasLeadingCommit(long fingerprint, long minConnectionNumber) {
+    return connectionNumbersByFingerprint.getOrDefault(fingerprint, 0L) >= minConnectionNumber;
+  }
+
+  long getNextConnectionNumber() {
+    return nextConnectionNumber;
   }
 
   long allocateConnectionNumber() {

@@ -17,6 +17,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -176,6 +177,11 @@ public abstract class GatewayConnection extends ChannelInboundHandlerAdapter
       runPending = true;
       channel.eventLoop().execute(this::serveRequests);
     }
+  }
+
+  @Override
+  public final void scheduleTask(Runnable task, Duration delay) {
+    channel.eventLoop().schedule(task, delay.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /** Parses no further request, and closes the connection after the replies to earlier ones. */
