@@ -41,6 +41,25 @@ def test_write_without_id_resent_after_gateway_crash_keeps_later_edit(cluster: C
     assert cluster.connect_gateway().execute_command("DB.GET", "title:1", "PRIMARY")[0] == b"final"
 
 
+@expect_failure("the delayed copy has the same bytes as a new write of a caller that half-closes", is_race=True)
+def test_delayed_first_copy_of_unnamed_library_keeps_later_write(cluster: Cluster) -> None:
+    cluster.start_nodes("--replicas=0")
+    with socket.create_connection(("127.0.0.1", cluster.list_nodes("gateway")[0]["resp_port"]), timeout=60) as abandoned:
+        resender = cluster.connect_gateway()
+        for title in ("draft", "final"):
+            for _ in range(20):
+                with contextlib.suppress(redis.ResponseError):
+                    resender.execute_command("DB.PUT", "title:1", title)
+                    break
+
+        # What TCP retransmits for a closed socket once packet loss ends.
+        abandoned.sendall(b"*3\r\n$6\r\nDB.PUT\r\n$7\r\ntitle:1\r\n$5\r\ndraft\r\n")
+        abandoned.shutdown(socket.SHUT_WR)
+        abandoned.recv(1024)
+
+    assert resender.execute_command("DB.GET", "title:1", "PRIMARY")[0] == b"final"
+
+
 @expect_failure("an ID that ended without an outcome commits when it is repeated")
 def test_repeat_of_unresolved_write_keeps_later_write(cluster: Cluster) -> None:
     cluster.start_nodes("--replicas=0")

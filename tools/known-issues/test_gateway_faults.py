@@ -1,4 +1,6 @@
 import contextlib
+import os
+import signal
 import socket
 import subprocess
 import time
@@ -86,8 +88,8 @@ def test_restarted_gateway_reads_new_version_while_commits_are_blocked(database:
             database.run_sql("SELECT pg_reload_conf()")
 
 
-@expect_failure("only the gateway that sent OVERLOADED can repeat it", is_race=True)
-def test_resent_writes_keep_order_after_overload_and_restart(database: Database, cluster: Cluster) -> None:
+@expect_failure("a running gateway keeps its OVERLOADED replies only in memory", is_race=True)
+def test_resent_writes_keep_order_after_overload_and_crash(database: Database, cluster: Cluster) -> None:
     def put_balances(*balances: int) -> None:
         connection = connect_as_library(cluster, "ioredis")
         for balance in balances:
@@ -106,6 +108,7 @@ def test_resent_writes_keep_order_after_overload_and_restart(database: Database,
         executor.submit(put_balances, -1)
         time.sleep(0.2)
         put_balances(1, 2)
+    os.kill(cluster.list_nodes("gateway")[0]["pid"], signal.SIGKILL)
     cluster.run_command("restart", "gateway-1")
 
     put_balances(1, 2)
