@@ -13,8 +13,8 @@ CREATE FUNCTION pg_catalog.clock_timestamp() RETURNS timestamptz LANGUAGE sql
 TABLE_SQL = """
 CREATE TABLE product (id int PRIMARY KEY, title text); INSERT INTO product VALUES (0, 'initial');
 CREATE FUNCTION overwrite_title() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
-  PERFORM setval('clock_lag_s', 60);
   WHILE NOT EXISTS (SELECT FROM product WHERE title = 'later') LOOP PERFORM pg_sleep(0.1); END LOOP;
+  PERFORM setval('clock_lag_s', floor(extract(epoch FROM read_system_clock() - now()))::bigint - 1);
   UPDATE product SET title = 'abandoned' WHERE id = 0;
   RETURN NULL;
 END $$;
@@ -22,7 +22,7 @@ CREATE TRIGGER overwrite_title AFTER INSERT ON product FOR EACH ROW WHEN (NEW.id
 """
 
 
-@expect_failure("the attempt's deadline is a time of the server's wall clock", is_race=True)
+@expect_failure("the attempt's deadline is a time of the server's wall clock, which steps back by less than its run time", is_race=True)
 def test_timed_out_commit_keeps_later_write_after_backward_clock_step(database: Database, cluster: Cluster) -> None:
     database.run_sql(CLOCK_SQL)
     database.run_sql(TABLE_SQL)

@@ -139,12 +139,12 @@ class CommitAttemptIT extends PostgresFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 12", "2, 11"})
-  void rollsBackAttemptAfterItsDeadlineOnlyIfItsRowWasWritten(int laterId, int expectedPrice)
-      throws Exception {
+  @CsvSource({"1, 100, 12", "2, 100, 11", "1, 10, 12", "2, 10, 11", "1, 60, 11"})
+  void rollsBackAttemptAfterItsDeadlineOnlyIfItsRowWasWritten(
+      int laterId, long laterMicros, int expectedPrice) throws Exception {
     // Without an origin, no checkpoint deletes the outbox rows that the attempt compares.
     closeResource(origin);
-    runSql("CREATE SEQUENCE server_micros; INSERT INTO product VALUES (3)");
+    runSql("CREATE SEQUENCE server_micros START 50; INSERT INTO product VALUES (3)");
     changeOwnSchema(
         """
         CREATE OR REPLACE FUNCTION fencecache.get_clock_version() RETURNS bigint LANGUAGE sql
@@ -176,7 +176,10 @@ class CommitAttemptIT extends PostgresFixture {
                 > 0);
 
     runSql(
-        "SELECT setval('server_micros', 100); UPDATE product SET price = 12 WHERE id = " + laterId);
+        "SELECT setval('server_micros', "
+            + laterMicros
+            + "); UPDATE product SET price = 12 WHERE id = "
+            + laterId);
     lockHolder.commit();
 
     TestOrigin.waitUntil(attempt::isDone);

@@ -182,6 +182,8 @@ DECLARE
   is_shared CONSTANT boolean := writes[cardinality(writes)].transaction_index > 0;
   head_position CONSTANT bigint := fencecache.get_head_position();
   start_snapshot CONSTANT pg_snapshot := (SELECT pg_current_snapshot());
+  start_micros CONSTANT bigint := fencecache.get_clock_version();
+  end_micros bigint;
   exclusive_prefixes text[];
   is_ordered boolean := true;
   has_deferred_triggers boolean := false;
@@ -294,7 +296,9 @@ BEGIN
     RAISE SQLSTATE '40F01' USING MESSAGE = 'an attempt with a higher epoch was applied first';
   END IF;
   -- The caller can have made a later write since the deadline. Without one, a slow commit succeeds.
-  IF (SELECT min(deadline_micros) FROM unnest(applied_writes)) <= fencecache.get_clock_version() THEN
+  -- After a backward step of the clock, the deadline can have passed too.
+  end_micros := fencecache.get_clock_version();
+  IF (SELECT min(deadline_micros) FROM unnest(applied_writes)) <= end_micros OR end_micros < start_micros THEN
     IF fencecache.has_overwritten_later_write(head_position, start_snapshot) THEN
       RAISE SQLSTATE '40F01' USING MESSAGE = 'the attempt would overwrite a later write after its deadline';
     END IF;
