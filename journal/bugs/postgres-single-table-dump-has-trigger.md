@@ -12,3 +12,7 @@
 - **Why no fix remains:** every object through which a write runs our code (trigger, rule, default, constraint, index, policy) is dumped with the table, by name. So it can name only built-in functions, and those of a trigger run with the writer's rights. Logical decoding needs no such object, but needs `wal_level=logical` and the replication privilege, and cannot assign a version in the writer's transaction.
 - **Test:** `test_dump_of_one_table_restores_in_one_transaction`, an expected failure.
 - **Cost:** none.
+
+## `--exclude-schema=fencecache`
+
+This dump has the same triggers, and the event triggers, which belong to no schema. It would restore if their functions were in the tables' own schemas and did nothing without the schema `fencecache`. That was not tried: those functions would outlast `DROP SCHEMA fencecache CASCADE`, would need `CREATE` on the user's schemas, and would skip recording silently while the schema is renamed. `test_dump_without_schema_restores_in_one_transaction` is the expected failure.

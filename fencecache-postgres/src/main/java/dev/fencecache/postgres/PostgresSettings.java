@@ -12,16 +12,37 @@ import java.util.List;
  * @param readsPerSecond the read capacity of this node's instance
  * @param cleanupInterval time between checkpoints; the outbox table keeps one to two intervals
  * @param requestRetention how long a request id that a client generated is recognized
+ * @param configurationCheck identifies the file that lists {@code instances}
  */
 public record PostgresSettings(
     List<Instance> instances,
     double readsPerSecond,
     Duration cleanupInterval,
-    Duration requestRetention) {
+    Duration requestRetention,
+    ConfigurationCheck configurationCheck) {
+
+  /** Creates the settings of a cluster that has published no member list. */
+  public PostgresSettings(
+      List<Instance> instances,
+      double readsPerSecond,
+      Duration cleanupInterval,
+      Duration requestRetention) {
+    this(
+        instances,
+        readsPerSecond,
+        cleanupInterval,
+        requestRetention,
+        new ConfigurationCheck(0, 0, 0));
+  }
 
   public static PostgresSettings withDefaults(List<Instance> instances, double readsPerSecond) {
     return new PostgresSettings(
         instances, readsPerSecond, Duration.ofSeconds(5), Limits.CHOSEN_REQUEST_ID_RETENTION);
+  }
+
+  public PostgresSettings withConfigurationCheck(ConfigurationCheck check) {
+    return new PostgresSettings(
+        instances, readsPerSecond, cleanupInterval, requestRetention, check);
   }
 
   Instance getInstance(String nodeId) {

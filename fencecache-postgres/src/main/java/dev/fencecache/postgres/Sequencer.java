@@ -49,7 +49,7 @@ final class Sequencer {
       Sql.wrapInTransaction(
               """
           SELECT position FROM fencecache.append_batch(?, ?, ?, ?);
-          SELECT fencecache.store_roles(?, ?)
+          SELECT fencecache.store_roles(?, ?) FROM fencecache.history WHERE promotable_ids <@ ?::text[]
           """,
               "lock_timeout=1s")
           + ";"
@@ -95,6 +95,7 @@ final class Sequencer {
   private final NodeContext context;
   private final SqlExecutor executor;
   private final String instanceId;
+  private final PostgresSettings settings;
   private final String[] promotableIds;
   private final Listener listener;
   private List<Waiter> waiters = new ArrayList<>();
@@ -111,10 +112,11 @@ final class Sequencer {
       NodeContext context,
       SqlExecutor executor,
       String instanceId,
-      List<Instance> instances,
+      PostgresSettings settings,
       Listener listener) {
+    this.settings = settings;
     this.promotableIds =
-        instances.stream()
+        settings.instances().stream()
             .filter(Instance::isPromotable)
             .map(Instance::nodeId)
             .toArray(String[]::new);
@@ -180,19 +182,12 @@ final class Sequencer {
   /** Runs on a JDBC thread. */
   private Round runRound(Connection connection, LogPosition knownHead, Cursor cursor)
       throws SQLException {
-    List<List<Row>> results =
-        Sql.runStatements(
-            connection,
-            ROUND_SQL,
-            instanceId,
-            knownHead.historyId(),
-            knownHead.position(),
-            versionBase,
-            instanceId,
-            promotableIds,
-            cursor.position(),
-            cursor.lastWrite(),
-            instanceId);
+    List<List<Row>> results = runRoundSql(connection, knownHead, cursor, promotableIds);
+    while (results.get(APPEND_RESULT_COUNT - 1).isEmpty()) {
+      List<String> storedIds =
+          settings.configurationCheck().loadReplaceableIds(connection, settings.instances());
+      results = runRoundSql(connection, knownHead, cursor, storedIds.toArray(String[]::new));
+    }
     results = results.subList(APPEND_RESULT_COUNT, results.size());
     Row head = results.get(3).getFirst();
     BatchLog newLog = null;
@@ -215,6 +210,25 @@ final class Sequencer {
         Exclusion.decodeRows(results.get(results.size() - 2)),
         WalPosition.decodeRow(results.getLast().getFirst()),
         head.getLong("confirmation_micros"));
+  }
+
+  /** Stores the roles only if every stored promotable id is among {@code replaceableIds}. */
+  private List<List<Row>> runRoundSql(
+      Connection connection, LogPosition knownHead, Cursor cursor, String[] replaceableIds)
+      throws SQLException {
+    return Sql.runStatements(
+        connection,
+        ROUND_SQL,
+        instanceId,
+        knownHead.historyId(),
+        knownHead.position(),
+        versionBase,
+        instanceId,
+        promotableIds,
+        replaceableIds,
+        cursor.position(),
+        cursor.lastWrite(),
+        instanceId);
   }
 
   private static Lineage decodeLineage(Row history) {

@@ -120,6 +120,30 @@ class CandidateFlushIT extends PostgresFixture {
   }
 
   @Test
+  void endsExclusionOnlyOnceOtherCandidateHasItsMark() throws Exception {
+    LocalServer returning = startStandby();
+    instances =
+        List.of(instances.getFirst(), instances.getLast(), createInstance("replica-2", returning));
+    returning.stop();
+    stopStreaming(standby);
+    var candidates = new FailoverCandidates(instances);
+    candidates.excludeInstance("replica-2");
+    returning.start();
+    String markQuery = "SELECT cardinality(ending_exclusions) FROM fencecache.history";
+
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+
+    waitUntil(() -> queryLong(connection, markQuery) == 1);
+    assertThat(canCommit(origin)).isFalse();
+    assertThat(Exclusion.loadAll(connection)).extracting(Exclusion::isEnding).containsExactly(true);
+    candidates.excludeInstance(STANDBY_ID);
+    waitUntil(() -> queryLong(connection, markQuery) == 0);
+    assertThat(Exclusion.loadAll(connection))
+        .extracting(Exclusion::nodeId)
+        .containsExactly(STANDBY_ID);
+  }
+
+  @Test
   void doesNotWaitForUnpromotableStandby() {
     stopStreaming(standby);
     var unpromotable = new Instance(STANDBY_ID, instances.getLast().url(), false);

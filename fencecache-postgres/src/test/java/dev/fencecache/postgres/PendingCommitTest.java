@@ -20,7 +20,9 @@ class PendingCommitTest {
   void reportsUnknownOutcomeForResultFromServerWithAnotherHistory(Outcome outcome) {
     try (var runtime = new NettyRuntime("primary-1", TransportSettings.createDefault())) {
       // The sequencer runs no round.
-      var sequencer = new Sequencer(runtime, null, "primary-1", List.of(), null);
+      var sequencer =
+          new Sequencer(
+              runtime, null, "primary-1", PostgresSettings.withDefaults(List.of(), 1), null);
       var outcomes = new ArrayList<String>();
       var commit =
           new PendingCommit(

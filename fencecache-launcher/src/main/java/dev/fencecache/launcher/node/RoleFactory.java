@@ -6,6 +6,7 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.PostgresConfig;
+import dev.fencecache.postgres.ConfigurationCheck;
 import dev.fencecache.postgres.PostgresAdapter;
 import dev.fencecache.postgres.PostgresSettings;
 import dev.fencecache.store.StoreNode;
@@ -38,8 +39,13 @@ final class RoleFactory {
   private static OriginServer.Instance openPostgres(NodeEnvironment environment) {
     var settings =
         PostgresSettings.withDefaults(
-            PostgresConfig.loadInstances(environment.deployment()),
-            environment.getConfig().getReadCapacity(environment.member().role()));
+                PostgresConfig.loadInstances(environment.deployment()),
+                environment.getConfig().getReadCapacity(environment.member().role()))
+            .withConfigurationCheck(
+                new ConfigurationCheck(
+                    environment.getConfig().publishedVersion(),
+                    environment.createSigner().computeFingerprint(),
+                    environment.getConfig().clusterId()));
     var stateFile = new FailoverStateFile(environment.dataDirectory());
     var adapter =
         environment

@@ -1,0 +1,77 @@
+package dev.fencecache.postgres;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.codec.MalformedMessageException;
+import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.jdbc.Row;
+import dev.fencecache.postgres.jdbc.Sql;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Detects that this origin's configuration file predates the addition of a failover candidate. The
+ * candidate's origin confirms its promotion, so an origin that does not watch it must not serve.
+ *
+ * @param publishedVersion the file's {@code published_version}
+ * @param clusterFingerprint that of the signing secret
+ * @param clusterId the file's {@code cluster_id}
+ */
+public record ConfigurationCheck(long publishedVersion, long clusterFingerprint, int clusterId) {
+  private static final String QUERY =
+      Sql.wrapInTransaction(
+          """
+          SELECT promotable_ids, encode(value, 'hex') AS member_list
+            FROM fencecache.history LEFT JOIN fencecache.reserved_row ON ?::text || name = ?
+          """,
+          "lock_timeout=1s");
+
+  /**
+   * Returns the stored ids of the promotable instances, which this origin may replace with its own.
+   *
+   * @throws SQLException if a later member list of this cluster has one that {@code instances}
+   *     lacks
+   */
+  List<String> loadReplaceableIds(Connection connection, List<Instance> instances)
+      throws SQLException {
+    Row row =
+        Sql.queryRow(
+            connection, QUERY, ClusterView.RESERVED_PREFIX, ClusterView.ROW_KEY.toString());
+    List<String> storedIds = row.getStrings("promotable_ids");
+    ClusterView view = decodeLaterView(row.findString("member_list"));
+    Set<String> missingIds = new TreeSet<>(storedIds);
+    missingIds.removeIf(nodeId -> view.findMember(nodeId).isEmpty());
+    instances.forEach(instance -> missingIds.remove(instance.nodeId()));
+    if (!missingIds.isEmpty()) {
+      throw new SQLException(
+          ("this origin's configuration file with published_version=%d lacks the failover candidates=%s;"
+                  + " update its files and restart it")
+              .formatted(publishedVersion, missingIds));
+    }
+    return storedIds;
+  }
+
+  /** Returns an empty view unless this cluster published {@code hexValue} after the file. */
+  private ClusterView decodeLaterView(@Nullable String hexValue) {
+    if (hexValue == null) {
+      return ClusterView.EMPTY;
+    }
+    byte[] value = HexFormat.of().parseHex(hexValue);
+    try {
+      ClusterView view = ClusterViewCodec.decodeView(value);
+      return view.version() > publishedVersion
+              && ClusterViewCodec.decodeClusterId(value) == clusterId
+              && !ClusterViewCodec.isForeignRow(value, clusterFingerprint)
+          ? view
+          : ClusterView.EMPTY;
+    } catch (MalformedMessageException | IllegalArgumentException e) {
+      // The origins ignore a malformed row, and only a serving origin can replace it.
+      return ClusterView.EMPTY;
+    }
+  }
+}

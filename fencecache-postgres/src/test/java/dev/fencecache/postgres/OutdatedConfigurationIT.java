@@ -1,0 +1,102 @@
+package dev.fencecache.postgres;
+
+import static dev.fencecache.postgres.TestOrigin.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.jdbc.Sql;
+import dev.fencecache.postgres.local.LocalServer;
+import java.sql.SQLException;
+import java.util.HexFormat;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An origin whose file lacks a failover candidate serves only if that candidate is no member. */
+class OutdatedConfigurationIT extends PostgresFixture {
+  private static final String STANDBY_ID = "replica-1";
+  private static final long FINGERPRINT = 7;
+  private static final int CLUSTER_ID = 8;
+  private static final long FILE_VERSION = 1;
+
+  private List<Instance> instances;
+
+  @BeforeEach
+  void storeStoppedCandidate() throws Exception {
+    installTable("product");
+    LocalServer standby = startStandby();
+    instances = List.of(createInstance(PRIMARY_ID, server), createInstance(STANDBY_ID, standby));
+    standby.stop();
+    waitUntil(() -> queryLong(connection, "SELECT count(*) FROM pg_stat_replication") == 0);
+    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
+  }
+
+  @Test
+  void refusesRequestsUntilAddedCandidateIsRemoved() throws SQLException {
+    storeMemberList(2, STANDBY_ID, FINGERPRINT, CLUSTER_ID);
+    String drawQuery = "pg_sequence_last_value('fencecache.write_number')";
+
+    TestOrigin origin = startOriginWithoutCandidate();
+
+    // Each round that sequences a write draws a number. The second follows the end of the first.
+    for (int roundCount = 0; roundCount < 2; roundCount++) {
+      long lastNumber = queryLong(connection, drawQuery);
+      runSql("UPDATE product SET price = price + 1");
+      waitUntil(() -> queryLong(connection, drawQuery) > lastNumber);
+    }
+    assertThat(countStoredIds()).isEqualTo(2);
+    assertThat(origin.canProbe()).isFalse();
+    assertThat(canCommit(origin)).isFalse();
+
+    storeMemberList(3, "replica-2", FINGERPRINT, CLUSTER_ID);
+    waitUntil(() -> canCommit(origin));
+    assertThat(countStoredIds()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 7, 8", "2, 9, 8", "2, 7, 9"})
+  void servesIfMemberListPrecedesFileOrIsOfOtherCluster(
+      long version, long fingerprint, int clusterId) throws SQLException {
+    storeMemberList(version, STANDBY_ID, fingerprint, clusterId);
+
+    TestOrigin origin = startOriginWithoutCandidate();
+
+    waitUntil(() -> canCommit(origin));
+    assertThat(countStoredIds()).isOne();
+  }
+
+  private TestOrigin startOriginWithoutCandidate() {
+    return registerResource(
+        new TestOrigin(
+            PRIMARY_ID,
+            PostgresSettings.withDefaults(instances.subList(0, 1), READS_PER_SECOND)
+                .withConfigurationCheck(
+                    new ConfigurationCheck(FILE_VERSION, FINGERPRINT, CLUSTER_ID))));
+  }
+
+  private void storeMemberList(long version, String replicaId, long fingerprint, int clusterId)
+      throws SQLException {
+    var members = List.of(new Member(replicaId, Role.REPLICA, "127.0.0.1", 7400));
+    byte[] row =
+        ClusterViewCodec.encodeRow(
+            new ClusterView(version, members, 1, List.of()), List.of(), fingerprint);
+    Sql.runStatements(
+        connection,
+        """
+        INSERT INTO fencecache.reserved_row VALUES ('members', decode(?, 'hex'))
+        ON CONFLICT (name) DO UPDATE SET value = excluded.value
+        """,
+        HexFormat.of().formatHex(ClusterViewCodec.appendClusterId(row, clusterId)));
+  }
+
+  private long countStoredIds() {
+    return queryLong(connection, "SELECT cardinality(promotable_ids) FROM fencecache.history");
+  }
+}
