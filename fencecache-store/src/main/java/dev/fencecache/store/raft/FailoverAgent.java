@@ -89,9 +89,9 @@ final class FailoverAgent {
       boolean stalled = flushIndex == previousFlushIndex && areFollowersAhead(ratis, flushIndex);
       previousFlushIndex = flushIndex;
       stalledCheckCount = stalled ? stalledCheckCount + 1 : 0;
-      if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT) {
-        LOG.warn("Giving up leadership because the log is stalled at flush_index={}", flushIndex);
-        transferLeadership(ratis);
+      // The message follows the transfer, because writing it can block on the same disk.
+      if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT && tryTransferLeadership(ratis, _ -> true)) {
+        LOG.warn("Gave up leadership because the log is stalled at flush_index={}", flushIndex);
       }
     }
   }

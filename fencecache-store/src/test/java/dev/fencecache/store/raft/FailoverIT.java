@@ -12,11 +12,13 @@ import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Transaction;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Database;
+import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.store.RecordingCallback;
 import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.state.LogEntry;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -32,6 +34,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.util.CodeInjectionForTesting;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +42,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class FailoverIT {
   private static final String APPEND_INJECTION_POINT = "RaftServerImpl.appendEntries.logComplete";
+  private static final String LOG_WORKER_INJECTION_POINT = "SegmentedRaftLogWorker.runWorker";
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(60);
 
   @TempDir Path directory;
@@ -195,6 +199,52 @@ class FailoverIT {
           .asString(UTF_8)
           .isEqualTo("acknowledged");
     }
+  }
+
+  /** The process's output can be a file on the stalled disk. */
+  @Test
+  void leaderWithStalledDiskResignsBeforeItLogs() throws IOException {
+    group.assertEveryMemberHas(group.commitValue("key", "value"), "value");
+    String leaderId = group.waitForLeader();
+    String stalledId = TestGroup.listOthers(leaderId).getFirst();
+    group.stopMember(stalledId);
+    var stalledMember = new CompletableFuture<RatisMember>();
+    var loggedAsLeader = new AtomicBoolean();
+    var diskResumed = new CompletableFuture<Boolean>();
+    PrintStream standardError = System.err;
+    System.setErr(
+        new PrintStream(standardError) {
+          @Override
+          public void println(@Nullable String line) {
+            if (line != null
+                && line.contains("the log is stalled")
+                && stalledMember.isDone()
+                && stalledMember.join().getInfo().isLeader()) {
+              loggedAsLeader.set(true);
+            }
+            standardError.println(line);
+          }
+        });
+    // The log's thread passes this point once, when its member starts.
+    CodeInjectionForTesting.put(LOG_WORKER_INJECTION_POINT, (_, _, _) -> diskResumed.join());
+    try {
+      group.startMember(stalledId);
+      group.waitUntil(() -> group.getRatis(stalledId) != null);
+      stalledMember.complete(group.getRatis(stalledId));
+      // After an unplanned election, the stalled member can neither follow nor lead.
+      if (TestGroup.pollCondition(
+          () -> group.getState(stalledId).mode() == Mode.FOLLOWER, Duration.ofSeconds(10))) {
+        group.getRatis(leaderId).transferLeadership(stalledId, Duration.ofSeconds(2));
+        TestGroup.pollCondition(
+            () -> !stalledMember.join().getInfo().isLeader(), Duration.ofSeconds(3));
+      }
+    } finally {
+      diskResumed.complete(true);
+      CodeInjectionForTesting.remove(LOG_WORKER_INJECTION_POINT);
+      System.setErr(standardError);
+    }
+
+    assertThat(loggedAsLeader).isFalse();
   }
 
   private static byte[] encodeVoteRequest(String candidateId, MemberStatus voterStatus) {
