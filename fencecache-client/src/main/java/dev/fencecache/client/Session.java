@@ -303,7 +303,7 @@ public sealed class Session permits FenceCacheClient {
   private ClientFuture<CommitResult> startCommit(Transaction transaction, boolean blocking) {
     CallerContext caller = callerContext;
     if (caller != null) {
-      caller.recordCommitStart();
+      caller.recordCommitStart(Duration.ofNanos(guard.resolveTimeoutNanos(0)));
     }
     var future = new ResultFuture<Receipt, CommitResult>(guard, CommitResult::new);
     CommitOptions options =

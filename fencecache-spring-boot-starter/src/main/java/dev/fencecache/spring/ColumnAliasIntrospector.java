@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.springframework.util.ReflectionUtils;
 import org.springframework.util.StringUtils;
 
 /**
@@ -78,8 +79,8 @@ final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
     // Jackson derives xcoord instead of x_coord from setXCoord.
     boolean needsColumnAlias =
         member instanceof AnnotatedMethod
-            && javaName.length() > 1
-            && Character.isUpperCase(javaName.charAt(1));
+            && ((javaName.length() > 1 && Character.isUpperCase(javaName.charAt(1)))
+                || !javaName.equals(getAccessorProperty(member)));
     return Stream.of(javaName, columnName, columnName.replaceAll("(?<=[a-z])(?=[0-9])", "_"))
         .distinct()
         .filter(alias -> needsColumnAlias || !alias.equals(columnName))
@@ -92,8 +93,19 @@ final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
     if (member instanceof AnnotatedParameter parameter) {
       return ((Executable) parameter.getMember()).getParameters()[parameter.getIndex()].getName();
     }
-    return member instanceof AnnotatedMethod
-        ? StringUtils.uncapitalize(member.getName().replaceFirst("^(set|with|get)(?=[A-Z])", ""))
-        : member.getName();
+    if (!(member instanceof AnnotatedMethod method)) {
+      return member.getName();
+    }
+    // The usual setter of a boolean field isActive is setActive.
+    String name = getAccessorProperty(method);
+    String flagName = "is" + StringUtils.capitalize(name);
+    return ReflectionUtils.findField(method.getDeclaringClass(), name) == null
+            && ReflectionUtils.findField(method.getDeclaringClass(), flagName) != null
+        ? flagName
+        : name;
+  }
+
+  private static String getAccessorProperty(Annotated method) {
+    return StringUtils.uncapitalize(method.getName().replaceFirst("^(set|with|get)(?=[A-Z])", ""));
   }
 }

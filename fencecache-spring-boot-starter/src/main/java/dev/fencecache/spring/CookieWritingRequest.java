@@ -13,6 +13,8 @@ import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Extends the session and the cookies of a request to its {@link AsyncContext}. */
@@ -56,7 +58,7 @@ final class CookieWritingRequest extends HttpServletRequestWrapper {
   }
 
   /** Passes {@code context} in events, because applications remove it from their collections. */
-  private record ContextListener(AsyncListener target, AsyncContext context)
+  private record ContextListener(AsyncListener target, CookieWritingContext context)
       implements AsyncListener {
 
     @Override
@@ -66,11 +68,13 @@ final class CookieWritingRequest extends HttpServletRequestWrapper {
 
     @Override
     public void onTimeout(AsyncEvent event) throws IOException {
+      context.isEnding = true;
       target.onTimeout(replaceContext(event));
     }
 
     @Override
     public void onError(AsyncEvent event) throws IOException {
+      context.isEnding = true;
       target.onError(replaceContext(event));
     }
 
@@ -88,6 +92,9 @@ final class CookieWritingRequest extends HttpServletRequestWrapper {
   private final class CookieWritingContext implements AsyncContext {
     private final AsyncContext target;
 
+    // After a timeout or an error, the container ends the response once its listeners return.
+    private volatile boolean isEnding;
+
     CookieWritingContext(AsyncContext target) {
       this.target = target;
     }
@@ -96,6 +103,22 @@ final class CookieWritingRequest extends HttpServletRequestWrapper {
     public void complete() {
       try {
         cookieWriter.run();
+      } finally {
+        long delayNanos = cookies.getBarrier().computeDelayNanos();
+        if (isEnding || delayNanos == 0) {
+          completeAfterDelay();
+        } else {
+          // The caller can be a shared thread, such as the client's event loop.
+          var unused =
+              CompletableFuture.runAsync(
+                  this::completeAfterDelay,
+                  CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS));
+        }
+      }
+    }
+
+    private void completeAfterDelay() {
+      try {
         cookies.getBarrier().awaitVisibility();
       } catch (InterruptedIOException e) {
         throw new UncheckedIOException(e);

@@ -57,7 +57,7 @@ final class JdbcWriteRecorder implements BeanPostProcessor, PriorityOrdered {
           Object result = invocation.proceed();
           if (invocation.getMethod().getName().equals("unwrap") && !bean.equals(result)) {
             // A proxy for the result would hide its fields from Spring Boot's pool metrics.
-            locator.recordCommitStart();
+            locator.markUserWriting();
           }
           return result instanceof Connection connection
               ? RecordingConnection.wrapConnection(
@@ -84,7 +84,7 @@ final class JdbcWriteRecorder implements BeanPostProcessor, PriorityOrdered {
   private static Advisor createConnectionClassAdvisor(SessionLocator locator) {
     MethodInterceptor interceptor =
         invocation -> {
-          locator.recordCommitStart();
+          locator.markUserWriting();
           return RecordingConnection.unwrapProxy(invocation.proceed());
         };
     return new StaticMethodMatcherPointcutAdvisor(interceptor) {

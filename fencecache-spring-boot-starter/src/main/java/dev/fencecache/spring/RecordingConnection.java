@@ -22,7 +22,13 @@ final class RecordingConnection implements InvocationHandler {
   /** A query without these words can write only through a function. */
   private static final Pattern WRITE_KEYWORD =
       Pattern.compile(
-          "\\b(insert|update|delete|merge|truncate|call|do|commit)\\b", Pattern.CASE_INSENSITIVE);
+          "\\b(insert|update|delete|merge|truncate|call|do|commit)\\b"
+              + "|(^|;)\\s*+(end|copy|execute|alter|drop)\\b",
+          Pattern.CASE_INSENSITIVE);
+
+  /** These end a transaction also without auto-commit. */
+  private static final Pattern COMMIT_STATEMENT =
+      Pattern.compile("\\bcommit\\b|(^|;)\\s*+end\\b", Pattern.CASE_INSENSITIVE);
 
   /** A name before a parenthesis, except for keywords and common functions that do not write. */
   private static final Pattern FUNCTION_CALL =
@@ -77,13 +83,15 @@ final class RecordingConnection implements InvocationHandler {
             return connectionProxy;
           }
           hasUnwrappedWriter |= isDriverAccess(method);
+          String sql = findSql(arguments, preparedSql);
           boolean mayWrite =
               switch (method.getName()) {
-                case "execute", "executeQuery" -> canWrite(findSql(arguments, preparedSql));
+                case "execute", "executeQuery" -> canWrite(sql);
                 default -> method.getName().startsWith("execute");
               };
-          boolean mayCommit = mayWrite && target.getAutoCommit();
-          hasUncommittedWrite |= mayWrite && !mayCommit;
+          boolean mayCommit =
+              mayWrite && (target.getAutoCommit() || COMMIT_STATEMENT.matcher(sql).find());
+          hasUncommittedWrite |= mayWrite && !target.getAutoCommit();
           return invokeAndReport(statement, method, arguments, mayCommit);
         });
   }

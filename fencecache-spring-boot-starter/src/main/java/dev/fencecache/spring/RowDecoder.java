@@ -1,5 +1,6 @@
 package dev.fencecache.spring;
 
+import com.fasterxml.jackson.core.JsonParseException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
@@ -38,7 +39,12 @@ final class RowDecoder {
   <T> Optional<T> decodeValue(byte[] json, JavaType type) throws IOException {
     ObjectMapper mapper = selectMapper(json);
     try (var parser = new SignedByteParser(mapper.createParser(json))) {
-      return Optional.ofNullable(mapper.readValue(parser, type));
+      T value = mapper.readValue(parser, type);
+      // FAIL_ON_TRAILING_TOKENS would also apply to the nested reads of a custom deserializer.
+      if (parser.getParsingContext().inRoot() && parser.nextToken() != null) {
+        throw new JsonParseException(parser, "text follows the JSON value");
+      }
+      return Optional.ofNullable(value);
     }
   }
 

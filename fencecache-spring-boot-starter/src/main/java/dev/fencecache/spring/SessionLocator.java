@@ -2,6 +2,7 @@ package dev.fencecache.spring;
 
 import dev.fencecache.client.CallerContext;
 import dev.fencecache.client.FenceCacheClient;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,7 @@ final class SessionLocator implements CallerContext {
 
   SessionLocator(
       Supplier<FenceCacheClient> client, Supplier<Optional<UserSession>> requestSession) {
-    this.sharedSession = new UserSession(client, null, false, () -> {}, () -> {});
+    this.sharedSession = UserSession.createShared(client);
     this.requestSession = requestSession;
   }
 
@@ -38,7 +39,12 @@ final class SessionLocator implements CallerContext {
   }
 
   @Override
-  public void recordCommitStart() {
+  public void recordCommitStart(Duration timeout) {
+    getCurrentSession().recordClientCommitStart(timeout);
+  }
+
+  /** Assumes that the calling thread's request, if any, can commit without a report. */
+  void markUserWriting() {
     findUserSession().ifPresent(UserSession::markWriting);
   }
 

@@ -39,6 +39,11 @@ final class UserSession {
   // that preceded this object.
   private final AtomicLong observedCount = new AtomicLong();
 
+  // The client bean is a second session, so each of the two must reflect the other's commits.
+  private final CommitWindow clientCommits = new CommitWindow();
+  private final CommitWindow sessionCommits = new CommitWindow();
+
+  private volatile boolean isShared;
   private volatile long lastCommitNanos;
   private volatile boolean observesBeforeEachCall;
   private volatile boolean followsStreamingRequest;
@@ -62,6 +67,25 @@ final class UserSession {
     this.token = token;
     this.commitListener = commitListener;
     observedCount.set(hasUnobservedCommits ? -1 : 0);
+  }
+
+  /** Returns the session of the threads that serve no request. */
+  static UserSession createShared(Supplier<FenceCacheClient> client) {
+    var shared = new UserSession(client, null, false, () -> {}, () -> {});
+    shared.isShared = true;
+    return shared;
+  }
+
+  /**
+   * Records that the user starts a commit through the client bean. The shared session never ends,
+   * so it cannot stay marked as writing.
+   */
+  void recordClientCommitStart(Duration timeout) {
+    if (isShared) {
+      clientCommits.addCommit(timeout);
+    } else {
+      markWriting();
+    }
   }
 
   void recordCommit() {
@@ -104,6 +128,7 @@ final class UserSession {
   boolean hasRecentCommit() {
     return observesBeforeEachCall
         || followsStreamingRequest
+        || sessionCommits.isOpen()
         || (hasRecordedCommits()
             && System.nanoTime() - lastCommitNanos < RECENT_COMMIT_AGE.toNanos());
   }
@@ -197,12 +222,14 @@ final class UserSession {
         new CallerContext() {
           @Override
           public boolean hasRecentCommit() {
-            return observedCount.get() < commitCount.get() && UserSession.this.hasRecentCommit();
+            return clientCommits.isOpen()
+                || (observedCount.get() < commitCount.get() && UserSession.this.hasRecentCommit());
           }
 
-          // The token covers a session's own commits.
           @Override
-          public void recordCommitStart() {}
+          public void recordCommitStart(Duration timeout) {
+            sessionCommits.addCommit(timeout);
+          }
         });
     session = newSession;
   }

@@ -23,6 +23,8 @@ import dev.fencecache.launcher.node.InProcessServer;
 import dev.fencecache.launcher.process.PortReservation;
 import dev.fencecache.postgres.local.LocalServer;
 import jakarta.servlet.AsyncContext;
+import jakarta.servlet.AsyncEvent;
+import jakarta.servlet.AsyncListener;
 import jakarta.servlet.Filter;
 import jakarta.servlet.GenericServlet;
 import jakarta.servlet.ServletOutputStream;
@@ -53,6 +55,7 @@ import java.util.TimeZone;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import javax.sql.DataSource;
@@ -487,6 +490,48 @@ class StarterIT {
 
           assertThat(response.getCookie("fencecache_commit")).isNotNull();
         });
+  }
+
+  @Test
+  void delaysCompletionOfAsyncContextWithoutBlockingCaller() {
+    var request = new MockHttpServletRequest("GET", "/");
+    request.setAsyncSupported(true);
+    webRunner.run(
+        context -> {
+          var asyncContext = new CompletableFuture<AsyncContext>();
+          runServlet(
+              context,
+              request,
+              (wrapper, response) -> asyncContext.complete(wrapper.startAsync(wrapper, response)));
+          var completingThread = new CompletableFuture<Thread>();
+          request.getAsyncContext().addListener(new CompletionListener(completingThread));
+          asyncContext.join().getResponse().flushBuffer();
+          long startNanos = System.nanoTime();
+          asyncContext.join().start(context.getBean(CounterController.class)::commitEdit);
+          asyncContext.join().getResponse().getOutputStream().write(1);
+
+          asyncContext.join().complete();
+
+          assertThat(completingThread.get(30, TimeUnit.SECONDS))
+              .isNotSameAs(Thread.currentThread());
+          assertStalenessBoundHasPassed(startNanos);
+        });
+  }
+
+  private record CompletionListener(CompletableFuture<Thread> thread) implements AsyncListener {
+    @Override
+    public void onComplete(AsyncEvent event) {
+      thread.complete(Thread.currentThread());
+    }
+
+    @Override
+    public void onTimeout(AsyncEvent event) {}
+
+    @Override
+    public void onError(AsyncEvent event) {}
+
+    @Override
+    public void onStartAsync(AsyncEvent event) {}
   }
 
   @Test

@@ -1,0 +1,49 @@
+package dev.fencecache.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.reflect.Proxy;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RecordingConnectionTest {
+  @ParameterizedTest
+  @CsvSource({
+    "false, COMMIT, 1",
+    "false, end, 1",
+    "false, UPDATE product SET price = 1; COMMIT, 1",
+    "false, UPDATE product SET price = 1, 0",
+    "true, END, 1",
+    "true, COPY product FROM STDIN, 1",
+    "true, EXECUTE raise_prices, 1",
+    "true, ALTER TABLE product DROP price, 1",
+    "true, SELECT CASE WHEN true THEN copy END FROM product, 0"
+  })
+  void reportsStatementThatCanCommit(boolean autoCommit, String sql, int expectedCount)
+      throws SQLException {
+    var reportCount = new AtomicInteger();
+    var connection =
+        (Connection)
+            RecordingConnection.wrapConnection(
+                createStub(Connection.class, autoCommit), reportCount::incrementAndGet);
+
+    connection.createStatement().execute(sql);
+
+    assertThat(reportCount).hasValue(expectedCount);
+  }
+
+  private static <T> T createStub(Class<T> type, boolean autoCommit) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            RecordingConnectionTest.class.getClassLoader(),
+            new Class<?>[] {type},
+            (proxy, method, arguments) ->
+                method.getName().equals("createStatement")
+                    ? createStub(Statement.class, autoCommit)
+                    : Boolean.valueOf(autoCommit && method.getName().equals("getAutoCommit"))));
+  }
+}
