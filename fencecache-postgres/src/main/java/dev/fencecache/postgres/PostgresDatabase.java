@@ -22,6 +22,7 @@ import dev.fencecache.postgres.failover.WalPosition;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -336,13 +337,22 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     } else if (!isPolling) {
       isPolling = true;
       executor.submitTask(
-          connection -> InstanceStatus.fetch(connection, catalogCache),
+          this::fetchStatus,
           this::applyStatus,
           exception -> {
             handleFailure(exception);
             context.schedule(RECONNECT_DELAY.toNanos(), () -> isPolling = false);
           });
     }
+  }
+
+  /** Runs on a JDBC thread. */
+  private InstanceStatus fetchStatus(Connection connection) throws SQLException {
+    InstanceStatus status = InstanceStatus.fetch(connection, catalogCache);
+    if (status.timeline() != 0) {
+      executor.verifyDatabaseNames(connection);
+    }
+    return status;
   }
 
   private void finishConfirmation(@Nullable String problem) {
@@ -479,6 +489,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
       guard.setExclusions(exclusions);
       if (sequencer.getLog().getHead().historyId() != head.historyId()) {
         clearOutboxSamples();
+        guard.recordServedHistory(sequencer.getLog().getHead().historyId());
       }
       head = sequencer.getLog().getHead();
       if (timeline != 0) {

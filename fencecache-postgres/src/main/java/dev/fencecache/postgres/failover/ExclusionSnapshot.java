@@ -30,9 +30,12 @@ public record ExclusionSnapshot(
   /** Returns whether this has an exclusion that the server of {@code request} has not received. */
   boolean hasUnreplicatedExclusion(ExclusionRequest request) {
     Long declarationMicros = declarationMicrosByNodeId.get(request.nodeId());
-    return declarationMicros != null
-        && systemId == request.systemId()
-        && (timeline == request.timeline()
+    if (declarationMicros == null) {
+      return false;
+    }
+    // No exclusion is replicated to a server with another system identifier.
+    return systemId != request.systemId()
+        || (timeline == request.timeline()
             ? declarationMicros > request.declarationMicros()
             : timeline > request.timeline());
   }

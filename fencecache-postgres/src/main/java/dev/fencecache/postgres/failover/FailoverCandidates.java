@@ -126,9 +126,19 @@ public final class FailoverCandidates {
       throw new IllegalStateException(
           "node_id=" + nodeId + " cannot be included: its instance does not answer as a standby");
     }
+    if (status.systemId() != ServerStatus.fetch(connection).systemId()) {
+      throw new IllegalStateException(
+          "node_id=" + nodeId + " cannot be included: its instance is no copy of the primary");
+    }
     Instance standby = instances.get(nodeIds.indexOf(nodeId));
     WalPosition position = WalPosition.fetch(connection);
-    awaitStandby(standby, session -> ServerStatus.fetch(session).hasFlushed(position));
+    long historyId = StoredRoles.load(connection).historyId();
+    // A diverged standby can have the same timeline number and a higher position.
+    awaitStandby(
+        standby,
+        session ->
+            ServerStatus.fetch(session).hasFlushed(position)
+                && StoredRoles.load(session).historyId() == historyId);
     for (Exclusion exclusion : Exclusion.loadAll(connection)) {
       if (exclusion.nodeId().equals(nodeId) && !exclusion.isEnding()) {
         exclusion.markAsEnding(connection);

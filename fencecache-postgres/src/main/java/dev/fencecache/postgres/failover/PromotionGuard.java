@@ -7,6 +7,7 @@ import dev.fencecache.core.message.OriginMessage.ExclusionRequest;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.jdbc.SqlExecutor;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -49,6 +50,8 @@ public final class PromotionGuard implements AutoCloseable {
 
   /** The primary's position at the previous call of {@link #endExclusions}. */
   private WalPosition catchUpPosition = WalPosition.NONE;
+
+  private final List<Long> servedHistoryIds = new ArrayList<>();
 
   private Watermark acknowledged;
   private Watermark replayed;
@@ -290,7 +293,17 @@ public final class PromotionGuard implements AutoCloseable {
   /** Precedes the acknowledgement of the commits up to {@code position}. */
   public void recordAcknowledgement(Lineage lineage, long position) {
     if (acknowledged.historyId() != lineage.historyId() || position > acknowledged.position()) {
-      acknowledged = trackHistoryChange(acknowledged, Watermark.of(lineage, position));
+      acknowledged =
+          trackHistoryChange(
+              acknowledged, acknowledged.createSuccessor(lineage, position, servedHistoryIds));
+    }
+  }
+
+  /** Records a history that this origin starts to serve, perhaps without any commit. */
+  public void recordServedHistory(long historyId) {
+    servedHistoryIds.addFirst(historyId);
+    if (servedHistoryIds.size() > Watermark.MAX_ANCESTOR_COUNT) {
+      servedHistoryIds.removeLast();
     }
   }
 

@@ -12,17 +12,33 @@ import java.util.stream.Stream;
  */
 public record Watermark(long historyId, long position, List<Long> ancestorIds) {
   public static final Watermark NONE = new Watermark(LogPosition.NO_HISTORY, 0, List.of());
-  private static final int MAX_ANCESTOR_COUNT = 64;
+  static final int MAX_ANCESTOR_COUNT = 64;
 
   public Watermark {
     ancestorIds = List.copyOf(ancestorIds);
   }
 
-  static Watermark of(Lineage lineage, long position) {
+  /**
+   * Returns the watermark that replaces this one. The history of a restored dump has no forks, but
+   * still follows this one's history and {@code servedIds}.
+   */
+  Watermark createSuccessor(Lineage lineage, long newPosition, List<Long> servedIds) {
+    if (lineage.historyId() == historyId) {
+      return new Watermark(historyId, newPosition, ancestorIds);
+    }
     return new Watermark(
         lineage.historyId(),
-        position,
-        lineage.forks().stream().map(LogPosition::historyId).toList());
+        newPosition,
+        Stream.of(
+                servedIds,
+                List.of(historyId),
+                lineage.forks().stream().map(LogPosition::historyId).toList(),
+                ancestorIds)
+            .flatMap(List::stream)
+            .filter(id -> id != lineage.historyId() && id != LogPosition.NO_HISTORY)
+            .distinct()
+            .limit(2L * MAX_ANCESTOR_COUNT)
+            .toList());
   }
 
   boolean isAfter(LogPosition head) {

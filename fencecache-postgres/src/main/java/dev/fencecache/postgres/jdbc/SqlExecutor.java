@@ -5,6 +5,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -42,9 +43,10 @@ public final class SqlExecutor implements AutoCloseable {
           SELECT set_config('idle_in_transaction_session_timeout', '5s', false),
                  set_config('tcp_user_timeout', '5s', false),
                  set_config('tcp_keepalives_idle', '2s', false),
-                 set_config('tcp_keepalives_interval', '1s', false)
+                 set_config('tcp_keepalives_interval', '1s', false), %s
            WHERE pg_backend_pid() = ?
-          """);
+          """
+              .formatted(DatabaseNameCheck.COLUMNS));
 
   /** Work that leaves no transaction open when it returns normally. */
   public interface Task<T> {
@@ -57,6 +59,7 @@ public final class SqlExecutor implements AutoCloseable {
   private final Duration timeout;
   private final NodeContext context;
   private final PoolSizeCheck poolSizeCheck;
+  private final DatabaseNameCheck nameCheck = new DatabaseNameCheck();
   private final Map<Connection, Long> openedAtNanosByConnection = new ConcurrentHashMap<>();
   private final ConcurrentLinkedDeque<IdleConnection> idleConnections =
       new ConcurrentLinkedDeque<>();
@@ -141,6 +144,24 @@ public final class SqlExecutor implements AutoCloseable {
         });
   }
 
+  /**
+   * Called by a task that has found its server writable. Fails that task, and each later one, if
+   * the server renamed the task's database while it was a standby.
+   */
+  public void verifyDatabaseNames(Connection connection) throws SQLException {
+    nameCheck.expireResults();
+    verifyDatabaseName(connection);
+  }
+
+  private void verifyDatabaseName(Connection connection) throws SQLException {
+    if (nameCheck.isRenamed(connection)) {
+      abortConnectionsOpenedBefore(context.getClock().readNanos());
+      throw new SQLException(
+          "the database of a session on instance=" + url + " has been renamed",
+          PSQLState.CONNECTION_UNABLE_TO_CONNECT.getState());
+    }
+  }
+
   /** Closes the idle connections, and from now on each connection whose task has ended. */
   public void stopPooling() {
     isPooling = false;
@@ -177,6 +198,7 @@ public final class SqlExecutor implements AutoCloseable {
   private void abortConnection(Connection connection) {
     idleConnections.removeIf(idle -> idle.connection.equals(connection));
     openedAtNanosByConnection.remove(connection);
+    nameCheck.removeSession(connection);
     try {
       connection.abort(Thread::startVirtualThread);
     } catch (SQLException e) {
@@ -199,6 +221,7 @@ public final class SqlExecutor implements AutoCloseable {
     }
     boolean isReusable = false;
     try {
+      verifyDatabaseName(connection);
       T result = reservation == null ? task.run(connection) : reservation.runTask(task);
       isReusable = true;
       return result;
@@ -234,12 +257,13 @@ public final class SqlExecutor implements AutoCloseable {
     Connection connection = url.openConnection(timeout);
     openedAtNanosByConnection.put(connection, context.getClock().readNanos());
     try {
-      isBehindPooler =
+      List<Row> rows =
           Sql.queryRows(
-                  connection,
-                  SESSION_TIMEOUTS_SQL,
-                  connection.unwrap(PGConnection.class).getBackendPID())
-              .isEmpty();
+              connection,
+              SESSION_TIMEOUTS_SQL,
+              connection.unwrap(PGConnection.class).getBackendPID());
+      isBehindPooler = rows.isEmpty();
+      rows.forEach(row -> nameCheck.addSession(connection, row));
     } catch (SQLException e) {
       closeConnection(connection);
       throw e;
@@ -277,6 +301,7 @@ public final class SqlExecutor implements AutoCloseable {
 
   private void closeConnection(Connection connection) {
     openedAtNanosByConnection.remove(connection);
+    nameCheck.removeSession(connection);
     try {
       connection.close();
     } catch (SQLException e) {

@@ -29,6 +29,8 @@ CREATE TABLE fencecache.forgotten_request (
   max_position bigint PRIMARY KEY,
   generated_seconds int8multirange NOT NULL  -- Includes the epoch second of each generated id.
 );
+-- A data-only restore must not add a second row.
+CREATE UNIQUE INDEX forgotten_request_single_row ON fencecache.forgotten_request ((true));
 INSERT INTO fencecache.forgotten_request
 SELECT coalesce(max(position), 0),
        int8multirange(int8range(extract(epoch FROM now() - interval '7 days')::bigint,

@@ -1,0 +1,187 @@
+package dev.fencecache.postgres;
+
+import static dev.fencecache.postgres.TestOrigin.createWrite;
+import static dev.fencecache.postgres.TestOrigin.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.postgres.failover.FailoverCandidates;
+import dev.fencecache.postgres.failover.Instance;
+import dev.fencecache.postgres.jdbc.JdbcUrl;
+import dev.fencecache.postgres.local.LocalServer;
+import java.sql.Connection;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A standby after a restore has replaced the primary's database or its whole server. */
+class ReplacedDatabaseIT extends PostgresFixture {
+  private static final String STANDBY_ID = "replica-1";
+  private static final String ACTIVE_SESSION_QUERY =
+      "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend' AND state <> 'idle'";
+
+  private LocalServer standby;
+
+  @BeforeEach
+  void installAndStartStandby() throws Exception {
+    installTable("product");
+    standby = startStandby();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followsDatabaseNameAfterRename(boolean replaysRenameAtPromotion) throws Exception {
+    String name = "shop_" + replaysRenameAtPromotion;
+    restoreDump(server, name);
+    restoreDump(server, name + "_restored");
+    server.runProgram("psql", "-d", name + "_restored", "-c", "UPDATE product SET price = 77");
+    List<Instance> instances =
+        List.of(
+            createInstance(PRIMARY_ID, server, name), createInstance(STANDBY_ID, standby, name));
+    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, instances));
+    waitForReplay(standby, server);
+    TestOrigin origin = startOrigin(STANDBY_ID, Mode.REPLICA, instances);
+    // Without a reachable primary, the origin has no session that would block the rename.
+    server.runSql(
+        "ALTER DATABASE " + name + " ALLOW_CONNECTIONS false",
+        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = '" + name + "'");
+    waitForReplay(standby, server);
+    if (replaysRenameAtPromotion) {
+      standby.runSql("SELECT pg_wal_replay_pause()");
+    }
+    server.runSql(
+        "ALTER DATABASE %1$s RENAME TO %1$s_old; ALTER DATABASE %1$s_restored RENAME TO %1$s"
+            .formatted(name));
+    Connection session = registerResource(standby.openConnection());
+    long lsn = queryLong(connection, "pg_current_wal_flush_lsn() - '0/0'");
+    waitUntil(() -> queryLong(session, "pg_last_wal_receive_lsn() - '0/0'") >= lsn);
+    if (!replaysRenameAtPromotion) {
+      String query = "SELECT count(*) FROM pg_stat_activity WHERE datname = '" + name + "'";
+      waitUntil(() -> queryLong(session, query) > 0);
+    }
+    server.crash();
+
+    standby.runSql("SELECT pg_promote()");
+    standby.runProgram("psql", "-d", name, "-c", CONFIRM_SQL);
+
+    origin.waitForMode(Mode.PRIMARY);
+    // The read that detects the rename fails.
+    waitUntil(() -> origin.startRead("product:2").handle((_, error) -> error == null).join());
+    assertThat(origin.readText("product:1")).contains("77");
+  }
+
+  @Test
+  void confirmsNoExcludedStandbyOfEarlierServer() throws Exception {
+    closeResource(
+        startOrigin(
+            PRIMARY_ID,
+            Mode.PRIMARY,
+            List.of(createInstance(PRIMARY_ID, server), createInstance(STANDBY_ID, standby))));
+    waitForReplay(standby, server);
+    LocalServer rebuilt = rebuildPrimary();
+    List<Instance> instances = excludeStandby(rebuilt);
+    TestOrigin origin = startOrigin(STANDBY_ID, Mode.REPLICA, instances);
+    waitUntil(() -> origin.hasSeenExclusion(STANDBY_ID));
+    rebuilt.crash();
+
+    assertPromotionIsNotConfirmed(origin);
+  }
+
+  @Test
+  void includesNoStandbyOfEarlierServer() throws Exception {
+    // The standby's WAL position is then beyond that of the new server.
+    for (int index = 0; index < 12; index++) {
+      server.runSql("UPDATE product SET stock = stock + 1", "SELECT pg_switch_wal()");
+    }
+    waitForReplay(standby, server);
+    List<Instance> instances = excludeStandby(rebuildPrimary());
+
+    assertThatThrownBy(() -> new FailoverCandidates(instances).includeInstance(STANDBY_ID))
+        .hasMessageContaining("is no copy of the primary");
+
+    assertThat(
+            startOrigin(PRIMARY_ID, Mode.PRIMARY, instances).commit(createWrite("product:3", "{}")))
+        .isNotNull();
+  }
+
+  @Test
+  void confirmsNoStandbyThatRestoredExclusionLetCommitsSkip() throws Exception {
+    List<Instance> instances = excludeStandby(server);
+    String dumpOption = dumpDatabase("--clean", "--if-exists");
+    new FailoverCandidates(instances).includeInstance(STANDBY_ID);
+    TestOrigin primaryOrigin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    primaryOrigin.startListener();
+    primaryOrigin.fetchStandbyTimeline();
+    long historyId = primaryOrigin.probe().historyId();
+    waitForReplay(standby, server);
+    stopStreaming(standby);
+    primaryOrigin.runWhilePaused(
+        () -> {
+          // A running statement could deadlock with the restore.
+          waitUntil(() -> queryLong(connection, ACTIVE_SESSION_QUERY) == 1);
+          server.runProgram("psql", "--no-psqlrc", "--single-transaction", dumpOption);
+        });
+    waitUntil(() -> canCommit(primaryOrigin));
+    assertThat(primaryOrigin.probe().historyId()).isNotEqualTo(historyId);
+    server.crash();
+
+    assertPromotionIsNotConfirmed(startOrigin(STANDBY_ID, Mode.REPLICA, instances));
+  }
+
+  @Test
+  void keepsOneSummaryOfForgottenRequestsAfterDataOnlyRestore() throws Exception {
+    String dumpOption = dumpDatabase("--data-only");
+    changeOwnSchema("UPDATE fencecache.forgotten_request SET max_position = max_position + 1");
+    runSql("DELETE FROM product");
+
+    server.runProgram("psql", "--no-psqlrc", dumpOption);
+
+    assertThat(queryLong(connection, "SELECT count(*) FROM fencecache.forgotten_request")).isOne();
+  }
+
+  private void assertPromotionIsNotConfirmed(TestOrigin origin) {
+    standby.runSql("SELECT pg_promote()");
+    waitUntil(() -> origin.getState().mode() != Mode.REPLICA);
+    assertThatThrownBy(() -> standby.runSql("SET statement_timeout = '1s'", "DELETE FROM product"))
+        .hasMessageContaining("statement timeout");
+  }
+
+  private LocalServer rebuildPrimary() throws Exception {
+    LocalServer rebuilt =
+        registerResource(
+            LocalServer.createPrimary(ProcessBuilder::start, findFreePort(), List.of()));
+    rebuilt.start();
+    rebuilt.runProgram("psql", "--no-psqlrc", dumpDatabase());
+    return rebuilt;
+  }
+
+  private List<Instance> excludeStandby(LocalServer primary) throws Exception {
+    List<Instance> instances =
+        List.of(createInstance(PRIMARY_ID, primary), createInstance(STANDBY_ID, standby));
+    closeResource(startOrigin(PRIMARY_ID, Mode.PRIMARY, List.of(instances.getFirst())));
+    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+    return instances;
+  }
+
+  private void restoreDump(LocalServer target, String databaseName) {
+    target.runSql("CREATE DATABASE " + databaseName);
+    target.runProgram("psql", "--no-psqlrc", "-d", databaseName, dumpDatabase());
+  }
+
+  /** Returns the option with which {@code psql} runs the dump. */
+  private String dumpDatabase(String... options) {
+    String fileOption = "--file=" + standby.getDirectory().resolve("dump.sql");
+    server.runProgram(
+        "pg_dump", Stream.concat(Stream.of(options), Stream.of(fileOption)).toArray(String[]::new));
+    return fileOption;
+  }
+
+  private static Instance createInstance(String nodeId, LocalServer target, String databaseName) {
+    String url = target.getUrl().replace("/postgres?", "/" + databaseName + "?");
+    return new Instance(nodeId, new JdbcUrl(url), true);
+  }
+}
