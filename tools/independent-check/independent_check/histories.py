@@ -36,43 +36,17 @@ def assign_histories(record: Record) -> tuple[Assignment, list[Violation]]:
         for call in record.calls
         if call.answers or call.is_acknowledged()
     }
-    overlapping_commits = find_overlapping_token_commits(histories)
     scopes: dict[str, list[Call]] = defaultdict(list)
-    # A chain whose next call succeeds has entered the history of its overlapping commit.
-    next_call_succeeds: dict[str, bool] = defaultdict(bool)
-    for call in reversed(record.calls):
-        scope = call.history_scope
-        if scope and (call not in overlapping_commits or next_call_succeeds[scope]):
-            scopes[scope].append(call)
-            if call in histories or call.error == "HISTORYCHANGED":
-                next_call_succeeds[scope] = call in histories
+    for call in record.calls:
+        if call.history_scope:
+            scopes[call.history_scope].append(call)
     assignment = Assignment(histories)
     violations = [
         violation
         for calls in scopes.values()
-        for violation in narrow_histories(calls[::-1], changes, assignment)
+        for violation in narrow_histories(calls, changes, assignment)
     ]
     return assignment, remove_connection_reports(violations, record)
-
-
-def find_overlapping_token_commits(histories: dict[Call, set[int]]) -> set[Call]:
-    """Returns the commits whose token a gateway can have checked before it knew their history.
-
-    Such a commit is acknowledged, and its token stays in the earlier history for the next call.
-    """
-    adopted_by: dict[tuple[str, int], float] = defaultdict(lambda: math.inf)
-    for call, possible in histories.items():
-        name = call.process, min(possible, default=0)
-        adopted_by[name] = min(adopted_by[name], call.end)
-    return {
-        call
-        for call, possible in histories.items()
-        if call.writes
-        and call.interface in {"http", "resp"}
-        and call.history_scope == call.actor
-        and min(possible, default=0) > 0
-        and call.start < adopted_by[call.process, min(possible)]
-    }
 
 
 def remove_connection_reports(violations: list[Violation], record: Record) -> list[Violation]:

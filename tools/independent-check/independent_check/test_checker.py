@@ -331,30 +331,17 @@ class CheckerTest(unittest.TestCase):
         self.add_call(25, error="HISTORYCHANGED", history_scope="session")
         self.assert_violations("history_change_reported_once")
 
-    def add_commit_with_lost_token(self) -> None:
+    def test_commit_with_lost_token_is_acknowledged(self) -> None:
         self.add_history_change(retained_before=5)
         self.add_read(11, "new", actor="token", history_scope="token")
-        self.add_commit(
-            30, "later", 3, actor="token", history_scope="token", interface="http", process="one"
-        )
-
-    def test_lost_token_fails_after_commit_that_overlaps_adoption(self) -> None:
-        self.add_commit_with_lost_token()
+        self.add_commit(30, "later", 3, actor="token", history_scope="token", interface="http")
+        self.assert_violations("history_change_reported")
         self.add_call(31, error="HISTORYCHANGED", actor="token", history_scope="token")
-        self.assert_violations()
-        self.add_read(29, "old", process="one")
         self.assert_violations("history_change_reported", "history_change_reported_once")
 
-    def test_lost_token_continues_after_commit_that_overlaps_adoption(self) -> None:
-        self.add_commit_with_lost_token()
-        self.add_read(31, "later", actor="token", history_scope="token")
-        self.assert_violations("history_change_reported")
-
-    def test_token_misses_own_commit_that_overlaps_adoption(self) -> None:
+    def test_token_misses_own_commit_in_new_history(self) -> None:
         self.add_history_change(retained_before=15)
-        self.add_commit(
-            22, "later", 3, actor="token", history_scope="token", interface="http", process="one"
-        )
+        self.add_commit(22, "later", 3, actor="token", history_scope="token", interface="http")
         self.add_read(23, "new", actor="token", history_scope="token")
         self.assert_violations("read_your_writes")
 

@@ -293,6 +293,36 @@ class PipelineTest {
     assertThat(caller.sendCommands("DB.PUT a 2")).startsWith(":");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, -HISTORYCHANGED, 0", "1, :, 1"})
+  void retriesCommitInNewHistoryOnlyIfItsTokenHasSurvived(
+      long forkPosition, String expectedPrefix, int expectedCommitCount) {
+    client.errorForKey =
+        key -> {
+          client.historyId = 2;
+          client.forks = List.of(new LogPosition(1, forkPosition));
+          client.errorForKey = _ -> null;
+          return new HistoryChangedException("shared session");
+        };
+
+    assertThat(caller.sendCommands("DB.PUT a 2 TOKEN 1@1")).startsWith(expectedPrefix);
+    assertThat(client.transactions).hasSize(expectedCommitCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, -INDETERMINATE", "1, :"})
+  void acknowledgesCommitOfNewHistoryOnlyIfItsTokenHasSurvived(
+      long forkPosition, String expectedPrefix) {
+    client.paused = true;
+    caller.sendCommands("DB.PUT a 2 ID edit TOKEN 1@1");
+    client.historyId = 2;
+    client.forks = List.of(new LogPosition(1, forkPosition));
+
+    client.resume();
+
+    assertThat(caller.receiveText()).startsWith(expectedPrefix);
+  }
+
   @Test
   void historyChangeDuringOpeningProbeFailsNoRead() {
     client.nextProbeChangesHistory = true;

@@ -209,6 +209,14 @@ final class CommitGroup {
 
   private void admitCommit(
       Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback) {
+    if (hasLostToken()) {
+      callback.onFailure(
+          new HistoryChangedException(
+              "the database moved to history_id="
+                  + queue.getClient().getLineage().historyId()
+                  + "; versions that the token covers may have been lost"));
+      return;
+    }
     queue
         .getCommitGate()
         .admitWrites(
@@ -227,7 +235,7 @@ final class CommitGroup {
             options,
             Callbacks.of(
                 receipt -> {
-                  if (queue.getFloor().isOutdated()) {
+                  if (queue.getFloor().isOutdated() || hasLostToken()) {
                     callback.onFailure(createUnknownOutcome(transaction.requestId()));
                   } else {
                     callback.onResult(receipt);
@@ -244,7 +252,14 @@ final class CommitGroup {
                 }));
   }
 
-  /** A connection gets no version of a new history before its HISTORYCHANGED. */
+  /**
+   * Returns whether a history that the client adopted after {@link #verifyToken} lacks its floor.
+   */
+  private boolean hasLostToken() {
+    return tokenFloor != null && !queue.getClient().getLineage().containsPosition(tokenFloor);
+  }
+
+  /** A connection or token gets no version of a new history before its HISTORYCHANGED. */
   private static FenceCacheException createUnknownOutcome(RequestId requestId) {
     return new CommitOutcomeUnknownException(
         "the database started a new history during the commit", requestId.toUuid());
