@@ -15,8 +15,9 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Detects that this origin's configuration file predates the addition of a failover candidate. The
- * candidate's origin confirms its promotion, so an origin that does not watch it must not serve.
+ * Detects that this origin's configuration file predates the addition or removal of a replica. An
+ * added candidate's origin confirms its promotion, so an origin that does not watch it must not
+ * serve. A removed replica's server can be promoted for other use.
  *
  * @param publishedVersion the file's {@code published_version}
  * @param clusterFingerprint that of the signing secret
@@ -39,9 +40,7 @@ public record ConfigurationCheck(long publishedVersion, long clusterFingerprint,
    */
   List<String> loadReplaceableIds(Connection connection, List<Instance> instances)
       throws SQLException {
-    Row row =
-        Sql.queryRow(
-            connection, QUERY, ClusterView.RESERVED_PREFIX, ClusterView.ROW_KEY.toString());
+    Row row = loadRow(connection);
     List<String> storedIds = row.getStrings("promotable_ids");
     ClusterView view = decodeLaterView(row.findString("member_list"));
     Set<String> missingIds = new TreeSet<>(storedIds);
@@ -54,6 +53,22 @@ public record ConfigurationCheck(long publishedVersion, long clusterFingerprint,
               .formatted(publishedVersion, missingIds));
     }
     return storedIds;
+  }
+
+  /** Throws if a later member list of this cluster lacks the replica {@code nodeId}. */
+  void requireMember(Connection connection, String nodeId) throws SQLException {
+    ClusterView view = decodeLaterView(loadRow(connection).findString("member_list"));
+    if (!view.members().isEmpty() && view.findMember(nodeId).isEmpty()) {
+      throw new SQLException(
+          ("node_id=%s was removed after this origin's configuration file with published_version=%d;"
+                  + " update the origins' files and restart them")
+              .formatted(nodeId, publishedVersion));
+    }
+  }
+
+  private static Row loadRow(Connection connection) throws SQLException {
+    return Sql.queryRow(
+        connection, QUERY, ClusterView.RESERVED_PREFIX, ClusterView.ROW_KEY.toString());
   }
 
   /** Returns an empty view unless this cluster published {@code hexValue} after the file. */

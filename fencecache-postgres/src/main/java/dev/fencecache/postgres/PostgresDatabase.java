@@ -351,6 +351,10 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     InstanceStatus status = InstanceStatus.fetch(connection, catalogCache);
     if (status.timeline() != 0) {
       executor.verifyDatabaseNames(connection);
+      // The first instance is that of the primary group, which cannot be removed.
+      if (!kind.isReader() && !instanceId.equals(settings.instances().getFirst().nodeId())) {
+        settings.configurationCheck().requireMember(connection, instanceId);
+      }
     }
     return status;
   }

@@ -11,6 +11,7 @@ import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.local.LocalServer;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HexFormat;
 import java.util.List;
@@ -19,19 +20,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** An origin whose file lacks a failover candidate serves only if that candidate is no member. */
+/** An origin whose file predates the addition or removal of a replica gives no wrong answer. */
 class OutdatedConfigurationIT extends PostgresFixture {
   private static final String STANDBY_ID = "replica-1";
   private static final long FINGERPRINT = 7;
   private static final int CLUSTER_ID = 8;
   private static final long FILE_VERSION = 1;
 
+  private LocalServer standby;
   private List<Instance> instances;
 
   @BeforeEach
   void storeStoppedCandidate() throws Exception {
     installTable("product");
-    LocalServer standby = startStandby();
+    standby = startStandby();
     instances = List.of(createInstance(PRIMARY_ID, server), createInstance(STANDBY_ID, standby));
     standby.stop();
     waitUntil(() -> queryLong(connection, "SELECT count(*) FROM pg_stat_replication") == 0);
@@ -72,11 +74,43 @@ class OutdatedConfigurationIT extends PostgresFixture {
     assertThat(countStoredIds()).isOne();
   }
 
+  @Test
+  void servesNoPromotedServerOfRemovedReplica() throws Exception {
+    storeMemberList(2, "replica-2", FINGERPRINT, CLUSTER_ID);
+    standby.start();
+    waitForReplay(standby, server);
+    standby.runSql("SELECT pg_promote()", CONFIRM_SQL);
+    Connection primarySession = connection;
+    connection = registerResource(standby.openConnection());
+    String historyQuery = "SELECT id FROM fencecache.history";
+    // Each poll of a server reads this table. A first round would begin a history.
+    String pollQuery = "SELECT pg_stat_get_numscans('fencecache.installation'::regclass)";
+    long firstCount = queryLong(connection, pollQuery);
+
+    TestOrigin origin = startOriginWithFile(STANDBY_ID, instances);
+
+    waitUntil(
+        () ->
+            queryLong(connection, pollQuery) > firstCount + 10
+                || origin.getState().mode() == Mode.PRIMARY);
+    assertThat(queryLong(connection, historyQuery))
+        .isEqualTo(queryLong(primarySession, historyQuery));
+    assertThat(origin.canProbe()).isFalse();
+
+    server.stop();
+    storeMemberList(3, STANDBY_ID, FINGERPRINT, CLUSTER_ID);
+    waitUntil(origin::canProbe);
+  }
+
   private TestOrigin startOriginWithoutCandidate() {
+    return startOriginWithFile(PRIMARY_ID, instances.subList(0, 1));
+  }
+
+  private TestOrigin startOriginWithFile(String nodeId, List<Instance> listedInstances) {
     return registerResource(
         new TestOrigin(
-            PRIMARY_ID,
-            PostgresSettings.withDefaults(instances.subList(0, 1), READS_PER_SECOND)
+            nodeId,
+            PostgresSettings.withDefaults(listedInstances, READS_PER_SECOND)
                 .withConfigurationCheck(
                     new ConfigurationCheck(FILE_VERSION, FINGERPRINT, CLUSTER_ID))));
   }
