@@ -40,6 +40,7 @@ public final class CommandQueue {
   private final Output output;
   private final ArrayDeque<Command> started = new ArrayDeque<>();
   private final ArrayDeque<Command> waiting = new ArrayDeque<>();
+  private final QueueStall stall;
   private long byteCount;
   private long replyCount;
   private boolean advancing;
@@ -57,12 +58,16 @@ public final class CommandQueue {
     this.client = client;
     this.floor = new ConnectionFloor(client);
     this.output = output;
+    this.stall = new QueueStall(this, commitGate.getWriteLog(), waiting);
   }
 
   public void add(Command command) {
     byteCount += command.getByteCount();
     waiting.add(command);
     advance();
+    if (command instanceof CommitCommand && !waiting.isEmpty()) {
+      stall.scheduleCheck();
+    }
   }
 
   /**
@@ -141,6 +146,7 @@ public final class CommandQueue {
   public void clear() {
     started.forEach(Command::cancel);
     started.clear();
+    waiting.forEach(stall::removeCommand);
     waiting.clear();
     floor.discardWaiters();
     readWindow.discardUnsentReads();
@@ -207,6 +213,9 @@ public final class CommandQueue {
       }
       replyCount++;
       byteCount -= command.getByteCount();
+      if (command instanceof CommitCommand commit && commit.isUnresolved()) {
+        stall.recordTimeout();
+      }
     }
   }
 
@@ -225,7 +234,12 @@ public final class CommandQueue {
 
   private boolean startCommits() {
     var group = new CommitGroup(this);
-    while (waiting.peekFirst() instanceof CommitCommand commit && group.tryAdd(commit)) {
+    while (waiting.peekFirst() instanceof CommitCommand commit) {
+      stall.refuseIfOvertaken(commit);
+      if (!group.tryAdd(commit)) {
+        break;
+      }
+      stall.removeCommand(commit);
       started.add(waiting.removeFirst());
     }
     group.start();

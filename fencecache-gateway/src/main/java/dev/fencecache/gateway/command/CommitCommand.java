@@ -106,6 +106,11 @@ public final class CommitCommand extends Command {
     return groupable && predecessorError == null;
   }
 
+  /** Returns whether the commit has failed without an answer from the database. */
+  boolean isUnresolved() {
+    return error != null && CommitGroup.UNRESOLVED_KINDS.contains(ErrorKind.of(error));
+  }
+
   void setResults(List<WriteResult> newResults) {
     results = newResults;
   }

@@ -125,12 +125,21 @@ public final class CommitGate {
 
   /** Makes {@code command} fail if another connection has written its key during the delay. */
   public void refuseIfOvertaken(Command command) {
-    if (command instanceof CommitCommand commit
-        && hasLaterWrite(commit.getTransaction().writes(), delayStartSequence)) {
+    if (command instanceof CommitCommand commit) {
+      refuseIfOvertaken(commit, delayStartSequence);
+    }
+  }
+
+  void refuseIfOvertaken(CommitCommand commit, long startSequence) {
+    if (hasLaterWrite(commit.getTransaction().writes(), startSequence)) {
       commit.predecessorError =
           new UnavailableException(
               "another connection has written the key while the commit was delayed");
     }
+  }
+
+  WriteLog getWriteLog() {
+    return writeLog;
   }
 
   boolean hasInputEnded() {

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * request id or token or may be a resend, that commit is a group by itself.
  */
 final class CommitGroup {
-  private static final Set<ErrorKind> UNRESOLVED_KINDS =
+  static final Set<ErrorKind> UNRESOLVED_KINDS =
       Set.of(ErrorKind.INDETERMINATE, ErrorKind.UNAVAILABLE);
 
   private final CommandQueue queue;
