@@ -3,5 +3,7 @@
 - **Found by:** an independent test of the gateway with ioredis.
 - **How it showed:** a write waited behind four writes of locked rows and timed out at its caller. Another connection wrote its key, and the first write committed 10 s later.
 - **Cause:** a commit's timeout starts after the connection's earlier replies. The library keeps the connection after its own timeout, so the gateway sees no sign of it.
-- **Fix:** None was implemented. Refusing every queued commit that another connection has overtaken would also refuse those of callers that still wait, as in concurrent pipelines or during a failover. A narrower rule could apply only after an earlier commit of the connection has timed out.
-- **Test:** `test_queued_write_keeps_later_write_of_other_connection`, as an expected failure.
+- **Fix:** once a queue has made no progress for 250 ms, the gateway records other connections' writes. If a commit of that queue then times out, each one that waited through it is refused if its key has been written since (`QueueStall`).
+- **Not fixed:** a wait behind commands that succeed, and a later write that passes no gateway. A caller that still waits sends the same bytes as one that has timed out, so a refusal there would fail ordinary concurrent pipelines in every failover.
+- **Test:** `StalledQueueTest`. The remainder is `test_queued_write_keeps_later_write_of_other_connection`, as an expected failure.
+- **Cost:** four timers a second for a connection that has queued commits.

@@ -1,4 +1,5 @@
 import contextlib
+import time
 
 import psycopg
 import redis
@@ -15,14 +16,13 @@ def test_queued_write_keeps_later_write_of_other_connection(database: Database, 
 
     with psycopg.connect(database.url.removeprefix("jdbc:")) as batch_job:
         batch_job.execute("SELECT FROM account WHERE id = 2 FOR UPDATE")
-        for key in ("account:2", "account:2", "account:1"):
+        for key in ("account:2", "account:1"):
             connection.send_command("DB.PUT", key, '{"balance":1}', check_health=False)
-        # The first reply takes 3 s, by which a caller can have abandoned the last write.
+        # The caller's timeout, which is shorter than the gateway's.
+        time.sleep(1)
+        other_client.execute_command("DB.PUT", "account:1", '{"balance":2}')
+    for _ in range(2):
         with contextlib.suppress(redis.ResponseError):
             connection.read_response()
-        other_client.execute_command("DB.PUT", "account:1", '{"balance":2}')
-        for _ in range(2):
-            with contextlib.suppress(redis.ResponseError):
-                connection.read_response()
 
     assert database.run_sql("SELECT balance FROM account WHERE id = 1") == [(2,)]
