@@ -263,6 +263,39 @@ class ResentWriteTest {
     assertThat(caller.sendCommands(command)).startsWith(expectedReply);
   }
 
+  @ParameterizedTest
+  @CsvSource({"redis-py, true, 0", "ioredis, true, 0", "redis-py, false, 2"})
+  void refusesFirstCopyOfResendToAnotherGatewayOnlyIfItsLibraryCloses(
+      String library, boolean endsInput, int expectedCommitCount) {
+    EmbeddedGateway peer = createPeerGateway();
+    Caller older = peer.openResp(RedisWriteMode.REJECT);
+    older.sendCommands("CLIENT SETINFO LIB-NAME " + library);
+    openConnection(library).sendCommands("DB.PUT a 1", "DB.PUT b 1");
+    older.channel().freezeTime();
+
+    older.sendCommands("DB.PUT a 1", "DB.PUT b 1");
+    older.channel().advanceTimeBy(50, TimeUnit.MILLISECONDS);
+    older.receiveText();
+    if (endsInput) {
+      older.channel().pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+    }
+    older.channel().advanceTimeBy(1, TimeUnit.SECONDS);
+    older.receiveText();
+
+    assertThat(peer.client.transactions).hasSize(expectedCommitCount);
+  }
+
+  @Test
+  void doesNotDelayRepeatOnConnectionThatWasActiveAfterReportOfAnotherGateway() {
+    Caller older = createPeerGateway().openResp(RedisWriteMode.REJECT);
+    older.sendCommands("CLIENT SETINFO LIB-NAME ioredis");
+    openConnection("ioredis").sendCommands("DB.PUT a 1");
+    older.channel().freezeTime();
+    older.sendCommands("PING");
+
+    assertThat(older.sendCommands("DB.PUT a 1")).isEqualTo(joinLines(":1"));
+  }
+
   @Test
   void doesNotDelayRepeatOnConnectionThatWasActiveAfterOtherOneOpened() {
     Caller older = openConnection("ioredis");

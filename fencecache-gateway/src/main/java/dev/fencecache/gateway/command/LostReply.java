@@ -4,8 +4,8 @@ import dev.fencecache.core.data.RequestId;
 import java.util.List;
 
 /**
- * A commit whose connection ended before its reply was confirmed. It has no caller's request id,
- * unless {@code status} is {@code OVERLOADED}.
+ * A commit whose connection ended before its reply was confirmed, or with {@code status} {@code
+ * LEADING} may have. It has no caller's request id, unless {@code status} is {@code OVERLOADED}.
  *
  * @param versions the version condition of each write, or empty if the outcome is unknown
  */
@@ -25,6 +25,8 @@ public record LostReply(
     /** An earlier report is withdrawn. */
     CONFIRMED,
     /** The reply was {@code OVERLOADED}, and a later write overtook the commit. Has only an id. */
-    OVERLOADED
+    OVERLOADED,
+    /** The commit began a connection, so it can be a resend whose first copy has yet to arrive. */
+    LEADING
   }
 }

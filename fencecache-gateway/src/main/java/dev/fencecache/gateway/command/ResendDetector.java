@@ -51,6 +51,7 @@ public final class ResendDetector {
 
   // The first connection that opened after this one was last known to be in use.
   private long minReplacementNumber;
+  private boolean leadingCommitReported;
 
   public ResendDetector(ResendIndex index) {
     this.index = index;
@@ -300,6 +301,11 @@ public final class ResendDetector {
     commitStarted = true;
     if (!resendsEnded && canCommitTwice(command)) {
       index.addLeadingCommit(command.getFingerprint(), connectionNumber);
+      // A refusal also applies to the commits behind it, so one report covers a pipeline.
+      if (!leadingCommitReported) {
+        leadingCommitReported = true;
+        index.reportLeadingCommit(command, policy);
+      }
     }
   }
 

@@ -63,6 +63,8 @@ public final class ResendIndex {
           .filter(entry -> entry.requestId.equals(reply.requestId()))
           .toList()
           .forEach(this::removeEntry);
+    } else if (reply.status() == Status.LEADING) {
+      addLeadingCommit(reply.fingerprint(), allocateConnectionNumber());
     } else {
       addReportedEntry(reply, null);
     }
@@ -144,6 +146,17 @@ public final class ResendIndex {
     if (connectionNumbersByFingerprint.size() > MAX_WRITE_COUNT) {
       connectionNumbersByFingerprint.pollFirstEntry();
     }
+  }
+
+  void reportLeadingCommit(CommitCommand command, ResendPolicy policy) {
+    lostReplyListener.accept(
+        new LostReply(
+            command.getFingerprint(),
+            policy,
+            command.getTransaction().requestId(),
+            List.of(),
+            List.of(),
+            Status.LEADING));
   }
 
   boolean hasLeadingCommit(long fingerprint, long minConnectionNumber) {
