@@ -1,3 +1,4 @@
+import contextlib
 import subprocess
 import urllib.request
 import zipfile
@@ -10,21 +11,19 @@ from deployment import FENCECACHE, Cluster, Database, expect_failure
 
 LAUNCH_SCRIPT = """
 set -e; project_directory=$PWD; source scripts/lib/java.sh; select_java
-"$JAVA_HOME/bin/javac" -cp "$0/BOOT-INF/lib/*" -d "$0/classes" tools/known-issues/StreamingShop.java
-exec "$JAVA_HOME/bin/java" -Xmx512m -cp "$0/classes:$0/BOOT-INF/lib/*" StreamingShop "$@"
+"$JAVA_HOME/bin/javac" -cp "$0/BOOT-INF/lib/*" -d "$0/classes" "tools/known-issues/$1.java"
+exec "$JAVA_HOME/bin/java" -Xmx512m -cp "$0/classes:$0/BOOT-INF/lib/*" "$@"
 """
 PORT_MESSAGE = "Tomcat started on port "
 
 
-@pytest.fixture(name="shop_url")
-def start_shop(directory: Path, database: Database, cluster: Cluster) -> Iterator[str]:
-    """Runs StreamingShop.java on the libraries of the example shop."""
+@contextlib.contextmanager
+def run_shop(class_name: str, directory: Path, database: Database, cluster: Cluster) -> Iterator[str]:
+    """Runs the application class_name on the libraries of the example shop, and yields its URL."""
     with zipfile.ZipFile(FENCECACHE.parent / "examples/catalog/target/catalog.jar") as archive:
         archive.extractall(directory / "shop")
-    database.run_sql("CREATE TABLE product (id int PRIMARY KEY, edit_count int); INSERT INTO product VALUES (1, 0)")
-    database.serve_table("product", cluster)
     command = [
-        "bash", "-c", LAUNCH_SCRIPT, str(directory / "shop"), "--server.address=127.0.0.1", "--server.port=0",
+        "bash", "-c", LAUNCH_SCRIPT, str(directory / "shop"), class_name, "--server.address=127.0.0.1", "--server.port=0",
         f"--spring.datasource.url={database.url}", f"--fencecache.seeds=127.0.0.1:{cluster.list_nodes('cache')[0]['port']}",
         f"--fencecache.credential={cluster.read_credential('read')}", "--fencecache.timeout=60s",
         "--fencecache.connect-timeout=60s"]
@@ -33,6 +32,14 @@ def start_shop(directory: Path, database: Database, cluster: Cluster) -> Iterato
             yield f"http://127.0.0.1:{read_port(server)}"
         finally:
             server.kill()
+
+
+@pytest.fixture(name="shop_url")
+def start_shop(directory: Path, database: Database, cluster: Cluster) -> Iterator[str]:
+    database.run_sql("CREATE TABLE product (id int PRIMARY KEY, edit_count int); INSERT INTO product VALUES (1, 0)")
+    database.serve_table("product", cluster)
+    with run_shop("StreamingShop", directory, database, cluster) as shop_url:
+        yield shop_url
 
 
 def read_port(server: subprocess.Popen[str]) -> int:
