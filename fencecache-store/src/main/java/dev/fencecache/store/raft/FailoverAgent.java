@@ -90,7 +90,8 @@ final class FailoverAgent {
       previousFlushIndex = flushIndex;
       stalledCheckCount = stalled ? stalledCheckCount + 1 : 0;
       // The message follows the transfer, because writing it can block on the same disk.
-      if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT && tryTransferLeadership(ratis, _ -> true)) {
+      if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT
+          && (tryTransferLeadership(ratis, _ -> true) || tryStepDown(ratis, flushIndex))) {
         LOG.warn("Gave up leadership because the log is stalled at flush_index={}", flushIndex);
       }
     }
@@ -161,6 +162,20 @@ final class FailoverAgent {
       LOG.warn("Leadership transfer failed; the followers will hold an election", e);
     }
     return successorId.isPresent() && !ratis.getInfo().isLeader();
+  }
+
+  /**
+   * Leaves the election to the followers' timeouts if the log is still at {@code flushIndex}. Ratis
+   * refuses a transfer before the first commit of a term. Returns whether this member stepped down.
+   */
+  private boolean tryStepDown(RatisMember ratis, long flushIndex) {
+    try {
+      return ratis.getLog().getFlushIndex() == flushIndex
+          && ratis.transferLeadership(/* successorId= */ null, failureTimeout.multipliedBy(5));
+    } catch (IOException e) {
+      LOG.warn("Cannot step down with a stalled log at flush_index={}", flushIndex, e);
+      return false;
+    }
   }
 
   /** Returns whether the peer would vote for this member, and would not campaign itself. */

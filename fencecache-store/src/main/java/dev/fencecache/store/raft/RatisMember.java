@@ -142,8 +142,11 @@ final class RatisMember implements Closeable {
         .build();
   }
 
-  /** Blocks until {@code successorId} leads or the transfer has failed. */
-  boolean transferLeadership(String successorId, Duration timeout) throws IOException {
+  /**
+   * Blocks until {@code successorId} leads or the transfer has failed. If it is null, this member
+   * only steps down.
+   */
+  boolean transferLeadership(@Nullable String successorId, Duration timeout) throws IOException {
     return server
         .transferLeadership(
             new TransferLeadershipRequest(
@@ -151,7 +154,7 @@ final class RatisMember implements Closeable {
                 server.getId(),
                 GROUP_ID,
                 CallId.getAndIncrement(),
-                RaftPeerId.valueOf(successorId),
+                successorId == null ? null : RaftPeerId.valueOf(successorId),
                 timeout.toMillis()))
         .isSuccess();
   }

@@ -203,24 +203,31 @@ class FailoverIT {
 
   /** The process's output can be a file on the stalled disk. */
   @Test
-  void leaderWithStalledDiskResignsBeforeItLogs() throws IOException {
+  void leaderThatStallsBeforeFirstCommitResignsBeforeItLogs() throws IOException {
     group.assertEveryMemberHas(group.commitValue("key", "value"), "value");
+    for (int attemptCount = 1; !tryStallNewLeader(); attemptCount++) {
+      assertThat(attemptCount).as("attempts to elect a stalled member").isLessThan(10);
+    }
+  }
+
+  /**
+   * Elects a member whose log is stalled, and checks that it resigns. Returns false after an
+   * unplanned election, because that member can then neither follow nor lead.
+   */
+  private boolean tryStallNewLeader() throws IOException {
     String leaderId = group.waitForLeader();
     String stalledId = TestGroup.listOthers(leaderId).getFirst();
     group.stopMember(stalledId);
     var stalledMember = new CompletableFuture<RatisMember>();
-    var loggedAsLeader = new AtomicBoolean();
+    var loggedAsLeader = new CompletableFuture<Boolean>();
     var diskResumed = new CompletableFuture<Boolean>();
     PrintStream standardError = System.err;
     System.setErr(
         new PrintStream(standardError) {
           @Override
           public void println(@Nullable String line) {
-            if (line != null
-                && line.contains("the log is stalled")
-                && stalledMember.isDone()
-                && stalledMember.join().getInfo().isLeader()) {
-              loggedAsLeader.set(true);
+            if (line != null && line.contains("the log is stalled") && stalledMember.isDone()) {
+              loggedAsLeader.complete(stalledMember.join().getInfo().isLeader());
             }
             standardError.println(line);
           }
@@ -231,20 +238,27 @@ class FailoverIT {
       group.startMember(stalledId);
       group.waitUntil(() -> group.getRatis(stalledId) != null);
       stalledMember.complete(group.getRatis(stalledId));
-      // After an unplanned election, the stalled member can neither follow nor lead.
-      if (TestGroup.pollCondition(
-          () -> group.getState(stalledId).mode() == Mode.FOLLOWER, Duration.ofSeconds(10))) {
-        group.getRatis(leaderId).transferLeadership(stalledId, Duration.ofSeconds(2));
-        TestGroup.pollCondition(
-            () -> !stalledMember.join().getInfo().isLeader(), Duration.ofSeconds(3));
+      boolean resigned =
+          TestGroup.pollCondition(
+                  () -> group.getState(stalledId).mode() == Mode.FOLLOWER, Duration.ofSeconds(10))
+              && group.getRatis(leaderId).transferLeadership(stalledId, Duration.ofSeconds(2))
+              && waitForResignation(stalledMember.join(), loggedAsLeader);
+      if (resigned) {
+        assertThat(loggedAsLeader.join()).isFalse();
+        group.commitValue("key", "later");
       }
+      return resigned;
     } finally {
       diskResumed.complete(true);
       CodeInjectionForTesting.remove(LOG_WORKER_INJECTION_POINT);
       System.setErr(standardError);
     }
+  }
 
-    assertThat(loggedAsLeader).isFalse();
+  /** Returns false if {@code leader} was deposed before it had detected its stall. */
+  private boolean waitForResignation(RatisMember leader, CompletableFuture<Boolean> stallLogged) {
+    group.waitUntil(() -> !leader.getInfo().isLeader());
+    return TestGroup.pollCondition(stallLogged::isDone, Duration.ofSeconds(5));
   }
 
   private static byte[] encodeVoteRequest(String candidateId, MemberStatus voterStatus) {

@@ -1,0 +1,8 @@
+# A leader whose disk stalled before its first commit kept its leadership
+
+- **Found by:** an independent test of [the handover's fix](stalled-output-delayed-handover.md).
+- **How it showed:** a member with a stalled log won an election, and the store had no primary until that log resumed.
+- **Cause:** Ratis refuses a transfer of leadership until the term's first entry is committed, and commits nothing that the leader has not synced. The leader's heartbeats prevented an election.
+- **Fix:** if the transfer fails and the log is still stalled, the leader steps down.
+- **Test:** `FailoverIT.leaderThatStallsBeforeFirstCommitResignsBeforeItLogs`.
+- **Cost:** the followers then wait for their election timeout, three to five times `store_failure_timeout_ms`.
