@@ -75,37 +75,38 @@ final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
       return super.findPropertyAliases(member);
     }
     String javaName = getPropertyName(member);
-    String columnName = PropertyNamingStrategies.SnakeCaseStrategy.INSTANCE.translate(javaName);
     // Jackson derives xcoord instead of x_coord from setXCoord.
     boolean needsColumnAlias =
         member instanceof AnnotatedMethod
-            && ((javaName.length() > 1 && Character.isUpperCase(javaName.charAt(1)))
-                || !javaName.equals(getAccessorProperty(member)));
-    return Stream.of(javaName, columnName, columnName.replaceAll("(?<=[a-z])(?=[0-9])", "_"))
-        .distinct()
-        .filter(alias -> needsColumnAlias || !alias.equals(columnName))
+            && javaName.length() > 1
+            && Character.isUpperCase(javaName.charAt(1));
+    Stream<String> aliases = listAliases(javaName, needsColumnAlias);
+    // The usual setter of a boolean field isActive is setActive.
+    String flagName = "is" + StringUtils.capitalize(javaName);
+    if (member instanceof AnnotatedMethod method
+        && ReflectionUtils.findField(method.getDeclaringClass(), javaName) == null
+        && ReflectionUtils.findField(method.getDeclaringClass(), flagName) != null) {
+      aliases = Stream.concat(aliases, listAliases(flagName, /* needsColumnAlias= */ true));
+    }
+    return aliases
         .filter(alias -> !shadowedAliases.contains(alias))
         .map(PropertyName::construct)
         .toList();
+  }
+
+  private static Stream<String> listAliases(String javaName, boolean needsColumnAlias) {
+    String columnName = PropertyNamingStrategies.SnakeCaseStrategy.INSTANCE.translate(javaName);
+    return Stream.of(javaName, columnName, columnName.replaceAll("(?<=[a-z])(?=[0-9])", "_"))
+        .distinct()
+        .filter(alias -> needsColumnAlias || !alias.equals(columnName));
   }
 
   private static String getPropertyName(Annotated member) {
     if (member instanceof AnnotatedParameter parameter) {
       return ((Executable) parameter.getMember()).getParameters()[parameter.getIndex()].getName();
     }
-    if (!(member instanceof AnnotatedMethod method)) {
-      return member.getName();
-    }
-    // The usual setter of a boolean field isActive is setActive.
-    String name = getAccessorProperty(method);
-    String flagName = "is" + StringUtils.capitalize(name);
-    return ReflectionUtils.findField(method.getDeclaringClass(), name) == null
-            && ReflectionUtils.findField(method.getDeclaringClass(), flagName) != null
-        ? flagName
-        : name;
-  }
-
-  private static String getAccessorProperty(Annotated method) {
-    return StringUtils.uncapitalize(method.getName().replaceFirst("^(set|with|get)(?=[A-Z])", ""));
+    return member instanceof AnnotatedMethod
+        ? StringUtils.uncapitalize(member.getName().replaceFirst("^(set|with|get)(?=[A-Z])", ""))
+        : member.getName();
   }
 }

@@ -26,6 +26,14 @@ class RowDecoderTest {
     }
   }
 
+  static final class Offer {
+    private boolean isInStock2;
+
+    public void setInStock2(boolean inStock2) {
+      isInStock2 = inStock2;
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"12 Monkeys", "\"Heroes\" (1977)", "null and void", "1 2", "{} {}"})
   void refusesTextAfterValue(String value) {
@@ -41,6 +49,21 @@ class RowDecoderTest {
   @ValueSource(strings = {"is_active", "isActive", "active"})
   void fillsBooleanFieldWithIsPrefix(String columnName) throws IOException {
     assertThat(decodeValue("{\"" + columnName + "\":true}", Account.class).orElseThrow().isActive())
+        .isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "inStock2",
+        "in_stock2",
+        "in_stock_2",
+        "isInStock2",
+        "is_in_stock2",
+        "is_in_stock_2"
+      })
+  void fillsBooleanFieldByEachNameOfFieldAndSetter(String columnName) throws IOException {
+    assertThat(decodeValue("{\"" + columnName + "\":true}", Offer.class).orElseThrow().isInStock2)
         .isTrue();
   }
 
