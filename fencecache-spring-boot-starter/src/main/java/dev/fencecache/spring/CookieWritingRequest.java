@@ -108,12 +108,22 @@ final class CookieWritingRequest extends HttpServletRequestWrapper {
         if (isEnding || delayNanos == 0) {
           completeAfterDelay();
         } else {
+          disableTimeout();
           // The caller can be a shared thread, such as the client's event loop.
           var unused =
               CompletableFuture.runAsync(
                   this::completeAfterDelay,
                   CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS));
         }
+      }
+    }
+
+    /** A timeout within the delay would abort a response that the application has completed. */
+    private void disableTimeout() {
+      try {
+        target.setTimeout(0);
+      } catch (IllegalStateException e) {
+        // Unlike Tomcat, a container may refuse this once the request's dispatch has returned.
       }
     }
 

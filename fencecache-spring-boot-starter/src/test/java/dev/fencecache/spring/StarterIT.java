@@ -512,6 +512,7 @@ class StarterIT {
 
           asyncContext.join().complete();
 
+          assertThat(request.getAsyncContext().getTimeout()).isZero();
           assertThat(completingThread.get(30, TimeUnit.SECONDS))
               .isNotSameAs(Thread.currentThread());
           assertStalenessBoundHasPassed(startNanos);
