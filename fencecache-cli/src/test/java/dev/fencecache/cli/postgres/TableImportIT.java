@@ -96,6 +96,27 @@ class TableImportIT extends DatabaseFixture {
   }
 
   @Test
+  void refusesIdentityValueThatCommitWouldIgnore() throws IOException {
+    cluster.runCommand("down").assertSuccess();
+    server.runSql(
+        """
+        ALTER TABLE product ADD "Serial No" bigint GENERATED ALWAYS AS IDENTITY;
+        INSERT INTO product (id) VALUES (7)
+        """);
+    CommandResult.runCommand("postgres", "install", "--url", server.getUrl(), "--table=product")
+        .assertSuccess();
+    cluster.runCommand("up").assertSuccess();
+
+    // The validation would draw 2 for the new row, and the commit 3.
+    importText("id,Serial No\n7,1\n8,2\n").assertError(2, "line 3", "Serial No", "BY DEFAULT");
+    importText("id,Serial No\n7,1001\n").assertError(2, "line 2", "Serial No");
+    cluster.runCommand("get", "product:8", "--fail-if-absent").assertError(1, "no such row");
+
+    assertThat(importText("id,Serial No,note\n7,1,a\n8,,b\n").assertSuccess())
+        .contains("Imported 2 rows");
+  }
+
+  @Test
   void waitsForRowLockOfApplication() throws IOException {
     // The trigger reports the lock timeout of each of the first ten attempts.
     server.runSql(
