@@ -49,6 +49,12 @@ public final class FenceCacheAutoConfiguration {
         SingletonSupplier.of((Supplier<SessionLocator>) sessions::getObject));
   }
 
+  @Bean
+  static ExecutorSessionBinder fenceCacheExecutorSessionBinder(
+      ObjectProvider<SessionLocator> sessions) {
+    return new ExecutorSessionBinder(sessions::getObject);
+  }
+
   /** Spring Boot's executors use a decorator only if there is exactly one. */
   @Bean
   @ConditionalOnMissingBean
