@@ -1,14 +1,10 @@
 import dev.fencecache.spring.FenceCacheTemplate;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.EnableAutoConfiguration;
 import org.springframework.boot.autoconfigure.data.jpa.JpaRepositoriesAutoConfiguration;
 import org.springframework.boot.autoconfigure.orm.jpa.HibernateJpaAutoConfiguration;
-import org.springframework.context.annotation.Bean;
-import org.springframework.core.task.TaskDecorator;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
@@ -17,7 +13,7 @@ import org.springframework.web.bind.annotation.RestController;
 @RestController
 @EnableAutoConfiguration(
     exclude = {HibernateJpaAutoConfiguration.class, JpaRepositoriesAutoConfiguration.class})
-record StreamingShop(FenceCacheTemplate cache, JdbcTemplate jdbc, Executor executor) {
+record StreamingShop(FenceCacheTemplate cache, JdbcTemplate jdbc) {
   record Product(int editCount) {}
 
   public static void main(String[] arguments) {
@@ -29,18 +25,6 @@ record StreamingShop(FenceCacheTemplate cache, JdbcTemplate jdbc, Executor execu
     // The first read verifies the token, so that the second can use the near cache.
     cache.get("product:0", Product.class);
     return cache.get("product:1", Product.class).orElseThrow().editCount();
-  }
-
-  @Bean
-  static TaskDecorator createTaskDecorator() {
-    return task -> task;
-  }
-
-  @GetMapping("/edit-in-task")
-  int commitEditInTask() {
-    return CompletableFuture.supplyAsync(
-            () -> jdbc.update("UPDATE product SET edit_count = edit_count + 1"), executor)
-        .join();
   }
 
   @GetMapping("/edit")

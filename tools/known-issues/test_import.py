@@ -19,15 +19,3 @@ def test_file_with_late_exclusion_violation_changes_nothing(database: Database, 
         raise RuntimeError(f"expected an exclusion violation: {result.stdout}{result.stderr}")
 
     assert database.run_sql("SELECT count(*) FROM product") == [(0,)]
-
-
-@expect_failure("a commit ignores the fields of generated columns")
-def test_import_keeps_or_rejects_identity_value(database: Database, cluster: Cluster) -> None:
-    database.run_sql("CREATE TABLE invoice (id text PRIMARY KEY, number bigint GENERATED ALWAYS AS IDENTITY)")
-    database.serve_table("invoice", cluster)
-
-    result = cluster.run_command("import", "-", "--key-prefix=invoice:", check=False, input_text="id,number\na,1001\n")
-    if result.returncode != 0 and "number" not in result.stderr:
-        raise RuntimeError(f"expected success or an error about column=number: {result.stderr}")
-
-    assert database.run_sql("SELECT number FROM invoice") == ([(1001,)] if result.returncode == 0 else [])

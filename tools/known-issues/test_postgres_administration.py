@@ -42,6 +42,27 @@ def test_repeatable_read_commit_ignores_lock_on_other_partition(database: Databa
     assert not errors
 
 
+@expect_failure("the statement takes its keys from an array, so the planner locks every partition")
+def test_delete_ignores_lock_on_other_partition(database: Database, cluster: Cluster) -> None:
+    database.run_sql("""
+        CREATE TABLE sale (id int PRIMARY KEY) PARTITION BY LIST (id);
+        CREATE TABLE sale_current PARTITION OF sale FOR VALUES IN (1);
+        CREATE TABLE sale_archive PARTITION OF sale FOR VALUES IN (2)""")
+    database.serve_table("sale", cluster)
+    connection = cluster.connect_gateway()
+    connection.execute_command("DB.PUT", "sale:1", "{}")
+
+    errors: list[redis.ResponseError] = []
+    with psycopg.connect(database.url.removeprefix("jdbc:")) as maintenance:
+        maintenance.execute("LOCK TABLE sale_archive")
+        try:
+            connection.execute_command("DB.DELETE", "sale:1")
+        except redis.ResponseError as error:
+            errors.append(error)
+
+    assert not errors
+
+
 @expect_failure("collect_versions skips list views")
 def test_version_of_empty_list_is_collected(database: Database, cluster: Cluster, directory: Path) -> None:
     def has_version(key: str) -> bool:

@@ -82,10 +82,3 @@ def test_user_sees_edit_before_end_of_cacheable_response(browser: Browser) -> No
             raise RuntimeError("the edit changed no row")
 
         assert browser.fetch_number("/count") == 1
-
-
-@expect_failure("the application's TaskDecorator replaces the one that passes on the user's session", is_race=True)
-def test_user_sees_edit_of_task_with_own_decorator(browser: Browser) -> None:
-    browser.fetch_number("/edit-in-task")
-
-    assert browser.fetch_number("/count") == 1
