@@ -56,6 +56,22 @@ class SharedPoolIT extends PostgresFixture {
   }
 
   @Test
+  void leavesPreviousDatabaseWhileSessionWaitsForLock() throws Exception {
+    startWithReservations();
+    runSql("CREATE TABLE seller ()");
+    beginTransaction("LOCK seller");
+    startBlockedQuery(url.openConnection(Duration.ZERO));
+    waitForBlockedSession();
+    runProbes();
+
+    pooler.switchDatabase("template1");
+
+    // That database has no installation.
+    TestOrigin.waitUntil(() -> !origin.canProbe());
+    assertThat(queryLong(connection, "SELECT count(*) FROM pg_locks WHERE NOT granted")).isOne();
+  }
+
+  @Test
   void letsPoolerPause() throws Exception {
     startWithReservations();
     runProbes();

@@ -5,6 +5,7 @@ import dev.fencecache.postgres.local.LocalServer;
 import dev.fencecache.postgres.local.Programs;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 
 /** PgBouncer in transaction mode. */
 final class TestPooler implements AutoCloseable {
@@ -54,6 +55,14 @@ final class TestPooler implements AutoCloseable {
 
   void runCommand(String command) {
     server.runProgram("psql", "--port=" + port, "--dbname=pgbouncer", "--command=" + command);
+  }
+
+  /** Sends later transactions to another database of the server. */
+  void switchDatabase(String databaseName) throws IOException {
+    Path file = server.getDirectory().resolve("pgbouncer.ini");
+    Files.writeString(
+        file, Files.readString(file).replace("= host=", "= dbname=" + databaseName + " host="));
+    runCommand("RELOAD");
   }
 
   @Override

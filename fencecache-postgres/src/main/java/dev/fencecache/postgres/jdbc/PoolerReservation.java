@@ -4,6 +4,9 @@ import dev.fencecache.postgres.jdbc.SqlExecutor.Task;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a transaction pooler's server connection between tasks, so that they run while other
@@ -11,6 +14,8 @@ import java.time.Duration;
  * lock. Used by one thread at a time.
  */
 final class PoolerReservation {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PoolerReservation.class);
+
   /** A pooler that pauses or reloads waits until each server connection has been returned. */
   private static final Duration RENEWAL_INTERVAL = Duration.ofMillis(250);
 
@@ -24,14 +29,22 @@ final class PoolerReservation {
            WHERE wait_event_type = 'Lock' AND usename = session_user AND datname = current_database()
              AND client_addr IS NOT DISTINCT FROM inet_client_addr() LIMIT 1
           """);
+  private static final String TARGET_QUERY =
+      Sql.wrapInTransaction(
+          "SELECT current_database() || '@' || extract(epoch FROM pg_postmaster_start_time()) AS target");
+  private static final Duration TARGET_CHECK_TIMEOUT = Duration.ofSeconds(10);
   private static final ScopedValue<Connection> RESERVED_CONNECTION = ScopedValue.newInstance();
 
   private final Connection connection;
+  private final JdbcUrl url;
+  private final AtomicBoolean isCheckingTarget = new AtomicBoolean();
+  private volatile boolean hasTargetChanged;
   private volatile long renewedAtNanos = System.nanoTime();
   private boolean isReserved;
 
-  PoolerReservation(Connection connection) {
+  PoolerReservation(Connection connection, JdbcUrl url) {
     this.connection = connection;
+    this.url = url;
   }
 
   /** The pooler takes its connection back after any round trip that ends outside a transaction. */
@@ -50,9 +63,13 @@ final class PoolerReservation {
     if (isReserved && System.nanoTime() - renewedAtNanos > RENEWAL_INTERVAL.toNanos()) {
       renewedAtNanos = System.nanoTime();
       // While sessions of this pool wait for a lock, another of them could take the connection.
-      if (runReservedTask(_ -> Sql.queryRows(connection, BLOCKED_SESSION_QUERY)).isEmpty()) {
+      if (hasTargetChanged
+          || runReservedTask(_ -> Sql.queryRows(connection, BLOCKED_SESSION_QUERY)).isEmpty()) {
+        hasTargetChanged = false;
         Sql.runStatements(connection, "COMMIT");
         isReserved = false;
+      } else {
+        startTargetCheck(runReservedTask(PoolerReservation::fetchTarget));
       }
     }
     if (!isReserved) {
@@ -65,6 +82,31 @@ final class PoolerReservation {
   /** Thread-safe. */
   boolean isUnused() {
     return System.nanoTime() - renewedAtNanos > MAX_IDLE_TIME.toNanos();
+  }
+
+  /**
+   * Compares {@code reservedTarget} with the database and server of a new transaction. That runs in
+   * the background, because it waits while the pool is full.
+   */
+  private void startTargetCheck(String reservedTarget) {
+    if (isCheckingTarget.compareAndSet(false, true)) {
+      Thread.startVirtualThread(
+          () -> {
+            try (Connection session = url.openConnection(TARGET_CHECK_TIMEOUT)) {
+              if (!fetchTarget(session).equals(reservedTarget)) {
+                hasTargetChanged = true;
+              }
+            } catch (SQLException e) {
+              LOGGER.debug("The pool of instance={} granted no further connection", url, e);
+            } finally {
+              isCheckingTarget.set(false);
+            }
+          });
+    }
+  }
+
+  private static String fetchTarget(Connection session) throws SQLException {
+    return Sql.queryRow(session, TARGET_QUERY).getString("target");
   }
 
   private <T> T runReservedTask(Task<T> task) throws SQLException {

@@ -217,7 +217,7 @@ public final class SqlExecutor implements AutoCloseable {
       throw createTimeoutException(false);
     }
     if (reservesServer && reservation == null) {
-      reservation = new PoolerReservation(connection);
+      reservation = new PoolerReservation(connection, url);
     }
     boolean isReusable = false;
     try {
