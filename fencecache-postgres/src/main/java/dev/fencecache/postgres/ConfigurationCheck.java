@@ -3,6 +3,7 @@ package dev.fencecache.postgres;
 import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.core.codec.MalformedMessageException;
+import dev.fencecache.postgres.failover.Exclusion;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.Row;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -22,8 +23,10 @@ import org.jspecify.annotations.Nullable;
  * @param publishedVersion the file's {@code published_version}
  * @param clusterFingerprint that of the signing secret
  * @param clusterId the file's {@code cluster_id}
+ * @param isBackupOrigin whether this origin has no instance of its own
  */
-public record ConfigurationCheck(long publishedVersion, long clusterFingerprint, int clusterId) {
+public record ConfigurationCheck(
+    long publishedVersion, long clusterFingerprint, int clusterId, boolean isBackupOrigin) {
   private static final String QUERY =
       Sql.wrapInTransaction(
           """
@@ -31,6 +34,14 @@ public record ConfigurationCheck(long publishedVersion, long clusterFingerprint,
             FROM fencecache.history LEFT JOIN fencecache.reserved_row ON ?::text || name = ?
           """,
           "lock_timeout=1s");
+
+  public ConfigurationCheck(long publishedVersion, long clusterFingerprint, int clusterId) {
+    this(publishedVersion, clusterFingerprint, clusterId, false);
+  }
+
+  ConfigurationCheck withBackupOrigin() {
+    return new ConfigurationCheck(publishedVersion, clusterFingerprint, clusterId, true);
+  }
 
   /**
    * Returns the stored ids of the promotable instances, which this origin may replace with its own.
@@ -52,7 +63,31 @@ public record ConfigurationCheck(long publishedVersion, long clusterFingerprint,
                   + " update its files and restart it")
               .formatted(publishedVersion, missingIds));
     }
+    if (isBackupOrigin) {
+      requirePromotable(connection, storedIds, instances);
+    }
     return storedIds;
+  }
+
+  /**
+   * No version shows which file has the later {@code unpromotable_replicas}. The backup origin
+   * takes over when a candidate is cut off, so it leaves that change to the primary's own origin.
+   */
+  private static void requirePromotable(
+      Connection connection, List<String> storedIds, List<Instance> instances) throws SQLException {
+    List<Exclusion> exclusions = Exclusion.loadAll(connection);
+    for (Instance instance : instances) {
+      String nodeId = instance.nodeId();
+      if (instance.kind() == Instance.Kind.UNPROMOTABLE
+          && storedIds.contains(nodeId)
+          && exclusions.stream().noneMatch(exclusion -> exclusion.nodeId().equals(nodeId))) {
+        throw new SQLException(
+            ("the failover candidate node_id=%1$s is unpromotable in the backup origin's file; restart"
+                    + " the origin with the older file, or if %1$s is not the primary run"
+                    + " \"fencecache postgres exclude %1$s\"")
+                .formatted(nodeId));
+      }
+    }
   }
 
   /** Throws if a later member list of this cluster lacks the replica {@code nodeId}. */

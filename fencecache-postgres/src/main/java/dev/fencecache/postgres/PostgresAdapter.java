@@ -10,6 +10,7 @@ import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.MessageRouter;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.postgres.failover.FailoverState;
+import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.failover.PromotionGuard;
 import java.util.List;
 import java.util.function.Function;
@@ -37,7 +38,18 @@ public final class PostgresAdapter implements AutoCloseable {
     database =
         settings.instances().stream().anyMatch(instance -> instance.nodeId().equals(nodeId))
             ? new PostgresDatabase(context, settings, guard, nodeId)
-            : new BackupDatabase(context, settings, guard, originsByNodeId);
+            : new BackupDatabase(
+                context,
+                settings.withConfigurationCheck(settings.configurationCheck().withBackupOrigin()),
+                guard,
+                originsByNodeId);
+    for (Instance instance : settings.instances()) {
+      if (instance.isPromotable()) {
+        context
+            .getMetrics()
+            .registerGauge("postgres_failover_candidate", () -> 1, "name", instance.nodeId());
+      }
+    }
   }
 
   public void start() {

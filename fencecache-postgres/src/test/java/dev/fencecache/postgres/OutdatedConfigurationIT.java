@@ -8,6 +8,7 @@ import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.core.database.DatabaseState.Mode;
+import dev.fencecache.postgres.failover.FailoverCandidates;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.local.LocalServer;
@@ -20,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** An origin whose file predates the addition or removal of a replica gives no wrong answer. */
+/** An origin whose file predates a change of the replicas gives no wrong answer. */
 class OutdatedConfigurationIT extends PostgresFixture {
   private static final String STANDBY_ID = "replica-1";
   private static final long FINGERPRINT = 7;
@@ -43,16 +44,10 @@ class OutdatedConfigurationIT extends PostgresFixture {
   @Test
   void refusesRequestsUntilAddedCandidateIsRemoved() throws SQLException {
     storeMemberList(2, STANDBY_ID, FINGERPRINT, CLUSTER_ID);
-    String drawQuery = "pg_sequence_last_value('fencecache.write_number')";
 
     TestOrigin origin = startOriginWithoutCandidate();
 
-    // Each round that sequences a write draws a number. The second follows the end of the first.
-    for (int roundCount = 0; roundCount < 2; roundCount++) {
-      long lastNumber = queryLong(connection, drawQuery);
-      runSql("UPDATE product SET price = price + 1");
-      waitUntil(() -> queryLong(connection, drawQuery) > lastNumber);
-    }
+    waitForRounds();
     assertThat(countStoredIds()).isEqualTo(2);
     assertThat(origin.canProbe()).isFalse();
     assertThat(canCommit(origin)).isFalse();
@@ -100,6 +95,52 @@ class OutdatedConfigurationIT extends PostgresFixture {
     server.stop();
     storeMemberList(3, STANDBY_ID, FINGERPRINT, CLUSTER_ID);
     waitUntil(origin::canProbe);
+  }
+
+  @Test
+  void backupOriginKeepsCandidateThatItsFileListsAsUnpromotable() throws SQLException {
+    TestOrigin backup = startOriginWithFile("primary-2", listUnpromotableInstances());
+
+    waitForRounds();
+    assertThat(countStoredIds()).isEqualTo(2);
+    assertThat(backup.canProbe()).isFalse();
+    assertThat(canCommit(backup)).isFalse();
+
+    new FailoverCandidates(instances).excludeInstance(STANDBY_ID);
+    waitUntil(() -> canCommit(backup));
+  }
+
+  @Test
+  void primaryOriginMakesCandidateUnpromotable() {
+    TestOrigin origin = startOriginWithFile(PRIMARY_ID, listUnpromotableInstances());
+
+    waitUntil(() -> canCommit(origin));
+    assertThat(countStoredIds()).isOne();
+  }
+
+  @Test
+  void excludesRemovedReplicaThatOriginStillWatches() {
+    TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
+    assertThat(origin.canProbe()).isFalse();
+
+    new FailoverCandidates(instances.subList(0, 1)).excludeInstance(STANDBY_ID);
+
+    waitUntil(() -> canCommit(origin));
+  }
+
+  private List<Instance> listUnpromotableInstances() {
+    return List.of(
+        instances.getFirst(), new Instance(STANDBY_ID, instances.getLast().url(), false));
+  }
+
+  /** Each round that sequences a write draws a number. The second follows the end of the first. */
+  private void waitForRounds() throws SQLException {
+    String drawQuery = "pg_sequence_last_value('fencecache.write_number')";
+    for (int roundCount = 0; roundCount < 2; roundCount++) {
+      long lastNumber = queryLong(connection, drawQuery);
+      runSql("UPDATE product SET price = price + 1");
+      waitUntil(() -> queryLong(connection, drawQuery) > lastNumber);
+    }
   }
 
   private TestOrigin startOriginWithoutCandidate() {

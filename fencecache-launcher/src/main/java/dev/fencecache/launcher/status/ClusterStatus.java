@@ -7,6 +7,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +54,7 @@ public record ClusterStatus(
       }
       addStandbyWarnings(warnings, primary);
     }
+    addCandidateWarning(warnings, current);
     addWarning(warnings, "Not serving", nodes, node -> !node.state().equals(NodeSummary.SERVING));
     addWarning(
         warnings,
@@ -99,6 +103,21 @@ public record ClusterStatus(
                     + " \"member add replica\", or if it is never promoted run \"postgres exclude --permanent %1$s\"")
                 .formatted(name));
       }
+    }
+  }
+
+  private static void addCandidateWarning(List<String> warnings, Map<String, NodeStatus> statuses) {
+    var candidatesByNodeId = new TreeMap<String, Set<String>>();
+    statuses.forEach(
+        (nodeId, status) ->
+            candidatesByNodeId.put(
+                nodeId,
+                new TreeSet<>(status.listLabelValues("postgres_failover_candidate", "name"))));
+    candidatesByNodeId.values().removeIf(Set::isEmpty);
+    if (Set.copyOf(candidatesByNodeId.values()).size() > 1) {
+      warnings.add(
+          "The origins list different failover candidates; update the older files and restart their nodes: "
+              + candidatesByNodeId);
     }
   }
 

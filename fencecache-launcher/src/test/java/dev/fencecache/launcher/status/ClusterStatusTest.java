@@ -9,6 +9,7 @@ import dev.fencecache.server.admin.BuildInfo;
 import dev.fencecache.server.admin.KeyStatistics;
 import dev.fencecache.server.admin.NodeState;
 import dev.fencecache.server.admin.NodeStatus;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -105,6 +106,25 @@ class ClusterStatusTest {
 
     assertThat(status.warnings())
         .contains("Not reachable from another primary group member: primary-1");
+  }
+
+  @Test
+  void warnsOfOriginsWithDifferentFailoverCandidates() {
+    String primaryKey = "postgres_failover_candidate{name=primary-1}";
+    String replicaKey = "postgres_failover_candidate{name=replica-1}";
+    var statuses = new HashMap<String, NodeStatus>();
+    statuses.put("cache-1", createStatus(1, 1000, Map.of()));
+    statuses.put("primary-1", createStatus(2, 1000, Map.of(primaryKey, 1.0, replicaKey, 1.0)));
+    statuses.put("primary-2", statuses.get("primary-1"));
+    assertThat(ClusterStatus.of(MEMBERS, statuses, statuses, KeyStatistics.EMPTY).warnings())
+        .noneMatch(warning -> warning.contains("candidates"));
+
+    statuses.put("primary-2", createStatus(3, 1000, Map.of(primaryKey, 1.0)));
+
+    assertThat(ClusterStatus.of(MEMBERS, statuses, statuses, KeyStatistics.EMPTY).warnings())
+        .anyMatch(
+            warning ->
+                warning.endsWith("{primary-1=[primary-1, replica-1], primary-2=[primary-1]}"));
   }
 
   private static NodeStatus createStatus(long pid, long uptimeMillis, Map<String, Double> metrics) {

@@ -70,7 +70,9 @@ public final class FailoverCandidates {
     try (Connection connection = primary.url().openConnection(SOCKET_TIMEOUT)) {
       List<String> unlistedIds =
           StandbyRecords.load(connection).standbys().stream().map(UnlistedStandby::id).toList();
-      if (nodeIds.contains(nodeId)) {
+      // An origin watches a removed replica until that origin is restarted.
+      if (nodeIds.contains(nodeId)
+          || StoredRoles.load(connection).promotableIds().contains(nodeId)) {
         Exclusion.storeDeclaration(connection, nodeId, status == null ? "" : status.startTime());
       } else if (!unlistedIds.contains(nodeId)) {
         throw createUnknownIdError(nodeId, unlistedIds);
