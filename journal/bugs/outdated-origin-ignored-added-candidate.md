@@ -5,4 +5,4 @@
 - **Cause:** an origin watches only the instances in its file. The restarted origin had replaced the standby's unlisted record with an entry in `promotable_ids`, which the backup's first round overwrote.
 - **Fix:** a round that would drop a stored candidate first reads the member list from the database. It fails if this cluster published that list after the origin's file, and the list has a candidate that the file lacks. A removed member, a restored list and an earlier cluster's list therefore stop nothing.
 - **Test:** `OutdatedConfigurationIT`.
-- **Cost:** each round reads the row of `history` once more. An origin that was not restarted cannot take over. A candidate that is added, or made promotable, by editing some hosts' files is not covered, because nothing shows which file is newer.
+- **Cost:** each round reads the row of `history` once more. An origin that was not restarted cannot take over. An unpublished edit is [covered only in part](backup-origin-ignored-promotable-standby.md), because nothing shows which file is newer.
