@@ -140,6 +140,11 @@ public final class FenceCacheAutoConfiguration {
     CommitBarrierInterceptor fenceCacheCommitBarrierInterceptor() {
       return new CommitBarrierInterceptor();
     }
+
+    @Bean
+    static InterceptorRegistrar fenceCacheInterceptorRegistrar() {
+      return new InterceptorRegistrar();
+    }
   }
 
   @Configuration(proxyBeanMethods = false)
