@@ -64,8 +64,9 @@ public final class CommandQueue {
   public void add(Command command) {
     byteCount += command.getByteCount();
     waiting.add(command);
+    stall.addCommand(command);
     advance();
-    if (command instanceof CommitCommand && !waiting.isEmpty()) {
+    if ((command instanceof CommitCommand && !waiting.isEmpty()) || isFullBehindCommit()) {
       stall.scheduleCheck();
     }
   }
@@ -147,6 +148,7 @@ public final class CommandQueue {
     started.forEach(Command::cancel);
     started.clear();
     waiting.forEach(stall::removeCommand);
+    stall.endBacklog();
     waiting.clear();
     floor.discardWaiters();
     readWindow.discardUnsentReads();
@@ -195,6 +197,11 @@ public final class CommandQueue {
 
   boolean isFirst(Command command) {
     return command.equals(started.peekFirst());
+  }
+
+  /** Returns whether later input stays unparsed until a commit has been answered. */
+  boolean isFullBehindCommit() {
+    return !hasCapacity() && (!waiting.isEmpty() || started.peekLast() instanceof CommitCommand);
   }
 
   boolean exceedsByteLimit() {

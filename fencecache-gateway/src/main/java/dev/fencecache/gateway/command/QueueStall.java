@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses a commit that has waited through an earlier commit's timeout, if another connection has
@@ -16,6 +17,23 @@ final class QueueStall {
   /** Shorter waits record no writes. */
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
 
+  /** Ends the backlog of a connection that is always full, before its writes evict the log. */
+  private static final int MAX_BACKLOG_WEIGHT = 16_384;
+
+  /** The input that waited unparsed behind a full queue. It is a reader of {@code writeLog}. */
+  private static final class Backlog {
+    final long startSequence;
+    boolean isOverdue;
+    boolean hasFilledQueueSinceCheck;
+
+    /** The writes and other commands that have been parsed since its start or its first timeout. */
+    int weight;
+
+    Backlog(long startSequence) {
+      this.startSequence = startSequence;
+    }
+  }
+
   private final CommandQueue queue;
   private final WriteLog writeLog;
   private final Collection<Command> waiting;
@@ -24,6 +42,7 @@ final class QueueStall {
   private final Map<Command, Long> startSequences = HashMap.newHashMap(0);
 
   private final Set<Command> overdueCommits = HashSet.newHashSet(0);
+  private @Nullable Backlog backlog;
   private boolean isCheckScheduled;
 
   QueueStall(CommandQueue queue, WriteLog writeLog, Collection<Command> waiting) {
@@ -32,7 +51,28 @@ final class QueueStall {
     this.waiting = waiting;
   }
 
-  /** Called while a commit waits in the queue. */
+  /** Called for each parsed command, before it can start. */
+  void addCommand(Command command) {
+    if (backlog == null) {
+      return;
+    }
+    backlog.hasFilledQueueSinceCheck |= !queue.hasCapacity();
+    if (command instanceof CommitCommand commit) {
+      writeLog.addReader();
+      startSequences.put(commit, backlog.startSequence);
+      if (backlog.isOverdue) {
+        overdueCommits.add(commit);
+      }
+      backlog.weight += commit.getTransaction().writes().size();
+    } else {
+      backlog.weight++;
+    }
+    if (backlog.weight >= MAX_BACKLOG_WEIGHT) {
+      endBacklog();
+    }
+  }
+
+  /** Called while a commit waits in the queue, or can wait behind it. */
   void scheduleCheck() {
     if (!isCheckScheduled) {
       isCheckScheduled = true;
@@ -44,6 +84,10 @@ final class QueueStall {
   /** Records that a commit of the connection has timed out. */
   void recordTimeout() {
     overdueCommits.addAll(startSequences.keySet());
+    if (backlog != null && !backlog.isOverdue) {
+      backlog.isOverdue = true;
+      backlog.weight = 0;
+    }
   }
 
   /** Called before {@code commit} can start. */
@@ -61,15 +105,39 @@ final class QueueStall {
     }
   }
 
+  void endBacklog() {
+    if (backlog != null) {
+      backlog = null;
+      writeLog.removeReader();
+    }
+  }
+
   private void checkProgress(long previousReplyCount) {
     isCheckScheduled = false;
+    boolean isStalled = queue.getReplyCount() == previousReplyCount;
+    checkBacklog(isStalled);
     for (Command command : waiting) {
       if (command instanceof CommitCommand) {
-        if (queue.getReplyCount() == previousReplyCount) {
+        if (isStalled) {
           startSequences.computeIfAbsent(command, _ -> writeLog.addReader());
         }
         scheduleCheck();
       }
+    }
+  }
+
+  /** A backlog ends once the queue has had capacity for a whole interval. */
+  private void checkBacklog(boolean isStalled) {
+    if (backlog == null && isStalled && queue.isFullBehindCommit()) {
+      backlog = new Backlog(writeLog.addReader());
+    } else if (backlog != null && !backlog.hasFilledQueueSinceCheck && queue.hasCapacity()) {
+      endBacklog();
+    }
+    if (backlog != null) {
+      backlog.hasFilledQueueSinceCheck = !queue.hasCapacity();
+    }
+    if (backlog != null || queue.isFullBehindCommit()) {
+      scheduleCheck();
     }
   }
 }
