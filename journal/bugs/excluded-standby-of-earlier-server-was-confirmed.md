@@ -5,4 +5,4 @@
 - **Cause:** An exclusion counted only for a server with the same system identifier. `include` compared only timelines and WAL positions.
 - **Fix:** An exclusion in another system's data counts as unreplicated. `include` requires the primary's system identifier and history before it changes anything.
 - **Test:** `ReplacedDatabaseIT.confirmsNoExcludedStandbyOfEarlierServer`, `includesNoStandbyOfEarlierServer`.
-- **Cost:** If a listed server from before a rebuild has an exclusion of the promoted one, an operator must confirm the promotion.
+- **Cost:** At first, [a failover after `pg_upgrade`](exclusion-from-before-upgrade-blocked-failover.md) could need an operator.

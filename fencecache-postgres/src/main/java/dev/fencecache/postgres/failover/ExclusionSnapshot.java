@@ -33,10 +33,11 @@ public record ExclusionSnapshot(
     if (declarationMicros == null) {
       return false;
     }
-    // No exclusion is replicated to a server with another system identifier.
-    return systemId != request.systemId()
-        || (timeline == request.timeline()
-            ? declarationMicros > request.declarationMicros()
-            : timeline > request.timeline());
+    boolean isLaterDeclaration = declarationMicros > request.declarationMicros();
+    if (systemId != request.systemId()) {
+      // An identifier starts with its creation time. pg_upgrade copies exclusions to a later one.
+      return isLaterDeclaration || Long.compareUnsigned(systemId, request.systemId()) > 0;
+    }
+    return timeline == request.timeline() ? isLaterDeclaration : timeline > request.timeline();
   }
 }
