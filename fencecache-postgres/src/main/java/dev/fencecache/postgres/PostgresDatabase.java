@@ -109,7 +109,14 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
     url = settings.getInstance(instanceId).url();
     kind = settings.getInstance(instanceId).kind();
     executor = new SqlExecutor(url, SOCKET_TIMEOUT, context);
-    sequencer = new Sequencer(context, executor, instanceId, settings, new RoundListener());
+    sequencer =
+        new Sequencer(
+            context,
+            executor,
+            instanceId,
+            settings,
+            () -> guard.getCandidateSnapshot(instanceId),
+            new RoundListener());
     confirmation =
         new PrimaryConfirmation(context, guard, settings.getInstance(instanceId), executor);
     reader = new RowReader(context, executor, sequencer, catalogCache);

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +49,7 @@ final class Sequencer {
   private static final String ROUND_SQL =
       Sql.wrapInTransaction(
               """
+          SELECT FROM set_config('fencecache.candidate_snapshot', ?, true);
           SELECT position FROM fencecache.append_batch(?, ?, ?, ?);
           SELECT fencecache.store_roles(?, ?) FROM fencecache.history WHERE promotable_ids <@ ?::text[]
           """,
@@ -67,7 +69,7 @@ final class Sequencer {
           "lock_timeout=1s");
 
   /** The result sets of the first transaction of ROUND_SQL, that of its settings included. */
-  private static final int APPEND_RESULT_COUNT = 3;
+  private static final int APPEND_RESULT_COUNT = 4;
 
   /** Receives the outcome of each round before any waiter does. */
   interface Listener {
@@ -97,6 +99,7 @@ final class Sequencer {
   private final String instanceId;
   private final PostgresSettings settings;
   private final String[] promotableIds;
+  private final Supplier<String> candidateSnapshot;
   private final Listener listener;
   private List<Waiter> waiters = new ArrayList<>();
   private BatchLog log = new BatchLog(Lineage.NONE, 0, new long[0]);
@@ -113,6 +116,7 @@ final class Sequencer {
       SqlExecutor executor,
       String instanceId,
       PostgresSettings settings,
+      Supplier<String> candidateSnapshot,
       Listener listener) {
     this.settings = settings;
     this.promotableIds =
@@ -123,6 +127,7 @@ final class Sequencer {
     this.instanceId = instanceId;
     this.context = context;
     this.executor = executor;
+    this.candidateSnapshot = candidateSnapshot;
     this.listener = listener;
     this.roundStartNanos = context.getClock().readNanos();
   }
@@ -219,6 +224,7 @@ final class Sequencer {
     return Sql.runStatements(
         connection,
         ROUND_SQL,
+        candidateSnapshot.get(),
         instanceId,
         knownHead.historyId(),
         knownHead.position(),

@@ -22,7 +22,7 @@ class PendingCommitTest {
       // The sequencer runs no round.
       var sequencer =
           new Sequencer(
-              runtime, null, "primary-1", PostgresSettings.withDefaults(List.of(), 1), null);
+              runtime, null, "primary-1", PostgresSettings.withDefaults(List.of(), 1), null, null);
       var outcomes = new ArrayList<String>();
       var commit =
           new PendingCommit(

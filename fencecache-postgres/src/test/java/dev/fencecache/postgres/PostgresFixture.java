@@ -116,6 +116,17 @@ abstract class PostgresFixture {
     }
   }
 
+  /** A deadlock with an origin's last statement aborts that statement. */
+  static void restoreInOneTransaction(String fileOption) {
+    server.runProgram(
+        "psql",
+        "--no-psqlrc",
+        "--single-transaction",
+        "--set=ON_ERROR_STOP=1",
+        "--command=SET deadlock_timeout = '1min'",
+        fileOption);
+  }
+
   /** Crashes a primary and starts it as a standby that follows no server. */
   static void restartInRecovery(LocalServer primary) throws IOException {
     primary.changeSetting("primary_conninfo", "");

@@ -21,8 +21,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A standby after a restore has replaced the primary's database or its whole server. */
 class ReplacedDatabaseIT extends PostgresFixture {
   private static final String STANDBY_ID = "replica-1";
-  private static final String ACTIVE_SESSION_QUERY =
-      "SELECT count(*) FROM pg_stat_activity WHERE backend_type = 'client backend' AND state <> 'idle'";
 
   private LocalServer standby;
 
@@ -46,9 +44,14 @@ class ReplacedDatabaseIT extends PostgresFixture {
     waitForReplay(standby, server);
     TestOrigin origin = startOrigin(STANDBY_ID, Mode.REPLICA, instances);
     // Without a reachable primary, the origin has no session that would block the rename.
+    server.runSql("ALTER DATABASE " + name + " ALLOW_CONNECTIONS false");
+    // A session that is still logging in holds a lock on its database, and has no datname yet.
+    String loginQuery = "SELECT count(*) FROM pg_locks WHERE classid = 'pg_database'::regclass";
+    waitUntil(() -> queryLong(connection, loginQuery) == 0);
     server.runSql(
-        "ALTER DATABASE " + name + " ALLOW_CONNECTIONS false",
-        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = '" + name + "'");
+        "SELECT pg_terminate_backend(pid, 30000) FROM pg_stat_activity WHERE datname = '"
+            + name
+            + "'");
     waitForReplay(standby, server);
     if (replaysRenameAtPromotion) {
       standby.runSql("SELECT pg_wal_replay_pause()");
@@ -121,9 +124,9 @@ class ReplacedDatabaseIT extends PostgresFixture {
     stopStreaming(standby);
     primaryOrigin.runWhilePaused(
         () -> {
-          // A running statement could deadlock with the restore.
-          waitUntil(() -> queryLong(connection, ACTIVE_SESSION_QUERY) == 1);
-          server.runProgram("psql", "--no-psqlrc", "--single-transaction", dumpOption);
+          restoreInOneTransaction(dumpOption);
+          // The first round is that of an origin which has not seen the end of the exclusion.
+          server.runSql("SELECT fencecache.append_batch('" + PRIMARY_ID + "', 0, 0)");
         });
     waitUntil(() -> canCommit(primaryOrigin));
     assertThat(primaryOrigin.probe().historyId()).isNotEqualTo(historyId);

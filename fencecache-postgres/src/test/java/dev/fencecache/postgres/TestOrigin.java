@@ -293,6 +293,10 @@ final class TestOrigin implements AutoCloseable {
     return stateStore.getState().acknowledged().historyId() != LogPosition.NO_HISTORY;
   }
 
+  String getCandidateSnapshot() {
+    return String.join("", stateStore.getState().candidatesByInstance().values());
+  }
+
   boolean hasSeenExclusion(String nodeId) {
     return stateStore.getState().exclusionsByInstance().values().stream()
         .anyMatch(snapshot -> snapshot.declarationMicrosByNodeId().containsKey(nodeId));

@@ -30,7 +30,8 @@ class FailoverStateFileTest {
             2,
             Set.of("10.5"),
             new Watermark(7, 8, List.of(5L)),
-            Watermark.NONE);
+            Watermark.NONE,
+            Map.of("primary-1@db:5432/shop", "{\"standbys\": []}"));
     var file = new FailoverStateFile(directory);
 
     file.saveState(state);

@@ -15,6 +15,7 @@ import java.util.Set;
  * @param replacedStartTimes those of the endpoint's primaries that a promoted server has replaced
  * @param acknowledged covers each commit that this origin has acknowledged
  * @param replayed the highest position that this origin's own server has shown as a standby
+ * @param candidatesByInstance each server's last {@link CandidateSnapshot}, by node id and URL
  */
 public record FailoverState(
     Map<String, ExclusionSnapshot> exclusionsByInstance,
@@ -22,9 +23,10 @@ public record FailoverState(
     long endpointTimeline,
     Set<String> replacedStartTimes,
     Watermark acknowledged,
-    Watermark replayed) {
+    Watermark replayed,
+    Map<String, String> candidatesByInstance) {
   public static final FailoverState EMPTY =
-      new FailoverState(Map.of(), "", 0, Set.of(), Watermark.NONE, Watermark.NONE);
+      new FailoverState(Map.of(), "", 0, Set.of(), Watermark.NONE, Watermark.NONE, Map.of());
 
   /** Keeps the state across restarts of the origin. Thread-safe. */
   public interface Store {
@@ -40,13 +42,33 @@ public record FailoverState(
     replacedStartTimes = Set.copyOf(replacedStartTimes);
     Objects.requireNonNull(acknowledged, "acknowledged");
     Objects.requireNonNull(replayed, "replayed");
+    candidatesByInstance = Map.copyOf(Objects.requireNonNullElse(candidatesByInstance, Map.of()));
   }
 
   FailoverState withExclusions(String instanceKey, ExclusionSnapshot snapshot) {
     var snapshots = new HashMap<>(exclusionsByInstance);
     snapshots.put(instanceKey, snapshot);
     return new FailoverState(
-        snapshots, endpointStartTime, endpointTimeline, replacedStartTimes, acknowledged, replayed);
+        snapshots,
+        endpointStartTime,
+        endpointTimeline,
+        replacedStartTimes,
+        acknowledged,
+        replayed,
+        candidatesByInstance);
+  }
+
+  FailoverState withCandidates(String instanceKey, String snapshot) {
+    var snapshots = new HashMap<>(candidatesByInstance);
+    snapshots.put(instanceKey, snapshot);
+    return new FailoverState(
+        exclusionsByInstance,
+        endpointStartTime,
+        endpointTimeline,
+        replacedStartTimes,
+        acknowledged,
+        replayed,
+        snapshots);
   }
 
   FailoverState withWatermarks(Watermark newAcknowledged, Watermark newReplayed) {
@@ -56,7 +78,8 @@ public record FailoverState(
         endpointTimeline,
         replacedStartTimes,
         newAcknowledged,
-        newReplayed);
+        newReplayed,
+        candidatesByInstance);
   }
 
   FailoverState withEndpointPrimary(WalPosition position) {
@@ -70,6 +93,7 @@ public record FailoverState(
         position.timeline(),
         startTimes,
         acknowledged,
-        replayed);
+        replayed,
+        candidatesByInstance);
   }
 }

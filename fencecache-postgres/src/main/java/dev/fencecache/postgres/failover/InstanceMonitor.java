@@ -28,7 +28,15 @@ final class InstanceMonitor implements AutoCloseable {
    *
    * @param roles of a standby, as of its start or of a later query that needed them
    */
-  private record Reply(ServerStatus status, @Nullable DataDirectory directory, StoredRoles roles) {}
+  private record Reply(
+      ServerStatus status,
+      @Nullable DataDirectory directory,
+      StoredRoles roles,
+      @Nullable String candidateSnapshot) {
+    Reply(ServerStatus status, @Nullable DataDirectory directory, StoredRoles roles) {
+      this(status, directory, roles, null);
+    }
+  }
 
   private record Waiter(long requestNumber, LongConsumer handler) {}
 
@@ -177,6 +185,11 @@ final class InstanceMonitor implements AutoCloseable {
     return stateStore.getState().exclusionsByInstance().get(instanceKey);
   }
 
+  /** Thread-safe. */
+  String getCandidateSnapshot() {
+    return stateStore.getState().candidatesByInstance().getOrDefault(instanceKey, "");
+  }
+
   /** Returns the last reply's roles, even if later queries have failed. */
   StoredRoles getLastRoles() {
     return lastReply == null ? StoredRoles.NONE : lastReply.roles;
@@ -236,6 +249,10 @@ final class InstanceMonitor implements AutoCloseable {
           if (previous == null || !previous.roles.equals(reply.roles)) {
             saveExclusions(reply);
           }
+          if (reply.candidateSnapshot != null) {
+            stateStore.saveState(
+                stateStore.getState().withCandidates(instanceKey, reply.candidateSnapshot));
+          }
           queryFailure = null;
           directoryReader.setDirectory(reply.directory);
           hasReturned =
@@ -281,12 +298,18 @@ final class InstanceMonitor implements AutoCloseable {
 
   private Reply queryPrimary(Connection connection, ServerStatus status, @Nullable Reply previous)
       throws SQLException {
+    StoredRoles roles = previous == null ? StoredRoles.NONE : previous.roles;
     try {
-      return new Reply(status, null, StoredRoles.load(connection));
+      roles = StoredRoles.load(connection);
+      return new Reply(
+          status,
+          null,
+          roles,
+          roles.equals(StoredRoles.NONE) ? null : CandidateSnapshot.fetchJson(connection));
     } catch (SQLException e) {
       // A locked table must not hide that the server accepts writes.
       Sql.runStatements(connection, "ROLLBACK");
-      return new Reply(status, null, previous == null ? StoredRoles.NONE : previous.roles);
+      return new Reply(status, null, roles);
     }
   }
 

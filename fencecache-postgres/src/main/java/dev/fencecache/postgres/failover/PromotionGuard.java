@@ -299,6 +299,11 @@ public final class PromotionGuard implements AutoCloseable {
     }
   }
 
+  /** Returns the instance's last {@link CandidateSnapshot}, or an empty string. Thread-safe. */
+  public String getCandidateSnapshot(String nodeId) {
+    return getMonitor(nodeId).getCandidateSnapshot();
+  }
+
   /** Records a history that this origin starts to serve, perhaps without any commit. */
   public void recordServedHistory(long historyId) {
     servedHistoryIds.addFirst(historyId);

@@ -16,7 +16,7 @@ import java.util.stream.Collectors;
  */
 public record StandbyRecords(
     List<UnlistedStandby> standbys, Set<String> unpromotableNames, String revision) {
-  private static final String ROW_PREFIX = "unpromotable/";
+  static final String ROW_PREFIX = "unpromotable/";
   private static final String REVISION_QUERY =
       """
       SELECT coalesce(string_agg(id || ' ' || xmin, ' ' ORDER BY id), '') AS revision

@@ -250,6 +250,7 @@ final class UnlistedStandbyMonitor {
             connection, promotion.getKey(), promotion.getValue().declarationId());
       }
     }
+    CandidateSnapshot.requireCurrentRecords(connection);
     if (hasWriterEndpoint) {
       StandbyRecords.deleteRetiredStandbys(connection);
     }

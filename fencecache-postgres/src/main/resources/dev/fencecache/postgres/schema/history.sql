@@ -230,6 +230,36 @@ RETURNS void LANGUAGE sql AS $$
   DELETE FROM fencecache.outbox WHERE transaction_id >= pg_snapshot_xmax(pg_current_snapshot());
 $$;
 
+-- Corrects the records that a restore or a new installation has replaced. snapshot is the calling
+-- origin's CandidateSnapshot, and applies only to its own server. This adds candidates and removes none.
+CREATE OR REPLACE FUNCTION fencecache.restore_candidates(snapshot jsonb) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+  IF NOT EXISTS (SELECT FROM fencecache.history
+                  WHERE snapshot ->> 'system_id' = split_part(database_identity, ':', 1)
+                    AND (snapshot ->> 'timeline')::bigint = timeline_stamp::bit(32)::bigint) THEN
+    RETURN;
+  END IF;
+  -- A standby may have stopped in the middle of the restore, so none is guarded.
+  INSERT INTO fencecache.unlisted_standby (id, name, sender_ids, has_slot, timeline)
+  SELECT id, name, sender_ids, has_slot, timeline
+    FROM jsonb_populate_recordset(NULL::fencecache.unlisted_standby, snapshot -> 'standbys')
+      ON CONFLICT DO NOTHING;
+  DELETE FROM fencecache.reserved_row
+   WHERE starts_with(name, 'unpromotable/') AND NOT snapshot -> 'unpromotable_rows' ? name;
+  -- An operator's exclusion stays if it is later than the snapshot.
+  DELETE FROM fencecache.reserved_row
+   WHERE starts_with(name, 'excluded/') AND NOT EXISTS (
+     SELECT FROM fencecache.history, substr(name, length('excluded/') + 1) node_id
+      WHERE snapshot -> 'excluded_ids' ? node_id
+         OR declaration_micros[node_id] > coalesce(snapshot['declaration_micros'][node_id], '0'));
+  UPDATE fencecache.history
+     SET former_primary_ids = ARRAY(SELECT node_id FROM unnest(former_primary_ids) node_id
+                                     WHERE snapshot -> 'excluded_ids' ? node_id),
+         declaration_micros = declaration_micros || (
+           SELECT coalesce(jsonb_object_agg(key, greatest(value, declaration_micros[key])), '{}')
+             FROM jsonb_each(snapshot -> 'declaration_micros'));
+END $$;
+
 -- Returns the batch appended with its history: that of head, or a new one if commits may have been
 -- lost. known_history_id and known_position are the last batch that the calling origin has seen, and
 -- known_version_base is that history's version_base. The caller holds the log's lock.
@@ -297,6 +327,9 @@ BEGIN
   -- that server has caught up as a standby.
   UPDATE fencecache.reserved_row SET value = ''
    WHERE starts_with(name, 'excluded/') AND value <> '' AND history.id <> 0 AND NOT history.is_same_database;
+  IF history.id = 0 OR NOT history.is_same_database THEN
+    PERFORM fencecache.restore_candidates(nullif(current_setting('fencecache.candidate_snapshot', true), '')::jsonb);
+  END IF;
 END $$;
 
 -- A copy that is taken before the first round needs a confirmation too.
