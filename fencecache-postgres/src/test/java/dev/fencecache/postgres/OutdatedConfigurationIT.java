@@ -119,13 +119,19 @@ class OutdatedConfigurationIT extends PostgresFixture {
   }
 
   @Test
-  void excludesRemovedReplicaThatOriginStillWatches() {
+  void excludesRemovedReplicaThatOriginStillWatches() throws Exception {
     TestOrigin origin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
     assertThat(origin.canProbe()).isFalse();
 
     new FailoverCandidates(instances.subList(0, 1)).excludeInstance(STANDBY_ID);
 
     waitUntil(() -> canCommit(origin));
+    assertThat(origin.getExcludedInstanceCount()).isOne();
+
+    closeResource(origin);
+    TestOrigin restarted = startOriginWithoutCandidate();
+    waitUntil(() -> canCommit(restarted));
+    assertThat(restarted.getExcludedInstanceCount()).isZero();
   }
 
   private List<Instance> listUnpromotableInstances() {

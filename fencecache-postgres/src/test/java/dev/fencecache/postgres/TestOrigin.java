@@ -211,6 +211,14 @@ final class TestOrigin implements AutoCloseable {
         .toList();
   }
 
+  /** Returns the gauge {@code postgres_excluded_instances}. */
+  double getExcludedInstanceCount() {
+    return runtime.getMetrics().getGauges().entrySet().stream()
+        .filter(gauge -> gauge.getKey().name().equals("postgres_excluded_instances"))
+        .mapToDouble(gauge -> gauge.getValue().getAsDouble())
+        .sum();
+  }
+
   boolean canProbe() {
     return this.<LogPosition>startCall(Database::probe)
         .handle((_, failure) -> failure == null)

@@ -262,7 +262,14 @@ public final class PromotionGuard implements AutoCloseable {
 
   /** Each round calls this, so that no probe or commit relies on an outdated exclusion. */
   public void setExclusions(List<Exclusion> exclusions) {
-    exclusionCount = (int) exclusions.stream().map(Exclusion::nodeId).distinct().count();
+    // The exclusion of a removed replica remains in the database.
+    exclusionCount =
+        (int)
+            exclusions.stream()
+                .map(Exclusion::nodeId)
+                .filter(monitors::containsKey)
+                .distinct()
+                .count();
     monitors.forEach(
         (nodeId, monitor) ->
             monitor.setExclusion(
