@@ -70,6 +70,21 @@ The [method](#method) is the same, with one asynchronous standby on PostgreSQL.
 
 The same measurement of 7c2700e against 954a4ea covers the origin's check of the deadline, the earlier failover fixes and the gateway's buffer limits. Two medians fell below the earlier range: HTTP hits from 30.7 (27.0-35.2) to 25.9 (19.7-27.6) thousand/s, and PostgreSQL reads from 7,457 (6,847-8,595) to 6,180 (6,091-8,534) per second.
 
+## Queued writes, reports of first writes and checks of failover candidates
+
+These cover the gateway's timer for queued commits, its token checks and its report of each connection's first write, and the origins' checks of a database's name, their configuration and restored candidates. Figures are the median and range of three runs on the same kind of machine, by the same [method](#method), with one asynchronous standby on PostgreSQL.
+
+| Measurement | Connections | `COUNT` | 6c540fc | 4153844 |
+|---|---|---|---|---|
+| PostgreSQL, commits/s | 256 | 25,000 | 6,676 (6,450-8,636) | 8,075 (7,759-8,894) |
+| PostgreSQL, median commit latency, ms | 1 | 200 | 9.4 (8.3-12.3) | 8.3 (8.2-8.4) |
+| PostgreSQL, misses of absent rows/s | 64 | 40,000 | 14,235 (11,468-18,605) | 14,717 (14,114-15,355) |
+| Built-in store, commits/s, `DEPTH` 100 | 1 | 20,000 | 7,962 (7,168-8,130) | 7,713 (6,759-8,467) |
+| Built-in store, two gateways, one commit per connection (`-k 0`), commits/s | 32 | 5,000 | 2,521 (2,283-2,546) | 2,698 (2,345-2,737) |
+| RESP hits of one key, thousands/s, `DEPTH` 16 | 50 | 1,000,000 | 837 (797-854) | 871 (787-947) |
+
+No median is worse than the earlier range, which is too wide to show a cost of a few percent. `redis-benchmark` sends no library name, so checks that depend on one did not run. The Spring starter's changes were not measured.
+
 ## List views
 
 One Java client reads 5,000 lists/s, uniformly from 200, and commits 200 edits/s to their 4,000 rows on PostgreSQL, through two cache nodes and one relay. The edited column is not in the view. Figures are the median and range of three runs of 3 s, on the same kind of machine.
