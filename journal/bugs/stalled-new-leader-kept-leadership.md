@@ -5,4 +5,4 @@
 - **Cause:** Ratis refuses a transfer of leadership until the term's first entry is committed, and commits nothing that the leader has not synced. The leader's heartbeats prevented an election.
 - **Fix:** if the transfer fails and the log is still stalled, the leader steps down.
 - **Test:** `FailoverIT.leaderThatStallsBeforeFirstCommitResignsBeforeItLogs`.
-- **Cost:** the followers then wait for their election timeout, three to five times `store_failure_timeout_ms`. The stalled member often wins that election too: up to 14 times in a row in the test, about 2 s each.
+- **Cost:** the followers then wait for their election timeout, three to five times `store_failure_timeout_ms`. The stalled member often wins that election too: in the test, a round takes about 2 s, and the longest of 30 runs took 44 s.
