@@ -96,3 +96,20 @@ def test_dump_without_schema_restores_in_one_transaction(database: Database, clu
 
     assert "fencecache" not in result.stderr
     result.check_returncode()
+
+
+@expect_failure("a round and the restore lock fencecache's tables in different orders", is_race=True)
+def test_restore_in_one_transaction_has_no_deadlock(database: Database, cluster: Cluster) -> None:
+    database.run_sql("CREATE TABLE product (id int PRIMARY KEY)")
+    database.serve_table("product", cluster)
+    database.run_program("pg_dump", "--format=custom", "--file=shop.dump")
+
+    success_count = 0
+    for _ in range(100):
+        result = database.run_program(
+            "pg_restore", "--clean", "--if-exists", "--single-transaction", "--dbname=postgres", "shop.dump", check=False)
+        assert "deadlock detected" not in result.stderr
+        success_count += result.returncode == 0
+        time.sleep(0.2)
+    if success_count == 0:
+        raise RuntimeError(f"no restore succeeded: {result.stderr}")
