@@ -6,3 +6,4 @@
 - **Fix:** if the transfer fails and the log is still stalled, the leader steps down.
 - **Test:** `FailoverIT.leaderThatStallsBeforeFirstCommitResignsBeforeItLogs`.
 - **Cost:** the followers then wait for their election timeout, three to five times `store_failure_timeout_ms`. The stalled member often wins that election too: in the test, a round takes about 2 s, and the longest of 30 runs took 44 s.
+- **Open remainder:** `test_store_commits_soon_after_election_of_stalled_member`, as an expected failure that depends on a race.
