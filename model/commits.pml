@@ -1,6 +1,6 @@
 /*
  * The attempts of one caller's commits through two clients (CommitOperation, CommitOrder,
- * CommitService, and RequestHistory or commit.sql). Each call is a new write of
+ * CommitService, and RequestDeduplicator or commit.sql). Each call is a new write of
  * one of two keys, or repeats an earlier request id. The network can lose, delay and duplicate an
  * attempt, and the database can apply it at any time after the origin has accepted it.
  *

@@ -9,8 +9,8 @@ import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.InvalidTokenException;
 import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.client.exception.UnavailableException;
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Limits;
@@ -192,9 +192,9 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
       return this;
     }
 
-    /** Uses the members of {@code view} as seeds. */
-    public Builder seeds(ClusterView view) {
-      seeds = view.members();
+    /** Uses the members of {@code membership} as seeds. */
+    public Builder seeds(Membership membership) {
+      seeds = membership.members();
       return this;
     }
 

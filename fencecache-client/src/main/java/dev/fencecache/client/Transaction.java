@@ -25,13 +25,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Transaction {
 
-  final dev.fencecache.core.data.Transaction request;
+  final dev.fencecache.core.data.TransactionRequest request;
   // The earliest call that has committed the transaction, or still may.
   private @Nullable ClientFuture<?> firstCall;
 
   private Transaction(@Nullable RequestId chosenId, List<Write> writes) {
     this.request =
-        new dev.fencecache.core.data.Transaction(
+        new dev.fencecache.core.data.TransactionRequest(
             chosenId == null ? RequestIds.generateId() : chosenId, writes, chosenId != null);
   }
 
@@ -49,12 +49,12 @@ public final class Transaction {
    * Returns the request that {@code call} sends. A repeat can be of any age, so its id counts as
    * supplied by the caller.
    */
-  synchronized dev.fencecache.core.data.Transaction registerCall(ClientFuture<?> call) {
+  synchronized dev.fencecache.core.data.TransactionRequest registerCall(ClientFuture<?> call) {
     if (firstCall == null || isRefusal(firstCall.peekError())) {
       firstCall = call;
       return request;
     }
-    return new dev.fencecache.core.data.Transaction(
+    return new dev.fencecache.core.data.TransactionRequest(
         request.requestId(), request.writes(), /* callerChosenId= */ true);
   }
 

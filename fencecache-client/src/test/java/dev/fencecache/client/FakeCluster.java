@@ -2,8 +2,8 @@ package dev.fencecache.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Key;
@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 final class FakeCluster {
   final SimulatedNetwork network = new SimulatedNetwork(1);
   final FakeDatabase database = new FakeDatabase();
-  ClusterView view = new ClusterView(0, List.of(), 2, List.of("stock:"));
+  Membership membership = new Membership(0, List.of(), 2, List.of("stock:"));
   String primaryId = "primary-1";
 
   private final Map<String, FakeNode> nodes = new LinkedHashMap<>();
@@ -39,9 +39,14 @@ final class FakeCluster {
   }
 
   FakeNode addNode(String id, Role role) {
-    var members = new ArrayList<>(view.members());
+    var members = new ArrayList<>(membership.members());
     members.add(new Member(id, role, id, 7400));
-    view = new ClusterView(view.version() + 1, members, view.copyCount(), view.uncachedPrefixes());
+    membership =
+        new Membership(
+            membership.version() + 1,
+            members,
+            membership.copyCount(),
+            membership.uncachedPrefixes());
     nodes.put(id, new FakeNode(this, id));
     return getNode(id);
   }
@@ -56,14 +61,14 @@ final class FakeCluster {
 
   List<FakeNode> listNodes(Role... roles) {
     return Arrays.stream(roles)
-        .flatMap(role -> view.getMembers(role).stream())
+        .flatMap(role -> membership.getMembers(role).stream())
         .map(member -> getNode(member.id()))
         .toList();
   }
 
   /** Returns the cache node at {@code rank} in the preference list of {@code key}. */
   FakeNode getOwner(String key, int rank) {
-    var assignment = new SlotAssignment(view);
+    var assignment = new SlotAssignment(membership);
     int index = assignment.getPreferenceList(Key.of(key).getSlot())[rank];
     return getNode(assignment.getCacheNodes().get(index).id());
   }

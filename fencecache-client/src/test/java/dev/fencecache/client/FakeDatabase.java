@@ -36,7 +36,7 @@ final class FakeDatabase {
   }
 
   /** Returns the receipt, or null after a conflict. */
-  Receipt commit(dev.fencecache.core.data.Transaction transaction) {
+  Receipt commit(dev.fencecache.core.data.TransactionRequest transaction) {
     if (receipts.containsKey(transaction.requestId())) {
       return receipts.get(transaction.requestId());
     }
@@ -61,7 +61,7 @@ final class FakeDatabase {
     return receipt;
   }
 
-  boolean lacksPredecessor(dev.fencecache.core.data.Transaction transaction) {
+  boolean lacksPredecessor(dev.fencecache.core.data.TransactionRequest transaction) {
     RequestId predecessorId = transaction.attempt().predecessorId();
     return predecessorId != null && !receipts.containsKey(predecessorId);
   }

@@ -1,6 +1,6 @@
 package dev.fencecache.client;
 
-import dev.fencecache.core.cluster.HashedView;
+import dev.fencecache.core.cluster.HashedMembership;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
@@ -116,9 +116,9 @@ final class FakeNode implements ConnectionHandler {
     long callId = message.callId();
     if (message instanceof ControlMessage.Ping) {
       return new ControlMessage.Pong(callId);
-    } else if (message instanceof ControlMessage.WatchView watch) {
-      return watch.knownVersion() < cluster.view.version()
-          ? new ControlMessage.ViewUpdate(cluster.view)
+    } else if (message instanceof ControlMessage.WatchMembership watch) {
+      return watch.knownVersion() < cluster.membership.version()
+          ? new ControlMessage.MembershipUpdate(cluster.membership)
           : null;
     } else if (message instanceof FeedMessage.HotEntriesRequest) {
       return new FeedMessage.HotEntries(callId, database.historyId, Key.SLOT_COUNT, List.of());
@@ -149,15 +149,16 @@ final class FakeNode implements ConnectionHandler {
               database.ordersCommits);
     }
     database.position += Long.signum(database.receiptOffset);
-    long viewHash = HashedView.of(cluster.view).hash();
-    boolean hasView =
-        message instanceof ControlMessage.ProbeRequest probe && probe.knownViewHash() == viewHash;
+    long membershipHash = HashedMembership.of(cluster.membership).hash();
+    boolean hasMembership =
+        message instanceof ControlMessage.ProbeRequest probe
+            && probe.knownMembershipHash() == membershipHash;
     return new ControlMessage.ProbeReply(
         callId,
         new LogPosition(database.historyId, database.position),
         Lineage.of(database.historyId),
-        viewHash,
-        hasView ? null : cluster.view);
+        membershipHash,
+        hasMembership ? null : cluster.membership);
   }
 
   private Message serveRead(OriginMessage.ReadRequest read) {
@@ -175,7 +176,7 @@ final class FakeNode implements ConnectionHandler {
         read.callId(),
         List.of(new SignedAnswer(answer, SIGNATURE)),
         read.withProbe() ? getPosition() : null,
-        HashedView.of(cluster.view).hash());
+        HashedMembership.of(cluster.membership).hash());
   }
 
   private Message serveCacheMessage(CacheMessage message) {

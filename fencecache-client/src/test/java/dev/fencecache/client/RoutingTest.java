@@ -3,7 +3,7 @@ package dev.fencecache.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.client.exception.OverloadedException;
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
@@ -139,7 +139,7 @@ class RoutingTest {
   }
 
   @Test
-  void routesToNodeAddedToTheView() {
+  void routesToNodeAddedToTheMembership() {
     FakeNode added = cluster.addNode("cache-6", Role.CACHE);
     cluster.advanceMillis(1500);
 
@@ -158,10 +158,10 @@ class RoutingTest {
   }
 
   @Test
-  void appliesUncachedPrefixOfPrimaryWhoseViewHasLowerVersion() {
+  void appliesUncachedPrefixOfPrimaryWhoseMembershipHasLowerVersion() {
     cluster.database.putRow("price:1", "old");
     cluster.readText(client, "price:1");
-    cluster.view = new ClusterView(0, cluster.view.members(), 2, List.of("price:"));
+    cluster.membership = new Membership(0, cluster.membership.members(), 2, List.of("price:"));
     cluster.advanceMillis(500);
 
     cluster.database.putRow("price:1", "new");

@@ -21,7 +21,7 @@ class WarmUpTest {
 
   private final FakeCluster cluster = new FakeCluster();
   private final FenceCacheClient client = cluster.startClient();
-  private final SlotSet ownedSlots = new SlotAssignment(cluster.view).findSlots(NODE_ID, 1);
+  private final SlotSet ownedSlots = new SlotAssignment(cluster.membership).findSlots(NODE_ID, 1);
   private final List<String> keys =
       IntStream.iterate(0, index -> index + 1)
           .mapToObj(index -> "key:" + index)

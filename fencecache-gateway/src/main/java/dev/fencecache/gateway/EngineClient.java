@@ -12,7 +12,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.gateway.command.ClusterClient;
 import dev.fencecache.gateway.command.SessionPosition;
 import dev.fencecache.gateway.shared.SessionFloors;
@@ -58,7 +58,7 @@ public final class EngineClient implements ClusterClient, SessionFloors {
 
   @Override
   public void commit(
-      Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback) {
+      TransactionRequest transaction, CommitOptions options, ResultCallback<Receipt> callback) {
     engine.commit(session, transaction, options, callback);
   }
 

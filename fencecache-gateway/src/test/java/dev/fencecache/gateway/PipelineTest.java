@@ -11,7 +11,7 @@ import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.gateway.EmbeddedGateway.Caller;
 import dev.fencecache.gateway.resp.RedisWriteMode;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -100,7 +100,7 @@ class PipelineTest {
         "EXEC");
 
     assertThat(client.transactions)
-        .extracting(Transaction::callerChosenId)
+        .extracting(TransactionRequest::callerChosenId)
         .containsExactly(true, false, true);
   }
 

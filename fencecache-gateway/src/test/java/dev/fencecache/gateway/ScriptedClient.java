@@ -17,7 +17,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.ViewTemplate;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.ClusterClient;
@@ -36,7 +36,7 @@ import java.util.stream.Stream;
 
 /** A client over an in-memory table. While it is paused, the test completes calls in any order. */
 final class ScriptedClient implements ClusterClient {
-  final List<Transaction> transactions = new ArrayList<>();
+  final List<TransactionRequest> transactions = new ArrayList<>();
   final List<ReadRequirement> requirements = new ArrayList<>();
   final List<Runnable> pendingCalls = new ArrayList<>();
   final Set<Key> nearCacheKeys = new HashSet<>();
@@ -120,7 +120,7 @@ final class ScriptedClient implements ClusterClient {
 
   @Override
   public void commit(
-      Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback) {
+      TransactionRequest transaction, CommitOptions options, ResultCallback<Receipt> callback) {
     commitOptions.add(options);
     submitCall(
         () -> {

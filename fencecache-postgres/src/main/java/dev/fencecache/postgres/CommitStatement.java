@@ -5,7 +5,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.postgres.jdbc.IsolationLevel;
 import dev.fencecache.postgres.jdbc.Row;
@@ -54,11 +54,11 @@ final class CommitStatement {
    * @param deadlineMicros {@link CommitAttempt#deadlineNanos} in the {@link ServerClock}
    */
   record Request(
-      Transaction transaction,
+      TransactionRequest transaction,
       long startPosition,
       @Nullable String rejection,
       long deadlineMicros) {
-    Request(Transaction transaction, long startPosition, @Nullable String rejection) {
+    Request(TransactionRequest transaction, long startPosition, @Nullable String rejection) {
       this(transaction, startPosition, rejection, Long.MAX_VALUE);
     }
 
@@ -302,7 +302,7 @@ final class CommitStatement {
     var lastWritesByKey = new HashMap<Key, PlannedWrite>();
     for (int index = 0; index < requests.size(); index++) {
       Request request = requests.get(index);
-      Transaction transaction = request.transaction;
+      TransactionRequest transaction = request.transaction;
       int stage = 0;
       int step = 0;
       for (Write write : transaction.writes()) {
@@ -353,7 +353,7 @@ final class CommitStatement {
         historyId);
   }
 
-  private static byte[] computeDigest(Transaction transaction) {
+  private static byte[] computeDigest(TransactionRequest transaction) {
     MessageDigest digest;
     try {
       digest = MessageDigest.getInstance("SHA-256");

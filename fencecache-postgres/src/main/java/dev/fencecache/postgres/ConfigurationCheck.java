@@ -1,8 +1,8 @@
 package dev.fencecache.postgres;
 
-import dev.fencecache.core.cluster.ClusterView;
-import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.codec.MalformedMessageException;
+import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.postgres.failover.Exclusion;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.Row;
@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
  * serve. A removed replica's server can be promoted for other use.
  *
  * @param publishedVersion the file's {@code published_version}
- * @param clusterFingerprint that of the signing secret
+ * @param clusterHash that of the signing secret
  * @param clusterId the file's {@code cluster_id}
- * @param isBackupOrigin whether this origin has no instance of its own
+ * @param isFallbackOrigin whether this origin has no instance of its own
  */
 public record ConfigurationCheck(
-    long publishedVersion, long clusterFingerprint, int clusterId, boolean isBackupOrigin) {
+    long publishedVersion, long clusterHash, int clusterId, boolean isFallbackOrigin) {
   private static final String QUERY =
       Sql.wrapInTransaction(
           """
@@ -35,12 +35,12 @@ public record ConfigurationCheck(
           """,
           "lock_timeout=1s");
 
-  public ConfigurationCheck(long publishedVersion, long clusterFingerprint, int clusterId) {
-    this(publishedVersion, clusterFingerprint, clusterId, false);
+  public ConfigurationCheck(long publishedVersion, long clusterHash, int clusterId) {
+    this(publishedVersion, clusterHash, clusterId, false);
   }
 
-  ConfigurationCheck withBackupOrigin() {
-    return new ConfigurationCheck(publishedVersion, clusterFingerprint, clusterId, true);
+  ConfigurationCheck withFallbackOrigin() {
+    return new ConfigurationCheck(publishedVersion, clusterHash, clusterId, true);
   }
 
   /**
@@ -53,9 +53,9 @@ public record ConfigurationCheck(
       throws SQLException {
     Row row = loadRow(connection);
     List<String> storedIds = row.getStrings("promotable_ids");
-    ClusterView view = decodeLaterView(row.findString("member_list"));
+    Membership membership = decodeLaterMembership(row.findString("member_list"));
     Set<String> missingIds = new TreeSet<>(storedIds);
-    missingIds.removeIf(nodeId -> view.findMember(nodeId).isEmpty());
+    missingIds.removeIf(nodeId -> membership.findMember(nodeId).isEmpty());
     instances.forEach(instance -> missingIds.remove(instance.nodeId()));
     if (!missingIds.isEmpty()) {
       throw new SQLException(
@@ -63,14 +63,14 @@ public record ConfigurationCheck(
                   + " update its files and restart it")
               .formatted(publishedVersion, missingIds));
     }
-    if (isBackupOrigin) {
+    if (isFallbackOrigin) {
       requirePromotable(connection, storedIds, instances);
     }
     return storedIds;
   }
 
   /**
-   * No version shows which file has the later {@code unpromotable_replicas}. The backup origin
+   * No version shows which file has the later {@code unpromotable_replicas}. The fallback origin
    * takes over when a candidate is cut off, so it leaves that change to the primary's own origin.
    */
   private static void requirePromotable(
@@ -82,7 +82,7 @@ public record ConfigurationCheck(
           && storedIds.contains(nodeId)
           && exclusions.stream().noneMatch(exclusion -> exclusion.nodeId().equals(nodeId))) {
         throw new SQLException(
-            ("the failover candidate node_id=%1$s is unpromotable in the backup origin's file; restart"
+            ("the failover candidate node_id=%1$s is unpromotable in the fallback origin's file; restart"
                     + " the origin with the older file, or if %1$s is not the primary run"
                     + " \"fencecache postgres exclude %1$s\"")
                 .formatted(nodeId));
@@ -92,8 +92,8 @@ public record ConfigurationCheck(
 
   /** Throws if a later member list of this cluster lacks the replica {@code nodeId}. */
   void requireMember(Connection connection, String nodeId) throws SQLException {
-    ClusterView view = decodeLaterView(loadRow(connection).findString("member_list"));
-    if (!view.members().isEmpty() && view.findMember(nodeId).isEmpty()) {
+    Membership membership = decodeLaterMembership(loadRow(connection).findString("member_list"));
+    if (!membership.members().isEmpty() && membership.findMember(nodeId).isEmpty()) {
       throw new SQLException(
           ("node_id=%s was removed after this origin's configuration file with published_version=%d;"
                   + " update the origins' files and restart them")
@@ -103,25 +103,25 @@ public record ConfigurationCheck(
 
   private static Row loadRow(Connection connection) throws SQLException {
     return Sql.queryRow(
-        connection, QUERY, ClusterView.RESERVED_PREFIX, ClusterView.ROW_KEY.toString());
+        connection, QUERY, Membership.RESERVED_PREFIX, Membership.ROW_KEY.toString());
   }
 
-  /** Returns an empty view unless this cluster published {@code hexValue} after the file. */
-  private ClusterView decodeLaterView(@Nullable String hexValue) {
+  /** Returns an empty membership unless this cluster published {@code hexValue} after the file. */
+  private Membership decodeLaterMembership(@Nullable String hexValue) {
     if (hexValue == null) {
-      return ClusterView.EMPTY;
+      return Membership.EMPTY;
     }
     byte[] value = HexFormat.of().parseHex(hexValue);
     try {
-      ClusterView view = ClusterViewCodec.decodeView(value);
-      return view.version() > publishedVersion
-              && ClusterViewCodec.decodeClusterId(value) == clusterId
-              && !ClusterViewCodec.isForeignRow(value, clusterFingerprint)
-          ? view
-          : ClusterView.EMPTY;
+      Membership membership = MembershipCodec.decodeMembership(value);
+      return membership.version() > publishedVersion
+              && MembershipCodec.decodeClusterId(value) == clusterId
+              && !MembershipCodec.isForeignRow(value, clusterHash)
+          ? membership
+          : Membership.EMPTY;
     } catch (MalformedMessageException | IllegalArgumentException e) {
       // The origins ignore a malformed row, and only a serving origin can replace it.
-      return ClusterView.EMPTY;
+      return Membership.EMPTY;
     }
   }
 }

@@ -9,7 +9,7 @@ import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.runtime.Clock;
@@ -32,7 +32,7 @@ final class PendingCommit {
   /** PostgreSQL's message can quote a whole value. */
   private static final int MAX_REJECTION_LENGTH = 1000;
 
-  private final Transaction transaction;
+  private final TransactionRequest transaction;
   private final CommitAttempt attempt;
   private final List<Key> keys;
   private final Callback<Receipt> callback;
@@ -48,7 +48,10 @@ final class PendingCommit {
   private @Nullable String rejection;
 
   PendingCommit(
-      Transaction transaction, Callback<Receipt> callback, Sequencer sequencer, Clock clock) {
+      TransactionRequest transaction,
+      Callback<Receipt> callback,
+      Sequencer sequencer,
+      Clock clock) {
     this.transaction = transaction;
     this.attempt =
         transaction.attempt() != null

@@ -22,10 +22,10 @@ public final class PostgresAdapter implements AutoCloseable {
   private final ManagedDatabase database;
 
   /**
-   * Creates the adapter of this node's instance, or of the backup origin if the node has none.
+   * Creates the adapter of this node's instance, or of the fallback origin if the node has none.
    *
    * @param originsByNodeId returns the origin of each instance
-   * @param origins returns all origins, the backup origin included
+   * @param origins returns all origins, the fallback origin included
    */
   public PostgresAdapter(
       NodeContext context,
@@ -38,9 +38,9 @@ public final class PostgresAdapter implements AutoCloseable {
     database =
         settings.instances().stream().anyMatch(instance -> instance.nodeId().equals(nodeId))
             ? new PostgresDatabase(context, settings, guard, nodeId)
-            : new BackupDatabase(
+            : new FallbackDatabase(
                 context,
-                settings.withConfigurationCheck(settings.configurationCheck().withBackupOrigin()),
+                settings.withConfigurationCheck(settings.configurationCheck().withFallbackOrigin()),
                 guard,
                 originsByNodeId);
     for (Instance instance : settings.instances()) {
@@ -62,8 +62,8 @@ public final class PostgresAdapter implements AutoCloseable {
   }
 
   /** Returns whether this node's instance is down or lags, and is excluded or unpromotable. */
-  public boolean isDispensable() {
-    return guard.isOwnInstanceDispensable();
+  public boolean isOptionalForStartup() {
+    return guard.isOwnInstanceOptionalForStartup();
   }
 
   /** Returns a handler that also answers other origins' requests about failovers. */

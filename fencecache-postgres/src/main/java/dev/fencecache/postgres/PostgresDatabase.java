@@ -7,7 +7,7 @@ import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.AbstractDatabase;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.DatabaseState.Mode;
@@ -160,7 +160,7 @@ final class PostgresDatabase extends AbstractDatabase implements ManagedDatabase
   }
 
   @Override
-  public void commit(Transaction transaction, Callback<Receipt> callback) {
+  public void commit(TransactionRequest transaction, Callback<Receipt> callback) {
     if (!checkPrimary(callback)) {
       return;
     }

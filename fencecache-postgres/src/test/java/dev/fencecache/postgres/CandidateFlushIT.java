@@ -7,7 +7,7 @@ import static dev.fencecache.postgres.TestOrigin.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.Exclusion;
 import dev.fencecache.postgres.failover.FailoverCandidates;
@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 class CandidateFlushIT extends PostgresFixture {
   private static final String STANDBY_ID = "replica-1";
 
-  private final Transaction transaction =
+  private final TransactionRequest transaction =
       createTransaction(createWrite("product:1", "{\"price\": 11}"));
   private LocalServer standby;
   private List<Instance> instances;
@@ -61,9 +61,9 @@ class CandidateFlushIT extends PostgresFixture {
     TestOrigin reader =
         startOrigin(STANDBY_ID, Mode.UNAVAILABLE, List.of(instances.getFirst(), unpromotable));
 
-    waitUntil(reader::isDispensable);
+    waitUntil(reader::isOptionalForStartup);
 
-    assertThat(candidate.isDispensable()).isFalse();
+    assertThat(candidate.isOptionalForStartup()).isFalse();
   }
 
   @Test

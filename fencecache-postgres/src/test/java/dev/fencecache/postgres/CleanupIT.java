@@ -7,7 +7,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.SlotCounts;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -83,7 +83,7 @@ class CleanupIT extends PostgresFixture {
   @Test
   void keepsChosenRequestIdAfterGeneratedOnesExpire() {
     var chosen =
-        new Transaction(
+        new TransactionRequest(
             new RequestId(1, 2),
             List.of(TestOrigin.createWrite("product:1", "{\"price\": 11}")),
             /* callerChosenId= */ true);

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.CommitAttempt;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.postgres.schema.TableCatalog;
 import java.sql.Connection;
@@ -34,7 +34,7 @@ class CommitAttemptIT extends PostgresFixture {
 
   @Test
   void repeatsConflictAfterConditionHasBecomeTrue() {
-    Transaction insert = createTransaction(createWrite("product:1", "{}", 0));
+    TransactionRequest insert = createTransaction(createWrite("product:1", "{}", 0));
     assertThat(runCommit(insert)).isEqualTo("CONFLICT");
     origin.commit(createWrite("product:1", null));
 
@@ -44,7 +44,7 @@ class CommitAttemptIT extends PostgresFixture {
 
   @Test
   void repeatsRejectionAfterConstraintIsGone() throws SQLException {
-    Transaction invalid = createTransaction(createPriceWrite(1, -1));
+    TransactionRequest invalid = createTransaction(createPriceWrite(1, -1));
     assertThat(runCommit(invalid)).isEqualTo("INVALID_REQUEST");
     runSql("ALTER TABLE product DROP CONSTRAINT product_price_check");
 
@@ -56,7 +56,7 @@ class CommitAttemptIT extends PostgresFixture {
   @Test
   void refusesRepeatOfForgottenGeneratedId() throws SQLException {
     // More separate seconds than the database keeps ranges, and one far from the others.
-    List<Transaction> transactions =
+    List<TransactionRequest> transactions =
         LongStream.concat(
                 LongStream.range(0, 40).map(index -> 1000 + 2 * index), LongStream.of(9000))
             .mapToObj(CommitAttemptIT::createRepeat)
@@ -77,7 +77,7 @@ class CommitAttemptIT extends PostgresFixture {
 
   @Test
   void refusesAttemptThatOutlivedItsRequestId() throws SQLException {
-    Transaction delayed = createAttempt(WRITER_ID, 0, createPriceWrite(1, 11));
+    TransactionRequest delayed = createAttempt(WRITER_ID, 0, createPriceWrite(1, 11));
     assertThat(runCommit(delayed)).isEqualTo("OK");
     origin.commit(createPriceWrite(1, 12));
     expireRequestIds();
@@ -89,7 +89,7 @@ class CommitAttemptIT extends PostgresFixture {
 
   @Test
   void refusesAttemptAfterItsWriterHasCommittedWithHigherEpoch() {
-    Transaction abandoned = createAttempt(WRITER_ID, 0, createPriceWrite(1, 11));
+    TransactionRequest abandoned = createAttempt(WRITER_ID, 0, createPriceWrite(1, 11));
     assertThat(runCommit(createAttempt(WRITER_ID, 1, createPriceWrite(1, 12)))).isEqualTo("OK");
 
     assertThat(runCommit(abandoned)).isEqualTo("UNAVAILABLE");
@@ -121,7 +121,7 @@ class CommitAttemptIT extends PostgresFixture {
   @Test
   void refusesAttemptOnlyAboveItsMaxEpoch() {
     assertThat(runCommit(createAttempt(WRITER_ID, 5, createPriceWrite(1, 12)))).isEqualTo("OK");
-    Transaction earlier = createAttempt(WRITER_ID, 0, createPriceWrite(2, 21));
+    TransactionRequest earlier = createAttempt(WRITER_ID, 0, createPriceWrite(2, 21));
 
     assertThat(runCommit(earlier.withAttempt(earlier.attempt().withMaxEpoch(4))))
         .isEqualTo("UNAVAILABLE");
@@ -130,7 +130,7 @@ class CommitAttemptIT extends PostgresFixture {
 
   @Test
   void refusesAttemptThatReachesServerAfterItsDeadline() {
-    Transaction transaction = createAttempt(WRITER_ID, 0, createPriceWrite(1, 11));
+    TransactionRequest transaction = createAttempt(WRITER_ID, 0, createPriceWrite(1, 11));
 
     assertThat(runCommit(addTimeout(transaction, Duration.ZERO))).isEqualTo("UNAVAILABLE");
     assertThat(readPrice(1)).isEqualTo(10);
@@ -186,7 +186,7 @@ class CommitAttemptIT extends PostgresFixture {
     assertThat(readPrice(1)).isEqualTo(expectedPrice);
   }
 
-  private static Transaction addTimeout(Transaction transaction, Duration timeout) {
+  private static TransactionRequest addTimeout(TransactionRequest transaction, Duration timeout) {
     return transaction.withAttempt(
         transaction.attempt().withDeadline(System.nanoTime() + timeout.toNanos()));
   }
@@ -195,19 +195,19 @@ class CommitAttemptIT extends PostgresFixture {
     return createWrite("product:" + id, "{\"price\":" + price + "}");
   }
 
-  private static Transaction createRepeat(long generatedSecond) {
-    return new Transaction(
+  private static TransactionRequest createRepeat(long generatedSecond) {
+    return new TransactionRequest(
         RequestId.createTimestamped(1, (byte) 0, 1000 * generatedSecond),
         List.of(createPriceWrite(1, 11)),
         /* callerChosenId= */ true);
   }
 
-  private Transaction createAttempt(long writerId, long epoch, Write write) {
+  private TransactionRequest createAttempt(long writerId, long epoch, Write write) {
     return createTransaction(write)
         .withAttempt(new CommitAttempt(writerId, epoch, origin.probe(), null));
   }
 
-  private String runCommit(Transaction transaction) {
+  private String runCommit(TransactionRequest transaction) {
     return TestOrigin.getOutcome(origin.startCommit(transaction));
   }
 

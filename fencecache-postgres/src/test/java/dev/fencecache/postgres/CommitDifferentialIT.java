@@ -5,7 +5,7 @@ import static dev.fencecache.postgres.TestOrigin.createWrite;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.TableOptions;
@@ -194,7 +194,7 @@ class CommitDifferentialIT extends PostgresFixture {
   }
 
   /** The common keys fix the order of the concurrent transactions. */
-  private static Transaction toTransaction(List<RowWrite> writes, int commonKeyCount) {
+  private static TransactionRequest toTransaction(List<RowWrite> writes, int commonKeyCount) {
     return createTransaction(
         Stream.concat(
                 IntStream.rangeClosed(1, commonKeyCount)

@@ -5,7 +5,7 @@ import static dev.fencecache.postgres.TestOrigin.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
@@ -13,7 +13,7 @@ import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.PrefixKeys;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.SlotCounts;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.postgres.schema.TableCatalog;
 import java.sql.Connection;
@@ -67,12 +67,12 @@ class CommitIT extends PostgresFixture {
 
   @Test
   void storesReservedRowsAsExactBytes() {
-    var write = new Write(ClusterView.ROW_KEY, new byte[] {0, -1, 39, 92}, Answer.NO_VERSION);
+    var write = new Write(Membership.ROW_KEY, new byte[] {0, -1, 39, 92}, Answer.NO_VERSION);
 
     Receipt receipt = origin.commit(write);
 
     assertThat(receipt.exact()).isTrue();
-    assertThat(origin.read(ClusterView.ROW_KEY.toString()))
+    assertThat(origin.read(Membership.ROW_KEY.toString()))
         .usingRecursiveComparison()
         .isEqualTo(receipt.toAnswer(0, write));
   }
@@ -97,7 +97,8 @@ class CommitIT extends PostgresFixture {
 
   @Test
   void commitsRepeatedRequestOnceAcrossOriginRestart() throws Exception {
-    Transaction transaction = createTransaction(createWrite("product:3", "{\"price\": 1}", 0));
+    TransactionRequest transaction =
+        createTransaction(createWrite("product:3", "{\"price\": 1}", 0));
     Receipt first = origin.startCommit(transaction).join();
     closeResource(origin);
     origin = startPrimaryOrigin();
@@ -110,7 +111,7 @@ class CommitIT extends PostgresFixture {
     assertThat(first.indirectKeyHashes()).isEmpty();
     assertThat(repeated.indirectKeyHashes()).isNull();
     var otherWrites =
-        new Transaction(transaction.requestId(), List.of(createWrite("product:3", null)));
+        new TransactionRequest(transaction.requestId(), List.of(createWrite("product:3", null)));
     assertThatThrownBy(() -> origin.startCommit(otherWrites).join())
         .hasMessageContainingAll("INVALID_REQUEST", "request_id");
   }
@@ -328,7 +329,7 @@ class CommitIT extends PostgresFixture {
     installTable("item");
     origin.commit(createWrite("item:0", null));
     // So many smaller commits precede it that no group is empty.
-    var transactions = new ArrayList<Transaction>();
+    var transactions = new ArrayList<TransactionRequest>();
     IntStream.range(0, 12)
         .forEach(id -> transactions.add(createTransaction(createWrite("product:" + id, "{}"))));
     transactions.add(

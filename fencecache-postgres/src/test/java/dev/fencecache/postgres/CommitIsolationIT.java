@@ -5,7 +5,7 @@ import static dev.fencecache.postgres.TestOrigin.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.postgres.jdbc.Sql;
 import dev.fencecache.postgres.schema.TableCatalog;
 import java.sql.Connection;
@@ -217,12 +217,13 @@ class CommitIsolationIT extends PostgresFixture {
     return startPrimaryOrigin();
   }
 
-  private Future<?> startAttempt(Transaction transaction) throws SQLException {
+  private Future<?> startAttempt(TransactionRequest transaction) throws SQLException {
     return startAttempt(TableCatalog.load(openSession()), transaction, /* wasBlocked= */ false);
   }
 
   /** Runs one attempt without a lock timeout in a new session. */
-  private Future<?> startAttempt(TableCatalog catalog, Transaction transaction, boolean wasBlocked)
+  private Future<?> startAttempt(
+      TableCatalog catalog, TransactionRequest transaction, boolean wasBlocked)
       throws SQLException {
     Connection session = openSession();
     var requests = List.of(new CommitStatement.Request(transaction, Long.MAX_VALUE, null));

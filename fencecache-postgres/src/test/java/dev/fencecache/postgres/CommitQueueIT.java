@@ -4,7 +4,7 @@ import static dev.fencecache.postgres.TestOrigin.createTransaction;
 import static dev.fencecache.postgres.TestOrigin.createWrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -52,7 +52,8 @@ class CommitQueueIT extends PostgresFixture {
     Connection lockHolder = blockWrites("product");
     var transaction = createTransaction(createWrite("product:1", "{\"price\":1}"));
     var chosen =
-        new Transaction(transaction.requestId(), transaction.writes(), /* callerChosenId= */ true);
+        new TransactionRequest(
+            transaction.requestId(), transaction.writes(), /* callerChosenId= */ true);
     var _ = origin.startCommit(chosen);
     waitForBlockedSession();
     var repeat = origin.startCommit(chosen);

@@ -9,7 +9,7 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
@@ -182,7 +182,7 @@ class ForkIT extends PostgresFixture {
   @Test
   void repeatsSurvivingCommitThatHadNoPositionWithItsNewVersion() throws Exception {
     closeResource(origin);
-    Transaction transaction = createTransaction(createWrite("product:3", "{}", 0));
+    TransactionRequest transaction = createTransaction(createWrite("product:3", "{}", 0));
     applyWithoutRound(connection, transaction);
 
     TestOrigin promoted = promoteServer(copyServer());
@@ -240,7 +240,7 @@ class ForkIT extends PostgresFixture {
     return version.get();
   }
 
-  private static void applyWithoutRound(Connection session, Transaction transaction)
+  private static void applyWithoutRound(Connection session, TransactionRequest transaction)
       throws SQLException {
     var request = new CommitStatement.Request(transaction, Long.MAX_VALUE, null);
     CommitStatement.applyTransactions(

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.fencecache.core.cluster.ClusterView;
-import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.DatabaseState.Mode;
@@ -271,15 +271,16 @@ class InstallerIT extends PostgresFixture {
   void keepsPublishedUncachedPrefixesAcrossUninstallAndInstall() throws Exception {
     installTable("product");
     TestOrigin origin = startPrimaryOrigin();
-    byte[] row = ClusterViewCodec.encodeView(new ClusterView(1, List.of(), 1, List.of("stock:")));
-    origin.commit(new Write(ClusterView.ROW_KEY, row, Write.ANY_VERSION));
+    byte[] row =
+        MembershipCodec.encodeMembership(new Membership(1, List.of(), 1, List.of("stock:")));
+    origin.commit(new Write(Membership.ROW_KEY, row, Write.ANY_VERSION));
     closeResource(origin);
     var installer = new Installer(connection);
 
     installer.runScript(installer.planUninstall(List.of("product")));
     installTable("product");
 
-    assertThat(startPrimaryOrigin().read(ClusterView.ROW_KEY.toString()).value()).isEqualTo(row);
+    assertThat(startPrimaryOrigin().read(Membership.ROW_KEY.toString()).value()).isEqualTo(row);
   }
 
   @Test

@@ -3,10 +3,10 @@ package dev.fencecache.postgres;
 import static dev.fencecache.postgres.TestOrigin.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
-import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.FailoverCandidates;
 import dev.fencecache.postgres.failover.Instance;
@@ -98,7 +98,7 @@ class OutdatedConfigurationIT extends PostgresFixture {
   }
 
   @Test
-  void backupOriginKeepsCandidateThatItsFileListsAsUnpromotable() throws SQLException {
+  void fallbackOriginKeepsCandidateThatItsFileListsAsUnpromotable() throws SQLException {
     TestOrigin backup = startOriginWithFile("primary-2", listUnpromotableInstances());
 
     waitForRounds();
@@ -166,15 +166,15 @@ class OutdatedConfigurationIT extends PostgresFixture {
       throws SQLException {
     var members = List.of(new Member(replicaId, Role.REPLICA, "127.0.0.1", 7400));
     byte[] row =
-        ClusterViewCodec.encodeRow(
-            new ClusterView(version, members, 1, List.of()), List.of(), fingerprint);
+        MembershipCodec.encodeRow(
+            new Membership(version, members, 1, List.of()), List.of(), fingerprint);
     Sql.runStatements(
         connection,
         """
         INSERT INTO fencecache.reserved_row VALUES ('members', decode(?, 'hex'))
         ON CONFLICT (name) DO UPDATE SET value = excluded.value
         """,
-        HexFormat.of().formatHex(ClusterViewCodec.appendClusterId(row, clusterId)));
+        HexFormat.of().formatHex(MembershipCodec.appendClusterId(row, clusterId)));
   }
 
   private long countStoredIds() {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import java.io.IOException;
 import java.sql.Connection;
@@ -43,7 +43,7 @@ class RecoveryIT extends PostgresFixture {
 
   @Test
   void startsNewHistoryAfterCrashAndKeepsWhatItReturned() throws IOException, SQLException {
-    Transaction transaction =
+    TransactionRequest transaction =
         TestOrigin.createTransaction(TestOrigin.createWrite("product:3", "{}", 0));
     origin.startCommit(transaction).join();
     runSql("BEGIN; DELETE FROM product WHERE id = 2; PREPARE TRANSACTION 'pending'");

@@ -114,7 +114,7 @@ class RestoredCandidatesIT extends PostgresFixture {
   }
 
   @Test
-  void deletesEndedExclusionThroughBackupOriginThatNeverServed() throws Exception {
+  void deletesEndedExclusionThroughFallbackOriginThatNeverServed() throws Exception {
     TestOrigin primaryOrigin = startOrigin(PRIMARY_ID, Mode.PRIMARY, instances);
     primaryOrigin.startListener();
     origin =

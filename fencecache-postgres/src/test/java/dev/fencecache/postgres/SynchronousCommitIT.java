@@ -6,7 +6,7 @@ import static dev.fencecache.postgres.TestOrigin.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.Sql;
@@ -26,7 +26,7 @@ class SynchronousCommitIT extends PostgresFixture {
   private static final String WAITING_BACKENDS =
       " FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND application_name = 'fencecache'";
 
-  private final Transaction transaction =
+  private final TransactionRequest transaction =
       createTransaction(createWrite("product:1", "{\"price\": 11}"));
   private LocalServer standby;
   private List<Instance> instances;

@@ -16,7 +16,7 @@ import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.SlotCounts;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.Database;
@@ -147,9 +147,10 @@ final class TestOrigin implements AutoCloseable {
     return createWrite(key, value, Write.ANY_VERSION);
   }
 
-  static Transaction createTransaction(Write... writes) {
+  static TransactionRequest createTransaction(Write... writes) {
     var random = ThreadLocalRandom.current();
-    return new Transaction(new RequestId(random.nextLong(), random.nextLong()), List.of(writes));
+    return new TransactionRequest(
+        new RequestId(random.nextLong(), random.nextLong()), List.of(writes));
   }
 
   DatabaseState getState() {
@@ -241,12 +242,12 @@ final class TestOrigin implements AutoCloseable {
     return value == null ? null : new String(value, UTF_8);
   }
 
-  CompletableFuture<Receipt> startCommit(Transaction transaction) {
+  CompletableFuture<Receipt> startCommit(TransactionRequest transaction) {
     return startCall((target, callback) -> target.commit(transaction, callback));
   }
 
   /** Queues all {@code transactions} before the origin can start a group. */
-  List<CompletableFuture<Receipt>> startCommits(List<Transaction> transactions) {
+  List<CompletableFuture<Receipt>> startCommits(List<TransactionRequest> transactions) {
     return runtime.call(() -> transactions.stream().map(this::startCommit).toList());
   }
 
@@ -310,8 +311,8 @@ final class TestOrigin implements AutoCloseable {
         .anyMatch(snapshot -> snapshot.declarationMicrosByNodeId().containsKey(nodeId));
   }
 
-  boolean isDispensable() {
-    return runtime.call(adapter::isDispensable);
+  boolean isOptionalForStartup() {
+    return runtime.call(adapter::isOptionalForStartup);
   }
 
   @Override

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.jdbc.JdbcUrl;
@@ -86,7 +86,7 @@ class UpgradeIT extends PostgresFixture {
     Receipt receipt =
         origin
             .startCommit(
-                new Transaction(
+                new TransactionRequest(
                     new RequestId(1, 2),
                     List.of(TestOrigin.createWrite("product:1", "{\"price\":11}"))))
             .join();

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.Database;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.DeploymentCheck.Severity;
@@ -143,7 +143,7 @@ class WriterEndpointIT extends PostgresFixture {
     TestOrigin origin = startEndpointOrigin(PRIMARY_ID, Mode.PRIMARY, endpoint);
     waitForGuardedStandbys(1);
     assertThat(origin.listUnlistedStandbys()).isEmpty();
-    Transaction transaction = createTransaction(createWrite("product:1", null));
+    TransactionRequest transaction = createTransaction(createWrite("product:1", null));
 
     standby.crash();
 

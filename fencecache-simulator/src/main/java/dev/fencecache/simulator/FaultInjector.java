@@ -261,7 +261,8 @@ final class FaultInjector {
   }
 
   private void electPrimary(Role role) {
-    // A node that joined later is unknown to a process that restarts with its configured view.
+    // A node that joined later is unknown to a process that restarts with its configured
+    // membership.
     List<String> candidates =
         cluster.getNodeIds(role).stream()
             .filter(id -> isRunning(id) && (role != Role.REPLICA || id.endsWith("-1")))
@@ -275,12 +276,13 @@ final class FaultInjector {
 
   private Runnable changeMembership() {
     Role role = choices.chooseElement(List.of(Role.CACHE, Role.CACHE, Role.RELAY, Role.REPLICA));
-    List<Member> members = cluster.getView().getMembers(role);
+    List<Member> members = cluster.getMembership().getMembers(role);
     if (members.size() <= 1 || choices.drawChance(30)) {
       cluster.addMember(SimulatedCluster.createMember(role, 1000 + faultCount));
       return () -> {};
     }
-    // The first member of each role stays, so that every configured view has a current member.
+    // The first member of each role stays, so that every configured membership has a current
+    // member.
     Member member = choices.chooseElement(members.subList(1, members.size()));
     trace.recordEvent("targets=" + member.id());
     cluster.removeMember(member);

@@ -67,7 +67,7 @@ final class RecoveryCheck {
     }
     long head = cluster.getBackend().getHead().position();
     network.runFor(ROUND_INTERVAL);
-    return cluster.getView().members().stream()
+    return cluster.getMembership().members().stream()
         .flatMap(member -> findNodeDefect(member, head).stream())
         .findFirst();
   }
@@ -78,10 +78,11 @@ final class RecoveryCheck {
           "node=%s is at position=%d, behind head=%d"
               .formatted(member.id(), readPosition(member), head));
     }
-    long viewVersion = cluster.getNodeView(member.id()).version();
-    if (viewVersion < cluster.getView().version()) {
+    long membershipVersion = cluster.getNodeMembership(member.id()).version();
+    if (membershipVersion < cluster.getMembership().version()) {
       return Optional.of(
-          "node=%s has the outdated view_version=%d".formatted(member.id(), viewVersion));
+          "node=%s has the outdated membership_version=%d"
+              .formatted(member.id(), membershipVersion));
     }
     return Optional.empty();
   }

@@ -87,7 +87,7 @@ public final class Simulation {
     cluster.getNetwork().runFor(WARM_UP_DURATION);
     workload.stop();
     // A history change can have lost the latest member list, which an operator would commit again.
-    cluster.publishView(cluster.getView().members());
+    cluster.publishMembership(cluster.getMembership().members());
     new RecoveryCheck(cluster, workload.getKeys().getFirst()).checkRecovery();
     cluster.checkRefusedWrites();
     cluster.checkReadCapacity();

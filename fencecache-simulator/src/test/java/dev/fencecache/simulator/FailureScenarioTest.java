@@ -241,10 +241,10 @@ class FailureScenarioTest {
     var random = new SplittableRandom(1);
     Supplier<Key> keys = () -> Key.of("product:" + random.nextInt(600));
     scenario.generateReads(2000, 8, keys);
-    List<Member> members = scenario.cluster.getView().members();
-    List<Member> lostNodes = scenario.cluster.getView().getMembers(Role.CACHE).subList(0, 2);
+    List<Member> members = scenario.cluster.getMembership().members();
+    List<Member> lostNodes = scenario.cluster.getMembership().getMembers(Role.CACHE).subList(0, 2);
 
-    Runnable restoreNodes = () -> scenario.cluster.publishView(members);
+    Runnable restoreNodes = () -> scenario.cluster.publishMembership(members);
     if (onlyUnlisted) {
       lostNodes.forEach(scenario.cluster::removeMember);
     } else {

@@ -184,7 +184,7 @@ class FeedTest {
 
   @Test
   void pushesValuesAgainSoonAfterBothCopiesRestart() {
-    var assignment = new SlotAssignment(scenario.cluster.getView());
+    var assignment = new SlotAssignment(scenario.cluster.getMembership());
     Runnable restart =
         scenario.faults.crashProcesses(
             Arrays.stream(assignment.getPreferenceList(Scenario.KEY.getSlot()), 0, 2)

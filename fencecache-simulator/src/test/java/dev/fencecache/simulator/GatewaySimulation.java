@@ -9,7 +9,7 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.metrics.MetricId;
 import dev.fencecache.gateway.EngineClient;
@@ -88,7 +88,8 @@ final class GatewaySimulation {
     var instance = new Instance();
     instance.process = network.startProcess(id);
     var engine =
-        new ClientEngine(instance.process, cluster.getView().members(), cluster.getPlan().client());
+        new ClientEngine(
+            instance.process, cluster.getMembership().members(), cluster.getPlan().client());
     var local = new EngineClient(engine);
     instance.session =
         new SharedSession(
@@ -169,7 +170,7 @@ final class GatewaySimulation {
     } else {
       var call = new PendingCall(instance);
       instance.client.commit(
-          new Transaction(new RequestId(0, instance.process.getRandom().nextLong()), writes),
+          new TransactionRequest(new RequestId(0, instance.process.getRandom().nextLong()), writes),
           Callbacks.of(
               receipt -> call.recordReply(key, receipt.historyId(), receipt.versions()[0]),
               call::recordError));

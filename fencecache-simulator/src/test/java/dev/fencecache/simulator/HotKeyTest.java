@@ -63,7 +63,7 @@ class HotKeyTest {
     assertThat(latencyMillis.getMax()).isLessThan(3L * fillMillis);
     assertThat(scenario.getDatabaseReadCount())
         .isLessThanOrEqualTo(
-            (long) READ_COUNT / READS_PER_EDIT * scenario.cluster.getView().copyCount());
+            (long) READ_COUNT / READS_PER_EDIT * scenario.cluster.getMembership().copyCount());
   }
 
   private static Scenario startScenario(WriterMessage writerMessage, int fillMillis) {

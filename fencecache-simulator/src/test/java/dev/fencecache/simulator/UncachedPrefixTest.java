@@ -18,7 +18,8 @@ class UncachedPrefixTest {
 
     assertPrefixTakesEffect(scenario);
 
-    assertThat(scenario.cluster.getNodeView("cache-1")).isEqualTo(scenario.cluster.getView());
+    assertThat(scenario.cluster.getNodeMembership("cache-1"))
+        .isEqualTo(scenario.cluster.getMembership());
   }
 
   @ParameterizedTest
@@ -35,7 +36,7 @@ class UncachedPrefixTest {
     scenario
         .cluster
         .getLinks()
-        .addInterceptor((_, _, message) -> !(message instanceof ControlMessage.ViewUpdate));
+        .addInterceptor((_, _, message) -> !(message instanceof ControlMessage.MembershipUpdate));
     return scenario;
   }
 

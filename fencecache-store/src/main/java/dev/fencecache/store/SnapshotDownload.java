@@ -1,8 +1,8 @@
 package dev.fencecache.store;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
-import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.message.ControlMessage.Failure;
 import dev.fencecache.core.message.ControlMessage.ProbeReply;
 import dev.fencecache.core.message.ControlMessage.ProbeRequest;
@@ -77,8 +77,7 @@ public final class SnapshotDownload implements BlockSource, AutoCloseable {
         formatVersion = SnapshotBlocks.getFormatVersion(original);
         return original;
       }
-      byte[] block =
-          SnapshotBlocks.replaceValue(original, ClusterView.ROW_KEY, this::removeMembers);
+      byte[] block = SnapshotBlocks.replaceValue(original, Membership.ROW_KEY, this::removeMembers);
       if (block.length > 0) {
         return block;
       }
@@ -117,13 +116,14 @@ public final class SnapshotDownload implements BlockSource, AutoCloseable {
 
   /** A restored cluster keeps the uncached prefixes, and takes its members from its own file. */
   private byte @Nullable [] removeMembers(byte[] row) {
-    ClusterView view = ClusterViewCodec.decodeView(row);
+    Membership membership = MembershipCodec.decodeMembership(row);
     // The release of format 2 would adopt the empty member list if its version were positive.
-    long version = formatVersion < 3 ? 0 : view.version();
-    return view.uncachedPrefixes().isEmpty()
+    long version = formatVersion < 3 ? 0 : membership.version();
+    return membership.uncachedPrefixes().isEmpty()
         ? null
-        : ClusterViewCodec.encodeView(
-            new ClusterView(version, List.of(), view.copyCount(), view.uncachedPrefixes()));
+        : MembershipCodec.encodeMembership(
+            new Membership(
+                version, List.of(), membership.copyCount(), membership.uncachedPrefixes()));
   }
 
   private <T> T callMember(LongFunction<Message> requestFactory, Class<T> replyType)

@@ -1,6 +1,6 @@
 package dev.fencecache.store;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.database.Database;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
@@ -28,31 +28,31 @@ public final class StoreNode implements AutoCloseable {
 
   private final StoreInstance database;
   private final UnaryOperator<ConnectionHandler> handlerWrapper;
-  private final Consumer<ClusterView> viewListener;
+  private final Consumer<Membership> membershipListener;
   private final Runnable closeAction;
 
   private StoreNode(
       NodeContext context,
       StoreInstance instance,
       UnaryOperator<ConnectionHandler> handlerWrapper,
-      Consumer<ClusterView> viewListener,
+      Consumer<Membership> membershipListener,
       Runnable closeAction) {
     instance.registerGauges(context.getMetrics());
     this.database = instance;
     this.handlerWrapper = handlerWrapper;
-    this.viewListener = viewListener;
+    this.membershipListener = membershipListener;
     this.closeAction = closeAction;
   }
 
   /**
-   * Starts one of the three members of the primary group of {@code view}.
+   * Starts one of the three members of the primary group of {@code membership}.
    *
    * @param fatalErrorHandler is called once, on any thread, if the member cannot continue, for
    *     example on a full disk; it should end the process
    */
   public static StoreNode startGroupMember(
       NodeContext context,
-      ClusterView view,
+      Membership membership,
       StoreSettings settings,
       RaftSettings raftSettings,
       Consumer<Throwable> fatalErrorHandler) {
@@ -60,7 +60,7 @@ public final class StoreNode implements AutoCloseable {
     var node =
         new RaftNode(
             context,
-            view,
+            membership,
             budget.limitBuffers(settings),
             raftSettings.withMaxLogEntryCount(budget.computeMaxLogEntryCount()),
             fatalErrorHandler);
@@ -71,28 +71,28 @@ public final class StoreNode implements AutoCloseable {
         .setMaxRequestBytes(budget.computeGeneratedIdBytes(), budget.computeChosenIdBytes());
     budget.startTracking(context, node.getMember(), MEMBER_RESERVE_SHARE);
     return new StoreNode(
-        context, node.getMember(), node::wrapHandler, node::updateView, node::close);
+        context, node.getMember(), node::wrapHandler, node::updateMembership, node::close);
   }
 
-  /** Starts an asynchronous replica of the primary group of {@code view}. */
+  /** Starts an asynchronous replica of the primary group of {@code membership}. */
   public static StoreNode startReplica(
-      NodeContext context, ClusterView view, StoreSettings settings) {
+      NodeContext context, Membership membership, StoreSettings settings) {
     HeapBudget budget = HeapBudget.ofThisProcess();
     var replica = new Replica(context, budget.limitBuffers(settings));
     budget.startTracking(context, replica, REPLICA_RESERVE_SHARE);
-    replica.updateView(view);
+    replica.updateMembership(membership);
     return new StoreNode(
         context,
         replica,
         replica::wrapHandler,
-        replica::updateView,
+        replica::updateMembership,
         () -> context.execute(replica::close));
   }
 
   /** Starts a one-member group with no disk and a new history, for applications' tests. */
   public static StoreNode startInMemory(NodeContext context, StoreSettings settings) {
     GroupMember member = InMemoryCommitLog.startMember(context, settings);
-    return new StoreNode(context, member, member::wrapHandler, view -> {}, () -> {});
+    return new StoreNode(context, member, member::wrapHandler, membership -> {}, () -> {});
   }
 
   public Database getDatabase() {
@@ -119,9 +119,9 @@ public final class StoreNode implements AutoCloseable {
     return handlerWrapper.apply(origin);
   }
 
-  /** Adopts the addresses of the primary group in {@code view}. */
-  public void updateView(ClusterView view) {
-    viewListener.accept(view);
+  /** Adopts the addresses of the primary group in {@code membership}. */
+  public void updateMembership(Membership membership) {
+    membershipListener.accept(membership);
   }
 
   /**

@@ -2,7 +2,7 @@ package dev.fencecache.store;
 
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -15,8 +15,9 @@ public final class Transactions {
   private Transactions() {}
 
   /** Returns a transaction with a new request id. */
-  public static Transaction createTransaction(Write... writes) {
-    return new Transaction(new RequestId(0, LAST_REQUEST_ID.incrementAndGet()), List.of(writes));
+  public static TransactionRequest createTransaction(Write... writes) {
+    return new TransactionRequest(
+        new RequestId(0, LAST_REQUEST_ID.incrementAndGet()), List.of(writes));
   }
 
   public static Write createPut(String key, String value) {

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.message.OriginMessage.CommitRequest;
 import java.io.IOException;
@@ -24,7 +24,8 @@ class CommitResetTest extends TransportFixture {
       port = listener.getLocalPort();
       var peer = new Peer(settings);
       try (Socket socket = listener.accept()) {
-        peer.send(new CommitRequest(1, new Transaction(new RequestId(1, 1), List.of(write))));
+        peer.send(
+            new CommitRequest(1, new TransactionRequest(new RequestId(1, 1), List.of(write))));
         while (!(readMessage(socket) instanceof CommitRequest)) {
           // Skips the handshake.
         }

@@ -11,7 +11,7 @@ import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage.Failure;
@@ -78,7 +78,7 @@ class NettyRuntimeTest extends TransportFixture {
     startServer(settings);
     var peer = new Peer(settings);
     var transaction =
-        new Transaction(
+        new TransactionRequest(
             new RequestId(1, 1), List.of(new Write(Key.of("key"), null, Write.ANY_VERSION)));
     var failure = (Failure) peer.exchange(new OriginMessage.CommitRequest(7, transaction));
     assertThat(failure.callId()).isEqualTo(7);

@@ -148,7 +148,7 @@ public final class BenchmarkCluster implements AutoCloseable {
     try (var runtime =
         new NettyRuntime(
             "client-loader", getDeployment().createTransportSettings(Permission.COMMIT))) {
-      var database = new DatabaseClient(runtime, cluster.getConfig().toView());
+      var database = new DatabaseClient(runtime, cluster.getConfig().toMembership());
       runBatches(
           rows,
           ids ->

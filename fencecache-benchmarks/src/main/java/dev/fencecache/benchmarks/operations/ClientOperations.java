@@ -14,8 +14,8 @@ record ClientOperations(FenceCacheClient client, Dataset rows) {
   private static final int MAX_KEYS_IN_FLIGHT = 128;
   private static final int MAX_BYTES_IN_FLIGHT = 5 << 20;
 
-  Operation createGet(String name) {
-    return Operation.ofBlocking(
+  BenchmarkOperation createGet(String name) {
+    return BenchmarkOperation.ofBlocking(
         name,
         1,
         () -> {
@@ -24,8 +24,8 @@ record ClientOperations(FenceCacheClient client, Dataset rows) {
         });
   }
 
-  Operation createAsyncGet(String name, IntSupplier ids) {
-    return new Operation(
+  BenchmarkOperation createAsyncGet(String name, IntSupplier ids) {
+    return new BenchmarkOperation(
         name,
         1,
         computeInFlightCount(1),
@@ -37,18 +37,18 @@ record ClientOperations(FenceCacheClient client, Dataset rows) {
         });
   }
 
-  List<Operation> listReads() {
+  List<BenchmarkOperation> listReads() {
     return List.of(
         createGet("get"),
         createAsyncGet("get_async", rows::drawUniformId),
-        Operation.ofBlocking(
+        BenchmarkOperation.ofBlocking(
             "get_all",
             BATCH_KEY_COUNT,
             () -> {
               List<Integer> ids = drawBatch();
               BenchmarkCluster.checkResults(rows, ids, client.getAll(formatKeys(ids)));
             }),
-        new Operation(
+        new BenchmarkOperation(
             "get_all_async",
             BATCH_KEY_COUNT,
             computeInFlightCount(BATCH_KEY_COUNT),
@@ -60,9 +60,9 @@ record ClientOperations(FenceCacheClient client, Dataset rows) {
             }));
   }
 
-  List<Operation> listCommits() {
+  List<BenchmarkOperation> listCommits() {
     return List.of(
-        Operation.ofBlocking(
+        BenchmarkOperation.ofBlocking(
             "commit",
             1,
             () -> {
@@ -72,8 +72,8 @@ record ClientOperations(FenceCacheClient client, Dataset rows) {
         createAsyncCommit());
   }
 
-  Operation createAsyncCommit() {
-    return new Operation(
+  BenchmarkOperation createAsyncCommit() {
+    return new BenchmarkOperation(
         "commit_async",
         1,
         computeInFlightCount(1),

@@ -40,7 +40,7 @@ public final class CoresBenchmark {
     try (var cluster = new BenchmarkCluster(layout, memoryBytes, false, coreCount);
         FenceCacheClient writer = BenchmarkCluster.connectClient(cluster.getDeployment(), 0);
         var load = HitLoad.connectToFilledNode(cluster, rows)) {
-      Operation commit = new ClientOperations(writer, writtenRows).createAsyncCommit();
+      BenchmarkOperation commit = new ClientOperations(writer, writtenRows).createAsyncCommit();
       BitSet clientCpus = selectClientCpus(layout, coreCount);
       for (int runIndex = -WARMUP_RUN_COUNT; runIndex < RUN_COUNT; runIndex++) {
         if (runIndex == 0) {

@@ -56,7 +56,7 @@ public final class GatewayOperations implements AutoCloseable {
                 .build());
   }
 
-  List<Operation> listReads(Dataset rows) {
+  List<BenchmarkOperation> listReads(Dataset rows) {
     return List.of(
         createRead("resp_get", rows, id -> jedis.get(rows.encodeKey(id))),
         createRead("http_get", rows, id -> readOverHttp(rows.formatKey(id))));
@@ -67,8 +67,9 @@ public final class GatewayOperations implements AutoCloseable {
     jedis.close();
   }
 
-  private static Operation createRead(String name, Dataset rows, IntFunction<byte[]> reader) {
-    return Operation.ofBlocking(
+  private static BenchmarkOperation createRead(
+      String name, Dataset rows, IntFunction<byte[]> reader) {
+    return BenchmarkOperation.ofBlocking(
         name,
         1,
         () -> {

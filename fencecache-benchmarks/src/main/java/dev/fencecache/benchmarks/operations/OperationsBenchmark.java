@@ -82,7 +82,7 @@ public final class OperationsBenchmark {
             BenchmarkCluster.connectClient(
                 cluster.getDeployment(), NearCacheSettings.DEFAULTS.maxBytes());
         var gateway = new GatewayOperations(cluster.getDeployment())) {
-      Operation nearGet = new ClientOperations(nearClient, hotRows).createGet("get_near");
+      BenchmarkOperation nearGet = new ClientOperations(nearClient, hotRows).createGet("get_near");
       // A new client first has to fill its near cache and subscribe to invalidations.
       nearGet.repeatCalls(settings.duration().multipliedBy(2), Long.MAX_VALUE);
       measureCalls(nearGet, valueBytes);
@@ -112,7 +112,7 @@ public final class OperationsBenchmark {
     }
   }
 
-  private void measureBeside(Operation smallRead, Operation largeRead) {
+  private void measureBeside(BenchmarkOperation smallRead, BenchmarkOperation largeRead) {
     var background = largeRead.repeatInBackground(settings.duration());
     measureCalls(smallRead, SMALL_VALUE_BYTES);
     background.join();
@@ -125,11 +125,11 @@ public final class OperationsBenchmark {
     return rows;
   }
 
-  private void measureCalls(Operation operation, int valueBytes) {
+  private void measureCalls(BenchmarkOperation operation, int valueBytes) {
     measureCalls(operation, valueBytes, Long.MAX_VALUE);
   }
 
-  private void measureCalls(Operation operation, int valueBytes, long maxCallCount) {
+  private void measureCalls(BenchmarkOperation operation, int valueBytes, long maxCallCount) {
     if (warmup) {
       operation.repeatCalls(settings.duration(), maxCallCount);
       return;

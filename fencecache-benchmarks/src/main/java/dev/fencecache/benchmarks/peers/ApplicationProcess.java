@@ -58,9 +58,9 @@ final class ApplicationProcess implements AutoCloseable {
     CpuAffinity.pinProcess(process.toHandle(), cpus);
   }
 
-  /** Returns a contender that is charged for this process and {@code servers}. */
-  Contender createContender(List<ProcessHandle> servers, List<ProcessHandle> database) {
-    return new Contender(
+  /** Returns a target that is charged for this process and {@code servers}. */
+  BenchmarkTarget createTarget(List<ProcessHandle> servers, List<ProcessHandle> database) {
+    return new BenchmarkTarget(
         library.label,
         duration -> {
           var clientMeter = new CpuMeter(List.of(process.toHandle()));
@@ -71,7 +71,7 @@ final class ApplicationProcess implements AutoCloseable {
           double readCount = (double) counts.readCount();
           double clientMicros = clientMeter.readNonzeroMicros() / readCount;
           double serverMicros = serverMeter.readMicros() / readCount;
-          return new Contender.Run(
+          return new BenchmarkTarget.Run(
               clientMicros + serverMicros,
               Map.of(
                   "client_us",

@@ -30,16 +30,16 @@ public record Comparison(
   public record SystemResult(
       String name, double median, List<Double> runs, Map<String, Double> details) {}
 
-  /** Alternates the contenders, of which the first is fencecache, after two short runs of each. */
-  static Comparison measureContenders(
-      ComparisonKind kind, List<Contender> contenders, PeerSettings settings) {
-    var runs = new LinkedHashMap<Contender, List<Contender.Run>>();
-    for (Contender contender : contenders) {
-      contender.warmUp(settings.runDuration().dividedBy(2));
-      runs.put(contender, new ArrayList<>());
+  /** Alternates the targets, of which the first is fencecache, after two short runs of each. */
+  static Comparison measureTargets(
+      ComparisonKind kind, List<BenchmarkTarget> targets, PeerSettings settings) {
+    var runs = new LinkedHashMap<BenchmarkTarget, List<BenchmarkTarget.Run>>();
+    for (BenchmarkTarget target : targets) {
+      target.warmUp(settings.runDuration().dividedBy(2));
+      runs.put(target, new ArrayList<>());
     }
     for (int index = 0; index < settings.runCount(); index++) {
-      runs.forEach((contender, list) -> list.add(contender.runner().apply(settings.runDuration())));
+      runs.forEach((target, list) -> list.add(target.runner().apply(settings.runDuration())));
     }
     List<SystemResult> systems =
         runs.entrySet().stream()
@@ -73,7 +73,7 @@ public record Comparison(
     return text.toString();
   }
 
-  private static SystemResult summarizeRuns(String name, List<Contender.Run> runs) {
+  private static SystemResult summarizeRuns(String name, List<BenchmarkTarget.Run> runs) {
     var details = new TreeMap<String, Double>();
     for (String key : runs.getFirst().details().keySet()) {
       details.put(

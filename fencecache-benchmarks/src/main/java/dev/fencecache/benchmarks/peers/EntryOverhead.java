@@ -36,23 +36,23 @@ final class EntryOverhead {
       Endpoint node = PeerBenchmark.createNodeEndpoint(cluster, cluster.commitRows(rows));
       // A node keeps its entries, index, fences and eviction state in one block of memoryBytes.
       var ours =
-          new Contender(
+          new BenchmarkTarget(
               node.name(),
               _ -> {
                 cluster.readRows(rows);
                 return measureOverhead(node, rows, memoryBytes);
               });
-      return Comparison.measureContenders(
+      return Comparison.measureTargets(
           ComparisonKind.ENTRY_OVERHEAD,
-          List.of(ours, createContender(valkey, rows), createContender(memcached, rows)),
+          List.of(ours, createTarget(valkey, rows), createTarget(memcached, rows)),
           settings);
     }
   }
 
-  private static Contender createContender(RunningPeer peer, Dataset rows) {
+  private static BenchmarkTarget createTarget(RunningPeer peer, Dataset rows) {
     Endpoint endpoint = peer.getEndpoint();
     long emptyBytes = NodeStatus.readResidentBytes(endpoint.process().pid());
-    return new Contender(
+    return new BenchmarkTarget(
         endpoint.name(),
         _ -> {
           peer.storeRows(rows);
@@ -61,12 +61,13 @@ final class EntryOverhead {
         });
   }
 
-  private static Contender.Run measureOverhead(Endpoint endpoint, Dataset rows, long memoryBytes) {
+  private static BenchmarkTarget.Run measureOverhead(
+      Endpoint endpoint, Dataset rows, long memoryBytes) {
     double processBytes = (double) NodeStatus.readResidentBytes(endpoint.process().pid());
     BitSet cachedIds = endpoint.findCachedIds(rows);
     double entryCount = cachedIds.cardinality();
     double payloadBytes = cachedIds.stream().mapToDouble(rows::getRowBytes).sum();
-    return new Contender.Run(
+    return new BenchmarkTarget.Run(
         ((double) memoryBytes - payloadBytes) / entryCount,
         Map.of(
             "entries",

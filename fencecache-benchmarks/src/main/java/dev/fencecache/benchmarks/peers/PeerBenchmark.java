@@ -113,7 +113,7 @@ public final class PeerBenchmark {
     valkey.storeRows(rows);
     var applications = new ArrayList<ApplicationProcess>();
     try {
-      var contenders = new ArrayList<Contender>();
+      var targets = new ArrayList<BenchmarkTarget>();
       for (ClientLibrary library : ClientLibrary.values()) {
         // Jedis's own client-side cache refuses to work with Valkey.
         if (localEntryCount > 0 && library == ClientLibrary.JEDIS) {
@@ -129,18 +129,18 @@ public final class PeerBenchmark {
                         : valkey.getEndpoint().port());
         var application = new ApplicationProcess(library, address, localEntryCount, settings);
         applications.add(application);
-        contenders.add(
+        targets.add(
             ours
-                ? application.createContender(
+                ? application.createTarget(
                     cluster.listProcesses(Role.CACHE, Role.RELAY),
                     cluster.listProcesses(Role.PRIMARY_GROUP))
-                : application.createContender(List.of(valkey.getEndpoint().process()), List.of()));
+                : application.createTarget(List.of(valkey.getEndpoint().process()), List.of()));
       }
-      contenders.forEach(contender -> contender.warmUp(settings.warmupDuration()));
+      targets.forEach(target -> target.warmUp(settings.warmupDuration()));
       BitSet applicationCpus = settings.layout().getClientCpus(settings.applicationCpuCount());
       applications.forEach(application -> application.pinProcess(applicationCpus));
       cluster.pinNodes(1);
-      return Comparison.measureContenders(kind, contenders, settings);
+      return Comparison.measureTargets(kind, targets, settings);
     } finally {
       applications.forEach(ApplicationProcess::close);
     }
@@ -189,27 +189,27 @@ public final class PeerBenchmark {
 
   private Comparison compareHitRates(ComparisonKind kind, List<HitLoad> loads, int depth) {
     try {
-      List<Contender> contenders =
+      List<BenchmarkTarget> targets =
           loads.stream()
               .map(
                   load ->
-                      new Contender(
+                      new BenchmarkTarget(
                           load.getName(), duration -> measureHitRate(load, depth, duration)))
               .toList();
-      contenders.getFirst().warmUp(settings.warmupDuration());
+      targets.getFirst().warmUp(settings.warmupDuration());
       cluster.pinNodes(1);
-      return Comparison.measureContenders(kind, contenders, settings);
+      return Comparison.measureTargets(kind, targets, settings);
     } finally {
       loads.forEach(HitLoad::close);
     }
   }
 
-  private Contender.Run measureHitRate(HitLoad load, int depth, Duration duration) {
+  private BenchmarkTarget.Run measureHitRate(HitLoad load, int depth, Duration duration) {
     Endpoint endpoint = load.getEndpoint();
     var meter = new CpuMeter(List.of(endpoint.process()));
     long hitCount = load.runReads(depth, duration, settings.layout().getClientCpus());
     double cpuMicros = meter.readNonzeroMicros();
-    return new Contender.Run(
+    return new BenchmarkTarget.Run(
         (double) hitCount * 1e6 / cpuMicros,
         Map.of(
             "busy_share",

@@ -9,7 +9,7 @@ import java.util.Set;
  * What {@link PeerBenchmark} runs.
  *
  * @param rowCount the table size; a near cache holds a tenth of it
- * @param runCount how often each contender is measured, in alternation with the others
+ * @param runCount how often each target is measured, in alternation with the others
  * @param applicationCpuCount the CPUs of the application in the client comparisons
  * @param readsInFlight the limit on the asynchronous reads of that application
  */

@@ -1,7 +1,7 @@
 package dev.fencecache.benchmarks.relay;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Key;
@@ -9,7 +9,7 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.SlotSet;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.Database;
@@ -69,12 +69,18 @@ public final class RelayBenchmark implements AutoCloseable {
         primary.call(
             () ->
                 new Origin(
-                    primary, createView(List.of()), database, signer, OriginSettings.DEFAULTS));
+                    primary,
+                    createMembership(List.of()),
+                    database,
+                    signer,
+                    OriginSettings.DEFAULTS));
     primary.execute(origin::start);
-    ClusterView view = createView(List.of(listenOnLoopback(primary, Role.PRIMARY_GROUP, origin)));
+    Membership membership =
+        createMembership(List.of(listenOnLoopback(primary, Role.PRIMARY_GROUP, origin)));
 
     NettyRuntime relayRuntime = startRuntime("relay-1");
-    Relay relay = relayRuntime.call(() -> new Relay(relayRuntime, view, RelaySettings.DEFAULTS));
+    Relay relay =
+        relayRuntime.call(() -> new Relay(relayRuntime, membership, RelaySettings.DEFAULTS));
     relayRuntime.execute(relay::start);
     startSubscribers(listenOnLoopback(relayRuntime, Role.RELAY, relay), subscriberCount);
   }
@@ -113,7 +119,7 @@ public final class RelayBenchmark implements AutoCloseable {
         IntStream.range(0, subscriberCount)
             .mapToObj(index -> new Member("cache-" + index, Role.CACHE, "", 0))
             .toList();
-    var assignment = new SlotAssignment(createView(cacheNodes));
+    var assignment = new SlotAssignment(createMembership(cacheNodes));
     for (int index = 0; index < subscriberCount; index++) {
       NettyRuntime runtime = threads.get(index % threads.size());
       SlotSet slots = assignment.findSlots(cacheNodes.get(index).id(), COPY_COUNT);
@@ -130,7 +136,7 @@ public final class RelayBenchmark implements AutoCloseable {
                 id ->
                     new Write(Key.of("product:" + id % KEY_COUNT), new byte[1], Write.ANY_VERSION))
             .toList();
-    var transaction = new Transaction(new RequestId(System.nanoTime(), firstId), writes);
+    var transaction = new TransactionRequest(new RequestId(System.nanoTime(), firstId), writes);
     var receipt = new CompletableFuture<Receipt>();
     Callback<Receipt> callback =
         Callback.of(
@@ -158,7 +164,7 @@ public final class RelayBenchmark implements AutoCloseable {
     return new Member(runtime.getNodeId(), role, loopback.getHostAddress(), port);
   }
 
-  private static ClusterView createView(List<Member> members) {
-    return new ClusterView(0, members, COPY_COUNT, List.of());
+  private static Membership createMembership(List<Member> members) {
+    return new Membership(0, members, COPY_COUNT, List.of());
   }
 }

@@ -7,7 +7,7 @@ import dev.fencecache.cli.Console;
 import dev.fencecache.cli.FenceCacheCommand;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.exception.FenceCacheException;
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.Permission;
@@ -35,7 +35,7 @@ import picocli.CommandLine.Option;
         "Write a row repeatedly, read it through a separate client, and report the staleness seen. Exits with 1 after a violation or an error.")
 public final class CanaryCommand implements Callable<Integer> {
   private static final Duration READ_INTERVAL = Duration.ofMillis(5);
-  private static final String KEY = ClusterView.RESERVED_PREFIX + "canary";
+  private static final String KEY = Membership.RESERVED_PREFIX + "canary";
 
   @Mixin private final ConfigOptions configOptions = new ConfigOptions();
   @Mixin private final Console console = new Console();

@@ -3,7 +3,7 @@ package dev.fencecache.cli.cluster;
 import dev.fencecache.cli.ConfigOptions;
 import dev.fencecache.cli.Console;
 import dev.fencecache.core.cluster.Role;
-import dev.fencecache.launcher.Membership;
+import dev.fencecache.launcher.MembershipAdmin;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.server.admin.Json;
 import java.util.List;
@@ -33,7 +33,7 @@ public final class ConfigCommand {
   void publishConfig(@Mixin ConfigOptions options) {
     options.changeDeployment(
         deployment -> {
-          ClusterConfig published = Membership.publishFile(deployment).config();
+          ClusterConfig published = MembershipAdmin.publishFile(deployment).config();
           if (!published.uncachedPrefixes().equals(deployment.config().uncachedPrefixes())) {
             console.printLine(
                 "Added the restored database's prefixes to the file: uncached_prefixes=%s",

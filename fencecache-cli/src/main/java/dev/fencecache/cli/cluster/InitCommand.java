@@ -65,7 +65,7 @@ public final class InitCommand implements Runnable {
       paramLabel = "HOST",
       split = ",",
       description =
-          "The three hosts of the primary group. On PostgreSQL, those of the primary's origin and of the backup origin.")
+          "The three hosts of the primary group. On PostgreSQL, those of the primary's origin and of the fallback origin.")
   void setPrimaryHosts(List<String> hosts) {
     hostsByRole.put(Role.PRIMARY_GROUP, hosts);
   }

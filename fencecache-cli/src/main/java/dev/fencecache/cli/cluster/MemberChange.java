@@ -5,7 +5,7 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
-import dev.fencecache.launcher.Membership;
+import dev.fencecache.launcher.MembershipAdmin;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.HostBundle;
@@ -73,7 +73,7 @@ final class MemberChange {
   void enableMember(String nodeId, Duration timeout) {
     MemberConfig member = deployment.config().getMember(nodeId);
     runIfLocal(cluster -> startNode(cluster, nodeId, timeout));
-    Membership.checkServing(deployment, List.of(member), "it cannot be enabled");
+    MembershipAdmin.checkServing(deployment, List.of(member), "it cannot be enabled");
     publishConfig(deployment.config().withMember(member.withDrained(false)));
     console.printLine("%s is serving at %s", nodeId, member.formatAddress(member.port()));
   }
@@ -116,9 +116,9 @@ final class MemberChange {
     if (hasHostOption) {
       deployment.checkMemberSecrets(replacement);
     }
-    Membership.checkQuorumWithout(deployment, nodeId);
+    MembershipAdmin.checkQuorumWithout(deployment, nodeId);
     runIfLocal(cluster -> cluster.stopNode(nodeId));
-    Membership.checkStopped(deployment, member);
+    MembershipAdmin.checkStopped(deployment, member);
     publishConfig(newConfig);
     if (hasHostOption) {
       deployment.writeMemberFiles(replacement);
@@ -134,10 +134,10 @@ final class MemberChange {
   }
 
   private void publishConfig(ClusterConfig config) {
-    deployment = Membership.publishConfig(deployment, config);
+    deployment = MembershipAdmin.publishConfig(deployment, config);
   }
 
-  /** The backup origin can serve a promoted replica's server, but only while it has its URL. */
+  /** The fallback origin can serve a promoted replica's server, but only while it has its URL. */
   private void checkNotPromoted(String nodeId) {
     if (PostgresConfig.findPrimary(deployment).nodeId().equals(nodeId)) {
       throw new IllegalStateException(

@@ -83,7 +83,7 @@ public final class MemberCommand {
       @Parameters(
               paramLabel = "ROLE",
               description =
-                  "cache, replica, relay or gateway; primary_group for the backup origin of a PostgreSQL cluster.")
+                  "cache, replica, relay or gateway; primary_group for the fallback origin of a PostgreSQL cluster.")
           Role role,
       @Option(
               names = "--id",

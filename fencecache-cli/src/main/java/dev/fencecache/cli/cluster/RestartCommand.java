@@ -4,7 +4,7 @@ import dev.fencecache.cli.Console;
 import dev.fencecache.cli.DataDirectoryOption;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.LocalCluster;
-import dev.fencecache.launcher.Membership;
+import dev.fencecache.launcher.MembershipAdmin;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -52,7 +52,7 @@ public final class RestartCommand implements Runnable {
                 cluster.findLeader().orElse(null));
       }
       for (String nodeId : selectedIds) {
-        Membership.checkQuorumWithout(cluster.getDeployment(), nodeId);
+        MembershipAdmin.checkQuorumWithout(cluster.getDeployment(), nodeId);
         cluster.stopNode(nodeId);
         cluster.startNode(nodeId);
         cluster.waitUntilServing(List.of(nodeId), timeout);

@@ -7,8 +7,8 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
-import dev.fencecache.launcher.Membership;
-import dev.fencecache.launcher.ViewCheck;
+import dev.fencecache.launcher.MembershipAdmin;
+import dev.fencecache.launcher.MembershipCheck;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.ConfigLock;
@@ -210,9 +210,9 @@ public final class UpCommand implements Runnable {
     List<String> earlierIds =
         cluster.getNodeIds().stream().filter(id -> !stoppedIds.contains(id)).toList();
     if (cluster.getConfig().publishedVersion() > 0
-        || ViewCheck.lacksUncachedPrefix(cluster.getDeployment())
-        || ViewCheck.hasOtherView(cluster.getDeployment(), earlierIds)) {
-      Membership.publishConfig(cluster.getDeployment(), cluster.getConfig());
+        || MembershipCheck.lacksUncachedPrefix(cluster.getDeployment())
+        || MembershipCheck.hasOtherMembership(cluster.getDeployment(), earlierIds)) {
+      MembershipAdmin.publishConfig(cluster.getDeployment(), cluster.getConfig());
     }
   }
 

@@ -1,6 +1,6 @@
 package dev.fencecache.cli.importing;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.text.Utf8;
 import java.util.List;
@@ -65,9 +65,9 @@ record ColumnMapping(@Nullable String keyColumn, String keyPrefix, @Nullable Str
     if (keyText.isEmpty()) {
       throw new InputException(lineNumber, "the key is empty");
     }
-    if (key.startsWith(ClusterView.RESERVED_PREFIX)) {
+    if (key.startsWith(Membership.RESERVED_PREFIX)) {
       throw new InputException(
-          lineNumber, "the key prefix " + ClusterView.RESERVED_PREFIX + " is reserved");
+          lineNumber, "the key prefix " + Membership.RESERVED_PREFIX + " is reserved");
     }
     try {
       Limits.checkRange(

@@ -52,7 +52,7 @@ public final class BackupCommand implements Callable<Integer> {
       new BackupFile(file)
           .writeBlocks(
               SnapshotDownload.connectToLeader(
-                  runtime, deployment.config().toView().getMembers(Role.PRIMARY_GROUP)));
+                  runtime, deployment.config().toMembership().getMembers(Role.PRIMARY_GROUP)));
     }
     console.printLine("Wrote %,d bytes to %s", Files.size(file), file);
     return CommandLine.ExitCode.OK;

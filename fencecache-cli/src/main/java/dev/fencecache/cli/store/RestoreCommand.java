@@ -4,13 +4,13 @@ import dev.fencecache.cli.Console;
 import dev.fencecache.cli.DataDirectoryOption;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.ClusterDirectory;
-import dev.fencecache.launcher.Membership;
+import dev.fencecache.launcher.MembershipAdmin;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.store.disk.BackupFile;
 import dev.fencecache.store.disk.DamagedDataException;
-import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.IoMode;
+import dev.fencecache.store.disk.StoreDirectory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
@@ -76,23 +76,23 @@ public final class RestoreCommand implements Callable<Integer> {
     List<String> memberIds = members.stream().map(MemberConfig::id).toList();
     checkNodeId(members, memberIds);
     for (MemberConfig member : members) {
-      Membership.checkStopped(deployment, member);
+      MembershipAdmin.checkStopped(deployment, member);
       checkPortClosed(member);
     }
 
     List<String> restoredIds = nodeId == null ? memberIds : List.of(nodeId);
     ClusterDirectory clusterDirectory = selectClusterDirectory(restoredIds);
     String previousDataName = PREVIOUS_DATA_NAME.format(Instant.now());
-    var directories = new ArrayList<DataDirectory>();
+    var directories = new ArrayList<StoreDirectory>();
     try {
       for (String id : restoredIds) {
-        directories.add(new DataDirectory(clusterDirectory.getNodeDirectory(id), IoMode.BUFFERED));
+        directories.add(new StoreDirectory(clusterDirectory.getNodeDirectory(id), IoMode.BUFFERED));
       }
       backup.restoreTo(directories, memberIds, previousDataName);
     } catch (DamagedDataException e) {
       throw new IllegalArgumentException(e.getMessage() + "; nothing was changed", e);
     } finally {
-      for (DataDirectory directory : directories) {
+      for (StoreDirectory directory : directories) {
         directory.close();
       }
     }

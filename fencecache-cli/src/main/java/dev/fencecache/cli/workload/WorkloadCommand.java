@@ -6,7 +6,7 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.ClusterConfig;
-import dev.fencecache.workload.check.Verdict;
+import dev.fencecache.workload.check.CheckResult;
 import dev.fencecache.workload.database.TableLoader;
 import dev.fencecache.workload.plan.RunPlan;
 import dev.fencecache.workload.process.ManagedProcess;
@@ -169,7 +169,7 @@ public final class WorkloadCommand {
                 MachineRun.locateLogs(data.directory),
                 clockErrorMillis == null ? null : clockErrorMillis * 1000);
     summary.writeTo(outputDirectory);
-    Verdict verdict = Objects.requireNonNull(summary.checkResult()).verdict();
+    CheckResult verdict = Objects.requireNonNull(summary.checkResult()).verdict();
     verdict.violationExamples().forEach(console.getOut()::println);
     console.getOut().println(verdict.formatSummary());
     return verdict.isClean() ? FenceCacheCommand.EXIT_SUCCESS : FenceCacheCommand.EXIT_FAILURE;

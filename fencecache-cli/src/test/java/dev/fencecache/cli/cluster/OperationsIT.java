@@ -9,11 +9,11 @@ import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.RequestRejectedException;
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
-import dev.fencecache.launcher.Membership;
+import dev.fencecache.launcher.MembershipAdmin;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
@@ -122,10 +122,10 @@ class OperationsIT {
   @Test
   void refusesToPublishAnOutdatedConfiguration() {
     Deployment outdated = cluster.loadDeployment();
-    Membership.publishConfig(
+    MembershipAdmin.publishConfig(
         outdated, outdated.config().toBuilder().uncachedPrefixes(List.of("stock:")).build());
 
-    assertThatThrownBy(() -> Membership.publishConfig(outdated, outdated.config()))
+    assertThatThrownBy(() -> MembershipAdmin.publishConfig(outdated, outdated.config()))
         .hasMessageContaining("use the latest copy of the file");
   }
 
@@ -166,7 +166,7 @@ class OperationsIT {
 
     assertThatThrownBy(
             () ->
-                Membership.publishConfig(
+                MembershipAdmin.publishConfig(
                     deployment, deployment.config().toBuilder().members(members).build()))
         .hasMessageContaining("was not published");
 
@@ -218,9 +218,11 @@ class OperationsIT {
     Deployment deployment = Deployment.load(directory.resolve("fencecache.json"));
     deployment.secrets().writeSecret("monitoring.credential", "replaced");
 
-    Membership.checkQuorumWithout(deployment, "primary-1");
+    MembershipAdmin.checkQuorumWithout(deployment, "primary-1");
     assertThatThrownBy(
-            () -> Membership.checkStopped(deployment, deployment.config().getMember("primary-1")))
+            () ->
+                MembershipAdmin.checkStopped(
+                    deployment, deployment.config().getMember("primary-1")))
         .hasMessageContaining("stop it first");
   }
 
@@ -231,7 +233,7 @@ class OperationsIT {
         FenceCacheClient writer = deployment.createClientBuilder(Permission.COMMIT).build()) {
       assertThatThrownBy(() -> reader.commitDelete("product:1"))
           .isInstanceOf(RequestRejectedException.class);
-      assertThatThrownBy(() -> writer.commitDelete(ClusterView.ROW_KEY.getBytes()))
+      assertThatThrownBy(() -> writer.commitDelete(Membership.ROW_KEY.getBytes()))
           .isInstanceOf(RequestRejectedException.class);
     }
     TransportSettings anonymous =

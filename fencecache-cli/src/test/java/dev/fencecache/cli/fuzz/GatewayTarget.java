@@ -14,7 +14,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.Permission;
@@ -146,7 +146,7 @@ record GatewayTarget(BiConsumer<ConnectionRegistry, Channel> initializer, List<S
 
     @Override
     public void commit(
-        Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback) {
+        TransactionRequest transaction, CommitOptions options, ResultCallback<Receipt> callback) {
       for (Write write : transaction.writes()) {
         calls.add(
             Arrays.toString(write.key().getBytes())

@@ -6,7 +6,7 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.store.disk.DamagedDataException;
 import dev.fencecache.store.disk.IoMode;
@@ -31,7 +31,7 @@ final class StoreTargets {
           1,
           0,
           List.of(
-              new Transaction(
+              new TransactionRequest(
                   new RequestId(1, 2),
                   List.of(
                       new Write(KEY, VALUE, Answer.NO_VERSION),

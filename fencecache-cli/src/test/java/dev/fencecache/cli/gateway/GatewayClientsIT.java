@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.process.Polling;
@@ -226,7 +226,7 @@ class GatewayClientsIT {
     assertThat(runProgram("redis-cli", "-p", first.respPort(), "DEL", "cli")).contains("DB.DELETE");
     assertThat(runProgram("redis-cli", "-3", "-p", first.respPort(), "GET", "cli"))
         .isEqualTo("row");
-    assertThat(runProgram("redis-cli", "-p", first.respPort(), "DB.DELETE", ClusterView.ROW_KEY))
+    assertThat(runProgram("redis-cli", "-p", first.respPort(), "DB.DELETE", Membership.ROW_KEY))
         .startsWith("REJECTED");
   }
 

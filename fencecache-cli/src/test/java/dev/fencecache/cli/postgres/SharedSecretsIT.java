@@ -6,7 +6,7 @@ import dev.fencecache.cli.CommandResult;
 import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.runtime.Permission;
-import dev.fencecache.launcher.Membership;
+import dev.fencecache.launcher.MembershipAdmin;
 import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
@@ -33,7 +33,7 @@ class SharedSecretsIT extends DatabaseFixture {
     String nodesOption;
     try (TestCluster cluster = startCluster("--uncached-prefix=stock:")) {
       Deployment original = cluster.loadDeployment();
-      Membership.publishConfig(
+      MembershipAdmin.publishConfig(
           original, original.config().toBuilder().uncachedPrefixes(List.of()).build());
       cluster.runCommand("down").assertSuccess();
       // A publication does not change the hosts' files.

@@ -2,8 +2,8 @@ package dev.fencecache.cli.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Answer;
@@ -13,7 +13,7 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.SignedAnswer;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
@@ -43,7 +43,7 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
   private record Call(long id, String nodeId, CompletableFuture<Message> reply) {}
 
   private final NettyRuntime runtime;
-  private final ClusterView view;
+  private final Membership membership;
   private final SlotAssignment assignment;
   // Confined to the event loop.
   private final Map<Member, Connection> connections = new HashMap<>();
@@ -53,8 +53,8 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
   ProtocolClient(Deployment deployment) {
     runtime =
         new NettyRuntime("protocol-client", deployment.createTransportSettings(Permission.COMMIT));
-    view = deployment.config().toView();
-    assignment = new SlotAssignment(view);
+    membership = deployment.config().toMembership();
+    assignment = new SlotAssignment(membership);
     historyId = probePrimary().historyId();
   }
 
@@ -71,7 +71,7 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
 
   /** Commits without telling any cache node, and returns the position. */
   long commitWrites(List<Write> writes) {
-    var transaction = new Transaction(new RequestId(historyId, call.id), writes);
+    var transaction = new TransactionRequest(new RequestId(historyId, call.id), writes);
     return callRole(
             Role.PRIMARY_GROUP,
             callId -> new OriginMessage.CommitRequest(callId, transaction),
@@ -163,7 +163,8 @@ final class ProtocolClient implements ConnectionHandler, AutoCloseable {
   }
 
   private <T> T callRole(Role role, LongFunction<Message> requestFactory, Class<T> replyType) {
-    return replyType.cast(callUntil(view.getMembers(role), requestFactory, replyType::isInstance));
+    return replyType.cast(
+        callUntil(membership.getMembers(role), requestFactory, replyType::isInstance));
   }
 
   /** Calls {@code members} in turn until a reply meets {@code condition}. */

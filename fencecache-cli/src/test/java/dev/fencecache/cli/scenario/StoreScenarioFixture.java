@@ -11,7 +11,7 @@ import dev.fencecache.core.data.Write;
 import dev.fencecache.core.runtime.InjectedFaults;
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
-import dev.fencecache.launcher.Membership;
+import dev.fencecache.launcher.MembershipAdmin;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
@@ -113,9 +113,10 @@ abstract class StoreScenarioFixture {
   /** Returns the action that lists it again. */
   static Runnable unlistCacheNode() {
     Deployment unlisted =
-        Membership.publishConfig(nodes.getDeployment(), nodes.getConfig().withoutMember(CACHE_ID));
+        MembershipAdmin.publishConfig(
+            nodes.getDeployment(), nodes.getConfig().withoutMember(CACHE_ID));
     return () ->
-        Membership.publishConfig(
+        MembershipAdmin.publishConfig(
             unlisted, unlisted.config().withMember(nodes.getConfig().getMember(CACHE_ID)));
   }
 

@@ -7,11 +7,11 @@ import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.ReadOptions;
 import dev.fencecache.client.Transaction;
-import dev.fencecache.core.cluster.ClusterView;
-import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.runtime.Permission;
-import dev.fencecache.launcher.Membership;
+import dev.fencecache.launcher.MembershipAdmin;
 import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
 import java.io.IOException;
@@ -113,7 +113,7 @@ class BackupIT {
       try (FenceCacheClient client = connectClient(target)) {
         assertHasSavedData(client);
         assertThat(client.get("replaced").getValue()).isNull();
-        assertThat(client.get(ClusterView.ROW_KEY.getBytes(), ReadOptions.primary()).getValue())
+        assertThat(client.get(Membership.ROW_KEY.getBytes(), ReadOptions.primary()).getValue())
             .isNull();
       }
     }
@@ -123,7 +123,7 @@ class BackupIT {
   void restoresPublishedUncachedPrefixesWithoutMembers() {
     try (TestCluster source = TestCluster.start(directory.resolve("source"), SMALL_CLUSTER)) {
       Deployment original = source.loadDeployment();
-      Membership.publishConfig(
+      MembershipAdmin.publishConfig(
           original, original.config().toBuilder().uncachedPrefixes(List.of("stock:")).build());
       ConfigFile.write(original.configFile(), original.config());
       source.runCommand("put", "key", "saved").assertSuccess();
@@ -135,8 +135,8 @@ class BackupIT {
       source.runCommand("up").assertSuccess();
 
       try (FenceCacheClient client = connectClient(source)) {
-        ClusterView restored =
-            ClusterViewCodec.decodeView(client.get(ClusterView.ROW_KEY.getBytes()).getValue());
+        Membership restored =
+            MembershipCodec.decodeMembership(client.get(Membership.ROW_KEY.getBytes()).getValue());
         assertThat(restored.uncachedPrefixes()).containsExactly("stock:");
         assertThat(restored.members()).isEmpty();
         assertThat(client.get("key").getValue()).asString(UTF_8).isEqualTo("saved");

@@ -9,7 +9,7 @@ import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.link.PeerLink;
 import dev.fencecache.core.message.Message;
@@ -25,7 +25,7 @@ import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.launcher.process.Polling;
 import dev.fencecache.server.admin.NodeStatus;
 import dev.fencecache.store.StoreCodec;
-import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.raft.RaftMessage.Heartbeat;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.raft.RaftMessage.Request;
@@ -106,7 +106,7 @@ class LostWriteRaceIT {
     String candidateId = followerIds.getFirst();
     String voterId = followerIds.getLast();
     var transaction =
-        new Transaction(
+        new TransactionRequest(
             new RequestId(1, 1), List.of(new Write(Key.of(KEY), VALUE, Write.ANY_VERSION)));
     debugger.setBreakpoint(voterId);
     blockPeer(cluster, leaderId, candidateId);
@@ -168,7 +168,7 @@ class LostWriteRaceIT {
                     .setRequestorId(RaftPeerId.valueOf(leaderId).toByteString())
                     .setRaftGroupId(
                         RaftGroupIdProto.newBuilder()
-                            .setId(RaftGroupId.valueOf(DataDirectory.GROUP_ID).toByteString())))
+                            .setId(RaftGroupId.valueOf(StoreDirectory.GROUP_ID).toByteString())))
             .setLeaderLastEntry(TermIndexProto.newBuilder().setTerm(term))
             .build()
             .toByteArray();

@@ -35,7 +35,7 @@ final class ProbeChecker implements AutoCloseable {
     this.runtime =
         new NettyRuntime("probe-checker", deployment.createTransportSettings(Permission.READ));
     this.acknowledgedPosition = acknowledgedPosition;
-    List<Member> members = deployment.config().toView().getMembers(Role.PRIMARY_GROUP);
+    List<Member> members = deployment.config().toMembership().getMembers(Role.PRIMARY_GROUP);
     runtime.execute(() -> members.forEach(this::startProbing));
   }
 

@@ -13,7 +13,7 @@ import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.process.Polling;
-import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.StoreDirectory;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -314,7 +314,7 @@ class StoreFaultIT {
   }
 
   private static Path getGroupDirectory(String id) {
-    return getDataDirectory(id).resolve("raft").resolve(DataDirectory.GROUP_ID.toString());
+    return getDataDirectory(id).resolve("raft").resolve(StoreDirectory.GROUP_ID.toString());
   }
 
   private static void runProgram(String... command) throws IOException, InterruptedException {

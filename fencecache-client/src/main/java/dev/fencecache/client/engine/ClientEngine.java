@@ -23,17 +23,17 @@ import dev.fencecache.client.engine.read.ReadCallback;
 import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.engine.read.Reader;
 import dev.fencecache.client.engine.routing.CacheUpdater;
+import dev.fencecache.client.engine.routing.MembershipWatcher;
 import dev.fencecache.client.engine.routing.Router;
-import dev.fencecache.client.engine.routing.ViewWatcher;
 import dev.fencecache.client.exception.InvalidTokenException;
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
 import java.util.List;
@@ -59,7 +59,7 @@ public final class ClientEngine {
   private final FreshnessRule rule;
   private final Router router;
   private final CacheUpdater cacheUpdater;
-  private final ViewWatcher viewWatcher;
+  private final MembershipWatcher membershipWatcher;
   private final NearCache nearCache;
   private final NearCacheFeed nearCacheFeed;
   private final BackgroundQueue commitTasks;
@@ -69,7 +69,7 @@ public final class ClientEngine {
   private final Reader reader;
   private final int maxSessionKeyCount;
 
-  /** Creates an engine that learns the view from any of {@code seeds}. */
+  /** Creates an engine that learns the membership from any of {@code seeds}. */
   public ClientEngine(NodeContext context, List<Member> seeds, ClientSettings settings) {
     this.context = context;
     clock = context.getClock();
@@ -79,7 +79,7 @@ public final class ClientEngine {
     rule = new FreshnessRule(clock, prober);
     router = new Router(context, deadlines, settings.minHedgeDelay());
     cacheUpdater = new CacheUpdater(clock, router);
-    viewWatcher = new ViewWatcher(context, seeds, this::updateView);
+    membershipWatcher = new MembershipWatcher(context, seeds, this::updateMembership);
     nearCache =
         new NearCache(clock, context.getMetrics(), router::isUncached, settings.nearCache());
     nearCacheFeed =
@@ -106,12 +106,12 @@ public final class ClientEngine {
         new OriginReader(context, deadlines, prober, router, counters, cacheUpdater, nearCache);
     reader = new Reader(context, prober, readScheduler, rule, router, nearCache, origins, counters);
     maxSessionKeyCount = settings.maxSessionKeyCount();
-    prober.setViewListener(this::handlePrimaryView);
+    prober.setMembershipListener(this::handlePrimaryMembership);
   }
 
   /** Starts to connect. Calls that are made before the first probe succeeds wait for it. */
   public void start() {
-    context.execute(viewWatcher::start);
+    context.execute(membershipWatcher::start);
     context.execute(nearCacheFeed::start);
   }
 
@@ -216,14 +216,14 @@ public final class ClientEngine {
 
   /** Commits a transaction, retrying under its request id across a failover. */
   public void commit(
-      SessionState session, Transaction transaction, ResultCallback<Receipt> callback) {
+      SessionState session, TransactionRequest transaction, ResultCallback<Receipt> callback) {
     commit(session, transaction, CommitOptions.AWAITED, callback);
   }
 
   /** Commits a transaction in the order that {@code options} require. */
   public void commit(
       SessionState session,
-      Transaction transaction,
+      TransactionRequest transaction,
       CommitOptions options,
       ResultCallback<Receipt> callback) {
     var commit =
@@ -324,20 +324,21 @@ public final class ClientEngine {
                 readScheduler, session, clock.readNanos(), timeoutNanos, tokenFloor, callback)));
   }
 
-  private void updateView(ClusterView view) {
-    updateUncachedPrefixes(view);
-    prober.updateView(view);
-    router.updateView(view);
+  private void updateMembership(Membership membership) {
+    updateUncachedPrefixes(membership);
+    prober.updateMembership(membership);
+    router.updateMembership(membership);
   }
 
-  private void handlePrimaryView(ClusterView primaryView) {
-    viewWatcher.offerView(primaryView);
-    updateUncachedPrefixes(router.getView());
+  private void handlePrimaryMembership(Membership primaryMembership) {
+    membershipWatcher.offerMembership(primaryMembership);
+    updateUncachedPrefixes(router.getMembership());
   }
 
-  /** The primary's prefixes apply even if its version is not above that of {@code view}. */
-  private void updateUncachedPrefixes(ClusterView view) {
-    ClusterView merged = view.addUncachedPrefixes(prober.getPrimaryView().uncachedPrefixes());
+  /** The primary's prefixes apply even if its version is not above that of {@code membership}. */
+  private void updateUncachedPrefixes(Membership membership) {
+    Membership merged =
+        membership.addUncachedPrefixes(prober.getPrimaryMembership().uncachedPrefixes());
     if (router.updateUncachedPrefixes(merged.uncachedPrefixes())) {
       nearCache.clear();
     }
@@ -348,7 +349,7 @@ public final class ClientEngine {
 
     readScheduler.failOperations();
     commitScheduler.failOperations();
-    viewWatcher.close();
+    membershipWatcher.close();
     nearCacheFeed.close();
     prober.close();
     router.close();

@@ -11,9 +11,9 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each slot's preference list of cache nodes, as a function of the view. It is rendezvous hashing
- * with bounded loads: nodes keep and own nearly equal numbers of slots, and a change of the member
- * list moves few copies. Immutable; construction takes milliseconds.
+ * Each slot's preference list of cache nodes, as a function of the membership. It is rendezvous
+ * hashing with bounded loads: nodes keep and own nearly equal numbers of slots, and a change of the
+ * member list moves few copies. Immutable; construction takes milliseconds.
  */
 public final class SlotAssignment {
   public static final int MAX_PREFERENCE_COUNT = 8;
@@ -25,16 +25,16 @@ public final class SlotAssignment {
 
   private record Copy(int slot, long score) {}
 
-  // Views with the same cache nodes share one table.
+  // Memberships with the same cache nodes share one table.
   private static final AtomicReference<@Nullable SlotAssignment> LATEST = new AtomicReference<>();
 
   private final List<Member> cacheNodes;
   private final int copyCount;
   private final int[][] preferenceLists;
 
-  public SlotAssignment(ClusterView view) {
-    cacheNodes = view.getMembers(Role.CACHE);
-    copyCount = Math.min(view.copyCount(), cacheNodes.size());
+  public SlotAssignment(Membership membership) {
+    cacheNodes = membership.getMembers(Role.CACHE);
+    copyCount = Math.min(membership.copyCount(), cacheNodes.size());
     SlotAssignment previous = LATEST.get();
     if (previous != null
         && previous.copyCount == copyCount

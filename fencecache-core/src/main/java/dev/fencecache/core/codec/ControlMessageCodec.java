@@ -1,7 +1,7 @@
 package dev.fencecache.core.codec;
 
-import dev.fencecache.core.cluster.ClusterView;
-import dev.fencecache.core.cluster.HashedView;
+import dev.fencecache.core.cluster.HashedMembership;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.message.ControlMessage;
 
@@ -32,8 +32,9 @@ final class ControlMessageCodec {
         (out, message) ->
             out.writeLong(message.callId())
                 .writeLong(message.knownHistoryId())
-                .writeLong(message.knownViewHash()),
-        in -> new ControlMessage.ProbeRequest(in.readLong(), in.readLong(), readViewHash(in)));
+                .writeLong(message.knownMembershipHash()),
+        in ->
+            new ControlMessage.ProbeRequest(in.readLong(), in.readLong(), readMembershipHash(in)));
     codec.registerType(
         7,
         ControlMessage.ProbeReply.class,
@@ -41,25 +42,25 @@ final class ControlMessageCodec {
             out.writeLong(message.callId())
                 .writeObject(message.position(), DataCodec::writePosition)
                 .writeNullable(message.lineage(), DataCodec::writeLineage)
-                .writeLong(message.viewHash())
-                .writeNullable(message.view(), ControlMessageCodec::writeView),
+                .writeLong(message.membershipHash())
+                .writeNullable(message.membership(), ControlMessageCodec::writeMembership),
         in ->
             new ControlMessage.ProbeReply(
                 in.readLong(),
                 DataCodec.readPosition(in),
                 in.readNullable(DataCodec::readLineage),
-                readViewHash(in),
-                in.readAppended(WireReader::readBoolean, false) ? readView(in) : null));
+                readMembershipHash(in),
+                in.readAppended(WireReader::readBoolean, false) ? readMembership(in) : null));
     codec.registerType(
         8,
-        ControlMessage.WatchView.class,
+        ControlMessage.WatchMembership.class,
         (out, message) -> out.writeLong(message.knownVersion()),
-        in -> new ControlMessage.WatchView(in.readLong()));
+        in -> new ControlMessage.WatchMembership(in.readLong()));
     codec.registerType(
         9,
-        ControlMessage.ViewUpdate.class,
-        (out, message) -> writeView(out, message.view()),
-        in -> new ControlMessage.ViewUpdate(readView(in)));
+        ControlMessage.MembershipUpdate.class,
+        (out, message) -> writeMembership(out, message.membership()),
+        in -> new ControlMessage.MembershipUpdate(readMembership(in)));
     codec.registerType(
         21,
         ControlMessage.WatchStarts.class,
@@ -86,15 +87,15 @@ final class ControlMessageCodec {
     return in.readAppended(WireReader::readLong, ControlMessage.Pong.NO_TIME);
   }
 
-  static long readViewHash(WireReader in) {
-    return in.readAppended(WireReader::readLong, HashedView.NO_HASH);
+  static long readMembershipHash(WireReader in) {
+    return in.readAppended(WireReader::readLong, HashedMembership.NO_HASH);
   }
 
-  private static void writeView(WireWriter out, ClusterView view) {
-    out.writeBytes(ClusterViewCodec.encodeView(view));
+  private static void writeMembership(WireWriter out, Membership membership) {
+    out.writeBytes(MembershipCodec.encodeMembership(membership));
   }
 
-  private static ClusterView readView(WireReader in) {
-    return ClusterViewCodec.decodeView(in.readBytes(Limits.MAX_VALUE_BYTES));
+  private static Membership readMembership(WireReader in) {
+    return MembershipCodec.decodeMembership(in.readBytes(Limits.MAX_VALUE_BYTES));
   }
 }

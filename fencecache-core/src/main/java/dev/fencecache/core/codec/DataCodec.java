@@ -13,7 +13,7 @@ import dev.fencecache.core.data.Signature;
 import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.data.SlotRecords;
 import dev.fencecache.core.data.SlotSet;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 
 /** Wire encodings of the data types that messages share. */
@@ -100,7 +100,7 @@ public final class DataCodec {
     return SlotSet.fromBitmap(in.readBytes(Key.SLOT_COUNT / Byte.SIZE));
   }
 
-  public static void writeTransaction(WireWriter out, Transaction transaction) {
+  public static void writeTransaction(WireWriter out, TransactionRequest transaction) {
     out.writeLong(transaction.requestId().high()).writeLong(transaction.requestId().low());
     out.writeList(
         transaction.writes(),
@@ -112,8 +112,8 @@ public final class DataCodec {
     out.writeBoolean(transaction.callerChosenId());
   }
 
-  public static Transaction readTransaction(WireReader in) {
-    return new Transaction(
+  public static TransactionRequest readTransaction(WireReader in) {
+    return new TransactionRequest(
         new RequestId(in.readLong(), in.readLong()),
         in.readList(
             Limits.MAX_TRANSACTION_ROW_COUNT,

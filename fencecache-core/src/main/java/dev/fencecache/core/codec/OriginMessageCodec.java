@@ -41,13 +41,13 @@ final class OriginMessageCodec {
             out.writeLong(message.callId())
                 .writeObject(message.answers(), OriginMessageCodec::writeAnswers)
                 .writeNullable(message.probe(), DataCodec::writePosition)
-                .writeLong(message.viewHash()),
+                .writeLong(message.membershipHash()),
         in ->
             new OriginMessage.ReadReply(
                 in.readLong(),
                 readAnswers(in),
                 in.readNullable(DataCodec::readPosition),
-                ControlMessageCodec.readViewHash(in)));
+                ControlMessageCodec.readMembershipHash(in)));
     codec.registerType(
         34,
         OriginMessage.CommitRequest.class,

@@ -10,7 +10,7 @@ import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotCounts;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -47,7 +47,7 @@ public interface Database {
    * because the origin signs the request's keys and values on the strength of the receipt. An
    * unknown id is subject to the {@link dev.fencecache.core.data.CommitRefusals}.
    */
-  void commit(Transaction transaction, Callback<Receipt> callback);
+  void commit(TransactionRequest transaction, Callback<Receipt> callback);
 
   /** Returns whether this and every later primary enforces an attempt's {@code predecessorId}. */
   default boolean canOrderCommits() {

@@ -1,8 +1,8 @@
 package dev.fencecache.core.link;
 
-import dev.fencecache.core.cluster.ClusterView;
-import dev.fencecache.core.cluster.HashedView;
+import dev.fencecache.core.cluster.HashedMembership;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Lineage;
@@ -59,8 +59,8 @@ public final class FailoverProber implements ProbeSource {
   private @Nullable Member preferredMember;
   private @Nullable Timer roundTimer;
   private Runnable outageListener = () -> {};
-  private @Nullable Consumer<ClusterView> viewListener;
-  private HashedView primaryView = HashedView.EMPTY;
+  private @Nullable Consumer<Membership> membershipListener;
+  private HashedMembership primaryMembership = HashedMembership.EMPTY;
   private Lineage lineage = Lineage.NONE;
   private volatile String refusalSuffix = "";
   private int activeTierCount;
@@ -76,13 +76,13 @@ public final class FailoverProber implements ProbeSource {
    * @param tierRoles the roles to ask, most preferred first. A cache node must not list {@link
    *     Role#CACHE}, which would forward probes in a cycle
    */
-  public FailoverProber(NodeContext context, ClusterView view, List<Role> tierRoles) {
-    this(context, view, tierRoles, member -> {});
+  public FailoverProber(NodeContext context, Membership membership, List<Role> tierRoles) {
+    this(context, membership, tierRoles, member -> {});
   }
 
   FailoverProber(
       NodeContext context,
-      ClusterView view,
+      Membership membership,
       List<Role> tierRoles,
       Consumer<Member> responderListener) {
     this.context = context;
@@ -91,7 +91,7 @@ public final class FailoverProber implements ProbeSource {
     this.batcher = new ProbeBatcher(context, this::startProbe);
     this.relayRoundCount =
         context.getRandom().nextInt(MIN_RELAY_ROUND_COUNT, MAX_RELAY_ROUND_COUNT);
-    updateView(view);
+    updateMembership(membership);
   }
 
   /** Fails with {@link ErrorCode#UNAVAILABLE} if no candidate answers within 3.5 s. */
@@ -114,24 +114,29 @@ public final class FailoverProber implements ProbeSource {
     outageListener = listener;
   }
 
-  /** Makes probes carry the primary's view. {@code listener} gets it before the probe's callers. */
-  public void setViewListener(Consumer<ClusterView> listener) {
-    viewListener = listener;
+  /**
+   * Makes probes carry the primary's membership. {@code listener} gets it before the probe's
+   * callers.
+   */
+  public void setMembershipListener(Consumer<Membership> listener) {
+    membershipListener = listener;
   }
 
-  /** Returns the primary's view in the latest probe. Requires {@link #setViewListener}. */
-  public HashedView getPrimaryView() {
-    return primaryView;
+  /**
+   * Returns the primary's membership in the latest probe. Requires {@link #setMembershipListener}.
+   */
+  public HashedMembership getPrimaryMembership() {
+    return primaryMembership;
   }
 
-  public void updateView(ClusterView view) {
+  public void updateMembership(Membership membership) {
     tiers =
         tierRoles.stream()
-            .map(role -> selectTier(view, role))
+            .map(role -> selectTier(membership, role))
             .filter(tier -> !tier.isEmpty())
             .toList();
-    closeCandidates(candidate -> !view.members().contains(candidate.link.getMember()));
-    if (preferredMember == null || !view.members().contains(preferredMember)) {
+    closeCandidates(candidate -> !membership.members().contains(candidate.link.getMember()));
+    if (preferredMember == null || !membership.members().contains(preferredMember)) {
       preferredMember = tiers.isEmpty() ? null : tiers.get(0).get(0);
     }
   }
@@ -165,8 +170,8 @@ public final class FailoverProber implements ProbeSource {
   }
 
   /** Returns every origin of a role, since only one can answer, or a sample of other nodes. */
-  private List<Member> selectTier(ClusterView view, Role role) {
-    List<Member> members = view.getMembers(role);
+  private List<Member> selectTier(Membership membership, Role role) {
+    List<Member> members = membership.getMembers(role);
     if (role == Role.PRIMARY_GROUP || role == Role.REPLICA || members.isEmpty()) {
       return members;
     }
@@ -240,11 +245,11 @@ public final class FailoverProber implements ProbeSource {
       // A reply from another history has replaced the lineage that the request named.
       return;
     }
-    if (viewListener != null
-        && reply.view() == null
-        && reply.viewHash() != HashedView.NO_HASH
-        && reply.viewHash() != primaryView.hash()) {
-      // Another reply has replaced the view that the request named.
+    if (membershipListener != null
+        && reply.membership() == null
+        && reply.membershipHash() != HashedMembership.NO_HASH
+        && reply.membershipHash() != primaryMembership.hash()) {
+      // Another reply has replaced the membership that the request named.
       return;
     }
     Member member = source.link.getMember();
@@ -258,9 +263,9 @@ public final class FailoverProber implements ProbeSource {
     }
     closeCandidates(candidate -> nowNanos - candidate.sentAtNanos > IDLE_LINK_NANOS);
     // A reply that answers no caller can be older than the last one that did.
-    if (viewListener != null && reply.view() != null && !answered.isEmpty()) {
-      primaryView = new HashedView(reply.viewHash(), reply.view());
-      viewListener.accept(reply.view());
+    if (membershipListener != null && reply.membership() != null && !answered.isEmpty()) {
+      primaryMembership = new HashedMembership(reply.membershipHash(), reply.membership());
+      membershipListener.accept(reply.membership());
     }
     answered.forEach(caller -> caller.callback().onSuccess(reply.position()));
   }
@@ -332,8 +337,10 @@ public final class FailoverProber implements ProbeSource {
         link.reconnect();
       }
       lastCallId = nextCallId++;
-      long knownViewHash = viewListener == null ? HashedView.NO_HASH : primaryView.hash();
-      link.send(new ControlMessage.ProbeRequest(lastCallId, lineage.historyId(), knownViewHash));
+      long knownMembershipHash =
+          membershipListener == null ? HashedMembership.NO_HASH : primaryMembership.hash();
+      link.send(
+          new ControlMessage.ProbeRequest(lastCallId, lineage.historyId(), knownMembershipHash));
     }
 
     @Override

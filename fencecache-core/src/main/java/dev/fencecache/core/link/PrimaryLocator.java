@@ -1,8 +1,8 @@
 package dev.fencecache.core.link;
 
-import dev.fencecache.core.cluster.ClusterView;
-import dev.fencecache.core.cluster.HashedView;
+import dev.fencecache.core.cluster.HashedMembership;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Lineage;
@@ -27,7 +27,7 @@ public final class PrimaryLocator implements ProbeSource {
   private final NodeContext context;
   private final Consumer<Member> listener;
   private final FailoverProber prober;
-  private ClusterView view;
+  private Membership membership;
   private @Nullable Member confirmedPrimary;
   private boolean searching;
   private boolean closed;
@@ -37,16 +37,16 @@ public final class PrimaryLocator implements ProbeSource {
    *
    * @param listener receives the primary when it is first confirmed, and after each change
    */
-  public PrimaryLocator(NodeContext context, ClusterView view, Consumer<Member> listener) {
+  public PrimaryLocator(NodeContext context, Membership membership, Consumer<Member> listener) {
     this.context = context;
-    this.view = view;
+    this.membership = membership;
     this.listener = listener;
     this.prober =
         new FailoverProber(
-            context, view, List.of(Role.PRIMARY_GROUP, Role.REPLICA), this::confirmPrimary);
+            context, membership, List.of(Role.PRIMARY_GROUP, Role.REPLICA), this::confirmPrimary);
   }
 
-  /** Returns the best guess at the primary, or null if the view has no origin. */
+  /** Returns the best guess at the primary, or null if the membership has no origin. */
   public @Nullable Member getPrimary() {
     return confirmedPrimary != null ? confirmedPrimary : prober.getPreferredMember();
   }
@@ -62,14 +62,14 @@ public final class PrimaryLocator implements ProbeSource {
     prober.setOutageListener(outageListener);
   }
 
-  /** See {@link FailoverProber#setViewListener}. */
-  public void setViewListener(Consumer<ClusterView> viewListener) {
-    prober.setViewListener(viewListener);
+  /** See {@link FailoverProber#setMembershipListener}. */
+  public void setMembershipListener(Consumer<Membership> membershipListener) {
+    prober.setMembershipListener(membershipListener);
   }
 
-  /** See {@link FailoverProber#getPrimaryView}. */
-  public HashedView getPrimaryView() {
-    return prober.getPrimaryView();
+  /** See {@link FailoverProber#getPrimaryMembership}. */
+  public HashedMembership getPrimaryMembership() {
+    return prober.getPrimaryMembership();
   }
 
   /** See {@link FailoverProber#getLineage}. */
@@ -100,15 +100,15 @@ public final class PrimaryLocator implements ProbeSource {
       return;
     }
     if (error.primaryId() != null) {
-      view.findMember(error.primaryId()).ifPresent(prober::setPreferredMember);
+      membership.findMember(error.primaryId()).ifPresent(prober::setPreferredMember);
     }
     searchPrimary();
   }
 
-  public void updateView(ClusterView newView) {
-    view = newView;
-    prober.updateView(newView);
-    if (confirmedPrimary != null && !newView.members().contains(confirmedPrimary)) {
+  public void updateMembership(Membership newMembership) {
+    membership = newMembership;
+    prober.updateMembership(newMembership);
+    if (confirmedPrimary != null && !newMembership.members().contains(confirmedPrimary)) {
       confirmedPrimary = null;
       searchPrimary();
     }

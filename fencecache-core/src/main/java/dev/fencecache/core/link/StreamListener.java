@@ -1,6 +1,6 @@
 package dev.fencecache.core.link;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.SlotCounts;
 import dev.fencecache.core.runtime.Connection;
@@ -25,8 +25,8 @@ public interface StreamListener {
   /** Delivers a slot heartbeat of the subscriber's history. It can be ahead of the batches. */
   default void onSlotCounts(SlotCounts counts) {}
 
-  /** Delivers a source's view, which can be older than the receiver's. */
-  default void onView(ClusterView view) {}
+  /** Delivers a source's membership, which can be older than the receiver's. */
+  default void onMembership(Membership membership) {}
 
   /** The current source failed, closed its connection, went silent or fell behind. */
   default void onSourceFailure() {}

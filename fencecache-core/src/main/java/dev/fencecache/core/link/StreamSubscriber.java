@@ -33,7 +33,7 @@ public final class StreamSubscriber {
   private static final int MIN_SILENCE_CHECK_COUNT = 3;
   private static final int MAX_SILENCE_CHECK_COUNT = 16;
   private static final int STANDBY_QUERY_CHECK_COUNT = 2;
-  private static final int VIEW_WATCH_CHECK_COUNT = 8;
+  private static final int MEMBERSHIP_WATCH_CHECK_COUNT = 8;
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
   private final NodeContext context;
@@ -61,7 +61,7 @@ public final class StreamSubscriber {
   private int consecutiveFailureCount;
   private boolean truncated;
   private boolean newStreamAllowed;
-  private long viewVersion;
+  private long membershipVersion;
 
   private record Call(long callId, PeerLink link) {}
 
@@ -139,7 +139,7 @@ public final class StreamSubscriber {
         position == NO_POSITION || (truncated && consecutiveFailureCount >= sources.size());
     silentCheckCount = 0;
     subscription = startCall(source, slots, !newStreamAllowed);
-    subscription.link().send(new ControlMessage.WatchView(viewVersion));
+    subscription.link().send(new ControlMessage.WatchMembership(membershipVersion));
   }
 
   private Call startCall(Member member, SlotSet callSlots, boolean resume) {
@@ -185,8 +185,8 @@ public final class StreamSubscriber {
     if (subscription == null) {
       return;
     }
-    if (++checkCount % VIEW_WATCH_CHECK_COUNT == 0) {
-      subscription.link().send(new ControlMessage.WatchView(viewVersion));
+    if (++checkCount % MEMBERSHIP_WATCH_CHECK_COUNT == 0) {
+      subscription.link().send(new ControlMessage.WatchMembership(membershipVersion));
     }
     // The timeout grows once every source has failed, so that slow links still get a stream.
     int maxCheckCount =
@@ -305,9 +305,9 @@ public final class StreamSubscriber {
 
     @Override
     public void onMessage(Connection connection, Message message) {
-      if (message instanceof ControlMessage.ViewUpdate update) {
-        viewVersion = Math.max(viewVersion, update.view().version());
-        listener.onView(update.view());
+      if (message instanceof ControlMessage.MembershipUpdate update) {
+        membershipVersion = Math.max(membershipVersion, update.membership().version());
+        listener.onMembership(update.membership());
       } else if (subscription != null && message.callId() == subscription.callId()) {
         handleSubscriptionMessage(message);
       } else if (message instanceof StreamMessage.StreamBatch reply) {

@@ -1,7 +1,7 @@
 package dev.fencecache.core.message;
 
-import dev.fencecache.core.cluster.ClusterView;
-import dev.fencecache.core.cluster.HashedView;
+import dev.fencecache.core.cluster.HashedMembership;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
@@ -40,13 +40,13 @@ public sealed interface ControlMessage extends Message {
    * Asks for the result of a database probe that starts after this request arrives.
    *
    * @param knownHistoryId the history whose lineage the sender has
-   * @param knownViewHash that of the primary's view in the sender's last probe
+   * @param knownMembershipHash that of the primary's membership in the sender's last probe
    */
-  record ProbeRequest(long callId, long knownHistoryId, long knownViewHash)
+  record ProbeRequest(long callId, long knownHistoryId, long knownMembershipHash)
       implements ControlMessage, ReaderMessage {
     /** Creates the request of a sender that has no lineage. */
     public ProbeRequest(long callId) {
-      this(callId, LogPosition.NO_HISTORY, HashedView.NO_HASH);
+      this(callId, LogPosition.NO_HISTORY, HashedMembership.NO_HASH);
     }
   }
 
@@ -55,30 +55,31 @@ public sealed interface ControlMessage extends Message {
    *
    * @param lineage that of the position's history, or null if that is the request's {@code
    *     knownHistoryId}
-   * @param viewHash that of a view which the primary had after the request was sent
-   * @param view that view, or null if the request named it or {@link HashedView#NO_HASH}
+   * @param membershipHash that of a membership which the primary had after the request was sent
+   * @param membership that membership, or null if the request named it or {@link
+   *     HashedMembership#NO_HASH}
    */
   record ProbeReply(
       long callId,
       LogPosition position,
       @Nullable Lineage lineage,
-      long viewHash,
-      @Nullable ClusterView view)
+      long membershipHash,
+      @Nullable Membership membership)
       implements ControlMessage {
     /** Creates a reply from a history without ancestors. */
     public ProbeReply(long callId, LogPosition position) {
-      this(callId, position, Lineage.of(position.historyId()), HashedView.NO_HASH, null);
+      this(callId, position, Lineage.of(position.historyId()), HashedMembership.NO_HASH, null);
     }
   }
 
   /**
-   * Asks for a {@link ViewUpdate} whenever the node's view is newer than {@code knownVersion} (-1
-   * if none), now or later.
+   * Asks for a {@link MembershipUpdate} whenever the node's membership is newer than {@code
+   * knownVersion} (-1 if none), now or later.
    */
-  record WatchView(long knownVersion) implements ControlMessage, ReaderMessage {}
+  record WatchMembership(long knownVersion) implements ControlMessage, ReaderMessage {}
 
-  /** The node's current view. */
-  record ViewUpdate(ClusterView view) implements ControlMessage {}
+  /** The node's current membership. */
+  record MembershipUpdate(Membership membership) implements ControlMessage {}
 
   /** Asks a relay for a {@link NodeStarted} about each cache node that subscribes from now on. */
   record WatchStarts() implements ControlMessage, ReaderMessage {}

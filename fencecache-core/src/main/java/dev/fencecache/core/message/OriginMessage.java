@@ -8,7 +8,7 @@ import dev.fencecache.core.data.Signature;
 import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.data.SlotRecords;
 import dev.fencecache.core.data.SlotSet;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,10 +47,13 @@ public sealed interface OriginMessage extends Message {
    *
    * @param answers one per key; null where the primary must be asked instead
    * @param probe present if the request had {@code withProbe}
-   * @param viewHash that of the origin's view after the probe
+   * @param membershipHash that of the origin's membership after the probe
    */
   record ReadReply(
-      long callId, List<@Nullable SignedAnswer> answers, @Nullable LogPosition probe, long viewHash)
+      long callId,
+      List<@Nullable SignedAnswer> answers,
+      @Nullable LogPosition probe,
+      long membershipHash)
       implements OriginMessage {}
 
   /**
@@ -59,9 +62,9 @@ public sealed interface OriginMessage extends Message {
    * @param deadlineNanos a time that the primary's monotonic clock reaches before the call times
    *     out, or {@link ControlMessage.Pong#NO_TIME}
    */
-  record CommitRequest(long callId, Transaction transaction, long deadlineNanos)
+  record CommitRequest(long callId, TransactionRequest transaction, long deadlineNanos)
       implements OriginMessage, WriterMessage {
-    public CommitRequest(long callId, Transaction transaction) {
+    public CommitRequest(long callId, TransactionRequest transaction) {
       this(callId, transaction, ControlMessage.Pong.NO_TIME);
     }
 

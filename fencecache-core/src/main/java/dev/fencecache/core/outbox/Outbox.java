@@ -155,8 +155,8 @@ public final class Outbox {
     truncatedThrough = position;
   }
 
-  public RecordQueue createView() {
-    return records.createView();
+  public RecordQueue createSnapshot() {
+    return records.createSnapshot();
   }
 
   private OutboxRecord decodeRecord(long index) {

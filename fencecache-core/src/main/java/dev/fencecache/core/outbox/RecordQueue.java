@@ -21,7 +21,7 @@ public final class RecordQueue {
   private long endIndex;
   private long byteCount;
 
-  /** The queue of which this is a view, or else this queue. */
+  /** The queue of which this is a snapshot, or else this queue. */
   private RecordQueue source = this;
 
   public long getStartIndex() {
@@ -99,18 +99,18 @@ public final class RecordQueue {
     return offsets[indexInChunk + 1] - offsets[indexInChunk];
   }
 
-  /** Returns a read-only view of the current records, which later changes do not affect. */
-  public RecordQueue createView() {
-    var view = new RecordQueue();
-    view.chunks.addAll(chunks);
-    view.startIndex = startIndex;
-    view.endIndex = endIndex;
-    view.source = this;
-    view.byteCount = byteCount;
-    return view;
+  /** Returns a read-only snapshot of the current records, which later changes do not affect. */
+  public RecordQueue createSnapshot() {
+    var snapshot = new RecordQueue();
+    snapshot.chunks.addAll(chunks);
+    snapshot.startIndex = startIndex;
+    snapshot.endIndex = endIndex;
+    snapshot.source = this;
+    snapshot.byteCount = byteCount;
+    return snapshot;
   }
 
-  /** Returns the approximate size of this view's records that its source has since removed. */
+  /** Returns the approximate size of this snapshot's records that its source has since removed. */
   public long estimateRetainedBytes() {
     long recordCount = Math.min(source.startIndex, endIndex) - startIndex;
     return recordCount <= 0 ? 0 : byteCount / (endIndex - startIndex) * recordCount;

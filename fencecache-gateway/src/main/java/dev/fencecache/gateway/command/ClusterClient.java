@@ -10,7 +10,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -28,11 +28,12 @@ public interface ClusterClient {
    */
   int readNearCache(List<Key> keys, ReadRequirement requirement, Predicate<FreshAnswer> consumer);
 
-  default void commit(Transaction transaction, ResultCallback<Receipt> callback) {
+  default void commit(TransactionRequest transaction, ResultCallback<Receipt> callback) {
     commit(transaction, CommitOptions.AWAITED, callback);
   }
 
-  void commit(Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback);
+  void commit(
+      TransactionRequest transaction, CommitOptions options, ResultCallback<Receipt> callback);
 
   /** Returns whether a commit can be sent before its predecessor has been acknowledged. */
   default boolean canPipelineCommits() {

@@ -6,7 +6,7 @@ import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.request.RequestIds;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import java.util.List;
 import java.util.Set;
@@ -18,7 +18,7 @@ public final class CommitCommand extends Command {
   /** The approximate heap size of a write's objects, beyond its key and value. */
   private static final int WRITE_OVERHEAD_BYTES = 96;
 
-  private final Transaction transaction;
+  private final TransactionRequest transaction;
   private final Set<Key> countedKeys;
   private final @Nullable String token;
   private final boolean groupable;
@@ -55,7 +55,7 @@ public final class CommitCommand extends Command {
 
     this.countedKeys = countedKeys;
     this.transaction =
-        new Transaction(
+        new TransactionRequest(
             requestId == null ? RequestIds.generateId() : requestId,
             writes,
             /* callerChosenId= */ requestId != null);
@@ -93,7 +93,7 @@ public final class CommitCommand extends Command {
     return fingerprint;
   }
 
-  Transaction getTransaction() {
+  TransactionRequest getTransaction() {
     return transaction;
   }
 

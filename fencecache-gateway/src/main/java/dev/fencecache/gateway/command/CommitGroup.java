@@ -13,7 +13,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -189,7 +189,7 @@ final class CommitGroup {
   }
 
   private void commitTransaction(
-      Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback) {
+      TransactionRequest transaction, CommitOptions options, ResultCallback<Receipt> callback) {
     if (transaction.writes().stream().anyMatch(write -> write.key().equals(GatewayRosterRow.KEY))) {
       // The origin would accept it, because it sees the gateway's own credential.
       callback.onFailure(
@@ -208,7 +208,7 @@ final class CommitGroup {
   }
 
   private void admitCommit(
-      Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback) {
+      TransactionRequest transaction, CommitOptions options, ResultCallback<Receipt> callback) {
     if (hasLostToken()) {
       callback.onFailure(
           new HistoryChangedException(
@@ -226,7 +226,7 @@ final class CommitGroup {
   }
 
   private void sendCommit(
-      Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback) {
+      TransactionRequest transaction, CommitOptions options, ResultCallback<Receipt> callback) {
     queue.getResendDetector().recordAttempt(transaction);
     queue
         .getClient()
@@ -271,7 +271,7 @@ final class CommitGroup {
 
   private void recordError(CommitCommand command, FenceCacheException error) {
     queue.getCommitGate().recordFailure(error);
-    Transaction transaction = command.getTransaction();
+    TransactionRequest transaction = command.getTransaction();
     if (transaction.callerChosenId() && UNRESOLVED_KINDS.contains(ErrorKind.of(error))) {
       queue.markSuccessors(
           keys, new UnavailableException("an earlier pipelined commit of the key has failed"));

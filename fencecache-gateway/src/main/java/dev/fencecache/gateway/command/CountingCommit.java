@@ -16,7 +16,7 @@ import dev.fencecache.client.request.RequestIds;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import java.time.Duration;
 import java.util.HashMap;
@@ -42,7 +42,7 @@ final class CountingCommit {
   private final CommandQueue queue;
   private final List<Write> writes;
   private final Set<Key> countedKeys;
-  private final BiConsumer<Transaction, ResultCallback<Receipt>> committer;
+  private final BiConsumer<TransactionRequest, ResultCallback<Receipt>> committer;
   private final ResultCallback<Result> callback;
   private final Map<Key, Long> versions = new HashMap<>();
   private @Nullable FenceCacheException readError;
@@ -54,7 +54,7 @@ final class CountingCommit {
       CommandQueue queue,
       List<Write> writes,
       Set<Key> countedKeys,
-      BiConsumer<Transaction, ResultCallback<Receipt>> committer,
+      BiConsumer<TransactionRequest, ResultCallback<Receipt>> committer,
       ResultCallback<Result> callback) {
     this.queue = queue;
     this.writes = writes;
@@ -85,7 +85,7 @@ final class CountingCommit {
       callback.onFailure(lastConflict);
     } else {
       committer.accept(
-          new Transaction(
+          new TransactionRequest(
               RequestIds.generateId(), writes.stream().map(this::addCondition).toList()),
           Callbacks.of(this::completeCommit, this::handleFailure));
     }

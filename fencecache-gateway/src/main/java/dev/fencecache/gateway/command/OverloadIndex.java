@@ -3,7 +3,7 @@ package dev.fencecache.gateway.command;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.ResendIndex.SavedEntry;
 import java.time.Duration;
@@ -104,7 +104,7 @@ final class OverloadIndex {
   private final SequencedMap<RequestId, Entry> entries = new LinkedHashMap<>();
   private int totalWeight;
 
-  void addLocalEntry(Owner owner, Transaction transaction) {
+  void addLocalEntry(Owner owner, TransactionRequest transaction) {
     List<KeyCounter> counters =
         transaction.writes().stream()
             .map(

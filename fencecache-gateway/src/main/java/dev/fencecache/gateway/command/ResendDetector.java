@@ -6,7 +6,7 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.UnconfirmedCommit.RowChange;
 import java.time.Duration;
@@ -117,7 +117,7 @@ public final class ResendDetector {
     reportOverloadsAfterInputEnd();
   }
 
-  static long computeFingerprint(Transaction transaction) {
+  static long computeFingerprint(TransactionRequest transaction) {
     if (transaction.callerChosenId()) {
       return NO_FINGERPRINT;
     }
@@ -252,19 +252,19 @@ public final class ResendDetector {
   /**
    * Records that {@code transaction} is sent, and so overtakes earlier refused ones of its keys.
    */
-  void recordAttempt(Transaction transaction) {
+  void recordAttempt(TransactionRequest transaction) {
     overloadOwner.countWrites(transaction.writes(), 1);
     reportOverloadsAfterInputEnd();
   }
 
   /** Undoes {@link #recordAttempt} if {@code error} leaves the request id without an outcome. */
-  void recordAttemptFailure(Transaction transaction, FenceCacheException error) {
+  void recordAttemptFailure(TransactionRequest transaction, FenceCacheException error) {
     if (ErrorKind.of(error) == ErrorKind.OVERLOADED) {
       overloadOwner.countWrites(transaction.writes(), -1);
     }
   }
 
-  void recordOverload(Transaction transaction) {
+  void recordOverload(TransactionRequest transaction) {
     if (hasResendingLibrary()) {
       index.getOverloads().addLocalEntry(overloadOwner, transaction);
     }
@@ -316,7 +316,7 @@ public final class ResendDetector {
   }
 
   private UnconfirmedCommit addEntry(CommitCommand command) {
-    Transaction transaction = command.getTransaction();
+    TransactionRequest transaction = command.getTransaction();
     var keyHashes = new long[transaction.writes().size()];
     Arrays.setAll(keyHashes, writeIndex -> transaction.writes().get(writeIndex).key().getHash());
     var entry =

@@ -7,7 +7,7 @@ import dev.fencecache.client.request.RequestIds;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,7 +30,7 @@ final class ResentCommit {
   private final CommitCommand command;
   private final List<Write> writes;
   private final UnconfirmedCommit original;
-  private final BiConsumer<Transaction, ResultCallback<Receipt>> committer;
+  private final BiConsumer<TransactionRequest, ResultCallback<Receipt>> committer;
   private final ResultCallback<CountingCommit.Result> callback;
   private int attemptCount;
 
@@ -38,7 +38,7 @@ final class ResentCommit {
       CommandQueue queue,
       CommitCommand command,
       UnconfirmedCommit original,
-      BiConsumer<Transaction, ResultCallback<Receipt>> committer,
+      BiConsumer<TransactionRequest, ResultCallback<Receipt>> committer,
       ResultCallback<CountingCommit.Result> callback) {
     this.queue = queue;
     this.command = command;
@@ -66,7 +66,7 @@ final class ResentCommit {
     } else {
       // The original's id yields its receipt, and prevents it from committing later.
       committer.accept(
-          new Transaction(original.requestId, writes, /* callerChosenId= */ true),
+          new TransactionRequest(original.requestId, writes, /* callerChosenId= */ true),
           Callbacks.of(
               receipt -> commitIfUnchanged(ResendDetector.computeRowVersions(writes, receipt)),
               this::handleFailure));
@@ -105,7 +105,7 @@ final class ResentCommit {
       return;
     }
     committer.accept(
-        new Transaction(RequestIds.generateId(), conditionalWrites),
+        new TransactionRequest(RequestIds.generateId(), conditionalWrites),
         Callbacks.of(
             receipt -> callback.onResult(new CountingCommit.Result(receipt, existingKeys)),
             this::handleFailure));

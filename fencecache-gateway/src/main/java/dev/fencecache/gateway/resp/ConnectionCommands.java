@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds a connection's permissions and names, and serves the commands that set them. */
 final class ConnectionCommands {
-  static final Operation.Refusal AUTHENTICATION_REQUIRED =
-      new Operation.Refusal("NOAUTH Authentication required.");
+  static final RespOperation.Refusal AUTHENTICATION_REQUIRED =
+      new RespOperation.Refusal("NOAUTH Authentication required.");
 
-  private static final Operation.Refusal WRONG_CREDENTIAL =
-      new Operation.Refusal("WRONGPASS the password is not a read or commit credential");
+  private static final RespOperation.Refusal WRONG_CREDENTIAL =
+      new RespOperation.Refusal("WRONGPASS the password is not a read or commit credential");
   private static final int MAX_NAME_LENGTH = 256;
 
   private final AccessPolicy accessPolicy;
@@ -51,19 +51,19 @@ final class ConnectionCommands {
   }
 
   /** Serves {@code AUTH [user] credential}. The user name is ignored. */
-  Operation handleAuth(RespRequest request) {
+  RespOperation handleAuth(RespRequest request) {
     request.checkRemainingCount(1, 2);
     if (request.getRemainingCount() == 2) {
       request.takeBytes();
     }
-    return tryAuthenticate(request.takeText()) ? Operation.OK : WRONG_CREDENTIAL;
+    return tryAuthenticate(request.takeText()) ? RespOperation.OK : WRONG_CREDENTIAL;
   }
 
   /** Serves {@code HELLO [version [AUTH user credential] [SETNAME name]]}. */
-  Operation handleHello(RespRequest request) {
+  RespOperation handleHello(RespRequest request) {
     String version = request.hasArgument() ? request.takeKeyword() : null;
     if (version != null && !version.equals("2") && !version.equals("3")) {
-      return new Operation.Refusal("NOPROTO unsupported protocol version");
+      return new RespOperation.Refusal("NOPROTO unsupported protocol version");
     }
     while (request.hasArgument()) {
       switch (request.takeKeyword()) {
@@ -80,30 +80,30 @@ final class ConnectionCommands {
       }
     }
     return hasPermission(Permission.READ)
-        ? Operation.Reply.of(writer -> writeHello(writer, version))
+        ? RespOperation.Reply.of(writer -> writeHello(writer, version))
         : AUTHENTICATION_REQUIRED;
   }
 
-  Operation handleClient(RespRequest request) {
+  RespOperation handleClient(RespRequest request) {
     String subcommand = request.takeKeyword();
     return switch (subcommand) {
       case "SETNAME" -> {
         clientName = takeName(request);
-        yield Operation.OK;
+        yield RespOperation.OK;
       }
       case "SETINFO" -> {
         if (request.takeKeyword().equals("LIB-NAME")) {
           libraryName = takeName(request);
         }
-        yield Operation.OK;
+        yield RespOperation.OK;
       }
       case "GETNAME" -> {
         String name = clientName;
-        yield Operation.Reply.of(writer -> writer.writeText(name));
+        yield RespOperation.Reply.of(writer -> writer.writeText(name));
       }
-      case "ID" -> Operation.Reply.ofInteger(connectionId);
+      case "ID" -> RespOperation.Reply.ofInteger(connectionId);
       case "TRACKING" ->
-          new Operation.Refusal(
+          new RespOperation.Refusal(
               "ERR CLIENT TRACKING is unsupported: a client-side cache is outside the staleness bound");
       default -> throw request.rejectOption(subcommand);
     };

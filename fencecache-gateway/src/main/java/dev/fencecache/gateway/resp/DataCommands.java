@@ -17,16 +17,17 @@ final class DataCommands {
   private DataCommands() {}
 
   /** Returns the request's operation, or null if it is not one of these commands. */
-  static @Nullable Operation translateRequest(RespRequest request) {
+  static @Nullable RespOperation translateRequest(RespRequest request) {
     return switch (request.getName()) {
       case "GET" -> {
         request.checkRemainingCount(1, 1);
         yield createGet(request.takeKey());
       }
       case "MGET" ->
-          new Operation.Read(request.takeKeys(), ReadParameters.DEFAULT, DataCommands::writeValues);
+          new RespOperation.Read(
+              request.takeKeys(), ReadParameters.DEFAULT, DataCommands::writeValues);
       case "EXISTS" ->
-          new Operation.Read(
+          new RespOperation.Read(
               request.takeKeys(), ReadParameters.EXISTS, DataCommands::writeRowCount);
       case "DB.GET" -> translateVersionedGet(request);
       case "DB.TOKEN" -> translateTokenRequest(request, ReadParameters.DEFAULT);
@@ -37,20 +38,21 @@ final class DataCommands {
     };
   }
 
-  static Operation createGet(Key key) {
-    return new Operation.Read(
+  static RespOperation createGet(Key key) {
+    return new RespOperation.Read(
         List.of(key),
         ReadParameters.DEFAULT,
         (writer, read) -> writer.writeBulkString(read.getRead(0).getAnswer().value()));
   }
 
-  private static Operation translateTokenRequest(RespRequest request, ReadParameters parameters) {
+  private static RespOperation translateTokenRequest(
+      RespRequest request, ReadParameters parameters) {
     request.checkRemainingCount(0, 0);
-    return new Operation.Read(
+    return new RespOperation.Read(
         List.of(), parameters, (writer, read) -> writer.writeText(read.exportToken()));
   }
 
-  private static Operation translateVersionedGet(RespRequest request) {
+  private static RespOperation translateVersionedGet(RespRequest request) {
     Key key = request.takeKey();
     long maxStalenessNanos = ReadParameters.DEFAULT.maxStalenessNanos();
     boolean primaryOnly = false;
@@ -65,13 +67,14 @@ final class DataCommands {
         default -> throw request.rejectOption(option);
       }
     }
-    return new Operation.Read(
+    return new RespOperation.Read(
         List.of(key),
         new ReadParameters(maxStalenessNanos, primaryOnly, token),
         DataCommands::writeVersionedValue);
   }
 
-  private static Operation translateCommit(RespRequest request, Key key, byte @Nullable [] value) {
+  private static RespOperation translateCommit(
+      RespRequest request, Key key, byte @Nullable [] value) {
     long expectedVersion = Write.ANY_VERSION;
     RequestId requestId = null;
     String token = null;
@@ -85,7 +88,7 @@ final class DataCommands {
         default -> throw request.rejectOption(option);
       }
     }
-    return new Operation.Commit(
+    return new RespOperation.Commit(
         List.of(new Write(key, value, expectedVersion)),
         Set.of(),
         requestId,

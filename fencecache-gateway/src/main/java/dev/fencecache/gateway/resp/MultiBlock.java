@@ -15,16 +15,16 @@ final class MultiBlock {
   private static final int OPERATION_OVERHEAD_BYTES = 64;
   static final long MAX_BYTES = 20L << 20;
 
-  private final List<Operation> operations = new ArrayList<>();
+  private final List<RespOperation> operations = new ArrayList<>();
   private long byteCount;
   private boolean aborted;
 
   /** Adds {@code operation}, or throws {@link IllegalArgumentException}. */
-  void add(Operation operation) {
+  void add(RespOperation operation) {
     if (aborted) {
       return;
     }
-    if (!operations.isEmpty() && hasCommits() != (operation instanceof Operation.Commit)) {
+    if (!operations.isEmpty() && hasCommits() != (operation instanceof RespOperation.Commit)) {
       throw new IllegalArgumentException("MULTI cannot mix commits with other commands");
     }
     long newByteCount = byteCount + OPERATION_OVERHEAD_BYTES + operation.countBytes();
@@ -46,42 +46,44 @@ final class MultiBlock {
   }
 
   /** Returns the operation that answers {@code EXEC}. */
-  Operation finish() {
+  RespOperation finish() {
     if (aborted) {
-      return new Operation.Refusal("EXECABORT Transaction discarded because of previous errors.");
+      return new RespOperation.Refusal(
+          "EXECABORT Transaction discarded because of previous errors.");
     }
     if (hasCommits()) {
       return mergeCommits();
     }
     int replyCount = operations.size();
-    operations.addFirst(Operation.Reply.of(writer -> writer.writeArrayHeader(replyCount)));
-    return new Operation.Composite(operations);
+    operations.addFirst(RespOperation.Reply.of(writer -> writer.writeArrayHeader(replyCount)));
+    return new RespOperation.Composite(operations);
   }
 
   private boolean hasCommits() {
-    return !operations.isEmpty() && operations.getFirst() instanceof Operation.Commit;
+    return !operations.isEmpty() && operations.getFirst() instanceof RespOperation.Commit;
   }
 
   /** Returns one commit with all the writes, under the first request id and token among them. */
-  private Operation mergeCommits() {
-    List<Operation.Commit> commits = operations.stream().map(Operation.Commit.class::cast).toList();
-    return new Operation.Commit(
+  private RespOperation mergeCommits() {
+    List<RespOperation.Commit> commits =
+        operations.stream().map(RespOperation.Commit.class::cast).toList();
+    return new RespOperation.Commit(
         commits.stream().flatMap(commit -> commit.writes().stream()).toList(),
         commits.stream().flatMap(commit -> commit.countedKeys().stream()).collect(toSet()),
         commits.stream()
-            .map(Operation.Commit::requestId)
+            .map(RespOperation.Commit::requestId)
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null),
         commits.stream()
-            .map(Operation.Commit::token)
+            .map(RespOperation.Commit::token)
             .filter(Objects::nonNull)
             .findFirst()
             .orElse(null),
         (writer, results) -> {
           writer.writeArrayHeader(commits.size());
           int start = 0;
-          for (Operation.Commit commit : commits) {
+          for (RespOperation.Commit commit : commits) {
             int end = start + commit.writes().size();
             commit.encoder().accept(writer, results.subList(start, end));
             start = end;

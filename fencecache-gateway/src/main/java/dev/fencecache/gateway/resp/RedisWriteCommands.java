@@ -50,7 +50,7 @@ final class RedisWriteCommands {
   }
 
   /** Returns the request's operation, or null if it is not one of these commands. */
-  @Nullable Operation translateRequest(RespRequest request) {
+  @Nullable RespOperation translateRequest(RespRequest request) {
     if (!NAMES.contains(request.getName())) {
       return null;
     }
@@ -61,7 +61,7 @@ final class RedisWriteCommands {
     };
   }
 
-  private Operation rejectWrite(RespRequest request) {
+  private RespOperation rejectWrite(RespRequest request) {
     Counter rejections =
         metrics.getCounter("rejected_commands_total", "command", request.getName());
     rejections.increment();
@@ -73,7 +73,7 @@ final class RedisWriteCommands {
           rejections.getCount(),
           connection.describeClient());
     }
-    return new Operation.Refusal(
+    return new RespOperation.Refusal(
         "ERR %s is refused%s (redis_write_mode=%s): writes here change the database, and the cache fills itself. Commit with DB.PUT or DB.DELETE"
             .formatted(
                 request.quoteName(),
@@ -81,15 +81,15 @@ final class RedisWriteCommands {
                 mode.name().toLowerCase(Locale.ROOT)));
   }
 
-  private Operation ignoreWrite(RespRequest request) {
+  private RespOperation ignoreWrite(RespRequest request) {
     Key key = request.takeKey();
     metrics.getCounter("ignored_commands_total", "command", request.getName()).increment();
     return switch (request.getName()) {
-      case "SET" -> hasOnlyExpiryOptions(request) ? Operation.OK : rejectWrite(request);
-      case "SETEX", "PSETEX", "MSET" -> Operation.OK;
+      case "SET" -> hasOnlyExpiryOptions(request) ? RespOperation.OK : rejectWrite(request);
+      case "SETEX", "PSETEX", "MSET" -> RespOperation.OK;
       case "GETEX" -> DataCommands.createGet(key);
-      case "DEL", "UNLINK", "PERSIST" -> Operation.Reply.ofInteger(0);
-      case "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT" -> Operation.Reply.ofInteger(1);
+      case "DEL", "UNLINK", "PERSIST" -> RespOperation.Reply.ofInteger(0);
+      case "EXPIRE", "PEXPIRE", "EXPIREAT", "PEXPIREAT" -> RespOperation.Reply.ofInteger(1);
       // Acknowledging these would give a lock, or a value for single use, to every caller.
       default -> rejectWrite(request);
     };
@@ -109,7 +109,7 @@ final class RedisWriteCommands {
     return true;
   }
 
-  private Operation commitWrite(RespRequest request) {
+  private RespOperation commitWrite(RespRequest request) {
     return switch (request.getName()) {
       case "SET" -> request.getRemainingCount() > 2 ? rejectWrite(request) : commitValues(request);
       case "MSET" -> commitValues(request);
@@ -118,19 +118,19 @@ final class RedisWriteCommands {
     };
   }
 
-  private static Operation commitValues(RespRequest request) {
+  private static RespOperation commitValues(RespRequest request) {
     var writes = new LinkedHashMap<Key, Write>();
     do {
       Key key = request.takeKey();
       writes.put(key, new Write(key, request.takeBytes(), Write.ANY_VERSION));
     } while (request.hasArgument());
-    return new Operation.Commit(
+    return new RespOperation.Commit(
         List.copyOf(writes.values()), Set.of(), null, null, (writer, results) -> writer.writeOk());
   }
 
-  private static Operation commitDeletes(RespRequest request) {
+  private static RespOperation commitDeletes(RespRequest request) {
     var keys = new LinkedHashSet<>(request.takeKeys());
-    return new Operation.Commit(
+    return new RespOperation.Commit(
         keys.stream().map(key -> new Write(key, null, Write.ANY_VERSION)).toList(),
         keys,
         null,

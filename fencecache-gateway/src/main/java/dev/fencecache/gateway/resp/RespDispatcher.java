@@ -84,7 +84,7 @@ final class RespDispatcher {
   void dispatchRequest(RespRequest request) {
     MultiBlock block = multiBlock;
     if (request.getName().equals("QUIT")) {
-      enqueueOperation(Operation.OK);
+      enqueueOperation(RespOperation.OK);
       resendDetector.recordQuit();
       quitHandler.run();
     } else if (block == null) {
@@ -112,7 +112,7 @@ final class RespDispatcher {
   /** Queues an error reply, and aborts any open {@code MULTI}. */
   void refuseRequest(String message) {
     abortBlock();
-    enqueueOperation(new Operation.Refusal(message));
+    enqueueOperation(new RespOperation.Refusal(message));
   }
 
   /** Releases the commands of any open {@code MULTI}, whose {@code EXEC} then runs nothing. */
@@ -130,13 +130,13 @@ final class RespDispatcher {
       }
       case "DISCARD" -> {
         multiBlock = null;
-        enqueueOperation(Operation.OK);
+        enqueueOperation(RespOperation.OK);
       }
       case "MULTI", "AUTH", "HELLO", "CLIENT" ->
           refuseRequest("ERR " + request.quoteName() + " is not allowed inside MULTI");
       default -> {
-        Operation operation = translateRequest(request);
-        if (operation instanceof Operation.Refusal refusal) {
+        RespOperation operation = translateRequest(request);
+        if (operation instanceof RespOperation.Refusal refusal) {
           refuseRequest(refusal.message());
         } else {
           block.add(operation);
@@ -146,7 +146,7 @@ final class RespDispatcher {
     }
   }
 
-  private Operation translateRequest(RespRequest request) {
+  private RespOperation translateRequest(RespRequest request) {
     return switch (request.getName()) {
       case "AUTH" -> connection.handleAuth(request);
       case "HELLO" -> connection.handleHello(request);
@@ -157,13 +157,13 @@ final class RespDispatcher {
     };
   }
 
-  private Operation translateAuthenticated(RespRequest request) {
-    Operation operation = DataCommands.translateRequest(request);
+  private RespOperation translateAuthenticated(RespRequest request) {
+    RespOperation operation = DataCommands.translateRequest(request);
     if (operation == null) {
       operation = redisWrites.translateRequest(request);
     }
-    if (operation instanceof Operation.Commit && !connection.hasPermission(Permission.COMMIT)) {
-      return new Operation.Refusal(
+    if (operation instanceof RespOperation.Commit && !connection.hasPermission(Permission.COMMIT)) {
+      return new RespOperation.Refusal(
           "NOPERM " + request.quoteName() + " needs the commit credential");
     }
     if (operation != null) {
@@ -171,7 +171,7 @@ final class RespDispatcher {
     }
     return switch (request.getName()) {
       case "CLIENT" -> {
-        Operation reply = connection.handleClient(request);
+        RespOperation reply = connection.handleClient(request);
         resendDetector.setPolicy(connection.getResendPolicy());
         yield reply;
       }
@@ -179,12 +179,12 @@ final class RespDispatcher {
         leadingCommits.releaseCommits();
         followsRefusedBlock = false;
         multiBlock = new MultiBlock();
-        yield Operation.OK;
+        yield RespOperation.OK;
       }
       case "EXEC", "DISCARD" ->
           canContinueEarlierBlock()
               ? refuseEarlierBlock()
-              : new Operation.Refusal("ERR " + request.getName() + " without MULTI");
+              : new RespOperation.Refusal("ERR " + request.getName() + " without MULTI");
       default -> ServerCommands.translateRequest(request, registry);
     };
   }
@@ -200,21 +200,21 @@ final class RespDispatcher {
   }
 
   /** Refuses the leading commits, and returns the reply to the command that ends their block. */
-  private Operation refuseEarlierBlock() {
+  private RespOperation refuseEarlierBlock() {
     for (int count = leadingCommits.discardCommits(); count > 0; count--) {
       refuseRequest(INTERRUPTED_BLOCK_ERROR);
     }
     followsRefusedBlock = true;
-    return new Operation.Refusal(INTERRUPTED_BLOCK_ERROR);
+    return new RespOperation.Refusal(INTERRUPTED_BLOCK_ERROR);
   }
 
-  private void enqueueOperation(Operation operation) {
-    if (operation instanceof Operation.Commit && followsRefusedBlock) {
+  private void enqueueOperation(RespOperation operation) {
+    if (operation instanceof RespOperation.Commit && followsRefusedBlock) {
       refuseRequest(POSSIBLE_REMAINDER_ERROR);
       return;
     }
     Command command = createCommand(operation);
-    if (operation instanceof Operation.Commit && canContinueEarlierBlock()) {
+    if (operation instanceof RespOperation.Commit && canContinueEarlierBlock()) {
       if (followsIoredisBlock()) {
         leadingCommits.scheduleResolution();
         refuseRequest(POSSIBLE_REMAINDER_ERROR);
@@ -224,38 +224,38 @@ final class RespDispatcher {
       return;
     }
     // A block of commits has no other command.
-    if (operation instanceof Operation.Read || !leadingCommits.isEmpty()) {
+    if (operation instanceof RespOperation.Read || !leadingCommits.isEmpty()) {
       leadingCommits.releaseCommits();
     }
     queue.add(command);
   }
 
-  private Command createCommand(Operation operation) {
+  private Command createCommand(RespOperation operation) {
     return switch (operation) {
-      case Operation.Read read ->
+      case RespOperation.Read read ->
           new ReadCommand(
               queue,
               read.keys(),
               read.parameters(),
               registry.getLimits().getMaxReplyBytes(),
               command -> writeReadReply(read, command));
-      case Operation.Commit commit ->
+      case RespOperation.Commit commit ->
           new CommitCommand(
               commit.writes(),
               commit.countedKeys(),
               commit.requestId(),
               commit.token(),
               command -> writeCommitReply(commit, command));
-      case Operation.Composite composite ->
+      case RespOperation.Composite composite ->
           new CompositeCommand(composite.elements().stream().map(this::createCommand).toList());
-      case Operation.Reply reply ->
+      case RespOperation.Reply reply ->
           Command.ofReply(reply.byteCount(), () -> reply.encoder().accept(writer));
-      case Operation.Refusal(String message) ->
+      case RespOperation.Refusal(String message) ->
           Command.ofReply(message.length(), () -> writer.writeError(message));
     };
   }
 
-  private void writeReadReply(Operation.Read read, ReadCommand command) {
+  private void writeReadReply(RespOperation.Read read, ReadCommand command) {
     FenceCacheException error = command.findFirstError();
     if (error == null) {
       read.encoder().accept(writer, command);
@@ -264,7 +264,7 @@ final class RespDispatcher {
     }
   }
 
-  private void writeCommitReply(Operation.Commit commit, CommitCommand command) {
+  private void writeCommitReply(RespOperation.Commit commit, CommitCommand command) {
     FenceCacheException error = command.getError();
     if (error == null) {
       commit.encoder().accept(writer, command.getResults());

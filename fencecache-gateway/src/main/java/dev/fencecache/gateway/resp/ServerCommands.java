@@ -18,30 +18,30 @@ final class ServerCommands {
   private ServerCommands() {}
 
   /** Returns the request's operation, which is a refusal if the command is unknown. */
-  static Operation translateRequest(RespRequest request, ConnectionRegistry registry) {
+  static RespOperation translateRequest(RespRequest request, ConnectionRegistry registry) {
     return switch (request.getName()) {
       case "PING" ->
           request.hasArgument()
               ? translateEcho(request)
-              : Operation.Reply.of(writer -> writer.writeSimpleString("PONG"));
+              : RespOperation.Reply.of(writer -> writer.writeSimpleString("PONG"));
       case "ECHO" -> translateEcho(request);
       case "SELECT" ->
           request.takeKeyword().equals("0")
-              ? Operation.OK
-              : new Operation.Refusal("ERR DB index is out of range");
-      case "INFO" -> Operation.Reply.of(writer -> writer.writeText(formatInfo(registry)));
+              ? RespOperation.OK
+              : new RespOperation.Refusal("ERR DB index is out of range");
+      case "INFO" -> RespOperation.Reply.of(writer -> writer.writeText(formatInfo(registry)));
       case "CONFIG" -> translateConfig(request);
-      default -> new Operation.Refusal("ERR unknown command " + request.quoteName());
+      default -> new RespOperation.Refusal("ERR unknown command " + request.quoteName());
     };
   }
 
-  private static Operation translateEcho(RespRequest request) {
+  private static RespOperation translateEcho(RespRequest request) {
     request.checkRemainingCount(1, 1);
     byte[] message = request.takeBytes();
-    return new Operation.Reply(message.length, writer -> writer.writeBulkString(message));
+    return new RespOperation.Reply(message.length, writer -> writer.writeBulkString(message));
   }
 
-  private static Operation translateConfig(RespRequest request) {
+  private static RespOperation translateConfig(RespRequest request) {
     String subcommand = request.takeKeyword();
     if (!subcommand.equals("GET")) {
       throw request.rejectOption(subcommand);
@@ -49,7 +49,7 @@ final class ServerCommands {
     String name = request.takeKeyword().toLowerCase(Locale.ROOT);
     String value = SETTINGS.get(name);
     List<String> entry = value == null ? List.of() : List.of(name, value);
-    return Operation.Reply.of(
+    return RespOperation.Reply.of(
         writer -> {
           writer.writeMapHeader(entry.size() / 2);
           entry.forEach(writer::writeText);

@@ -53,10 +53,10 @@ final class FloorPublisher implements ConnectionHandler {
 
   private final NodeContext context;
   private final String publisherId;
-  private final Roster firstRoster;
+  private final GatewayMembership firstRoster;
   private final Runnable settlementListener;
   private final Counter publishedCounter;
-  private final SettledFloors settled = new SettledFloors();
+  private final AcknowledgedFloors settled = new AcknowledgedFloors();
   private final Map<Member, Lease> leases = new LinkedHashMap<>();
   private final Map<Connection, Lease> leasesByConnection = new HashMap<>();
   private final Map<Member, Long> minRosterVersions = new HashMap<>();
@@ -71,7 +71,7 @@ final class FloorPublisher implements ConnectionHandler {
   FloorPublisher(
       NodeContext context,
       String publisherId,
-      Roster firstRoster,
+      GatewayMembership firstRoster,
       long position,
       Runnable settlementListener) {
     this.context = context;
@@ -90,7 +90,8 @@ final class FloorPublisher implements ConnectionHandler {
    */
   void addImplicitLease(Member holder, long rosterVersion) {
     var lease = new Lease();
-    lease.expiresAtNanos = context.getClock().readNanos() + RosterMembership.EXPIRY_WAIT_NANOS;
+    lease.expiresAtNanos =
+        context.getClock().readNanos() + GatewayMembershipManager.EXPIRY_WAIT_NANOS;
     lease.rosterVersion = rosterVersion;
     leases.put(holder, lease);
   }
@@ -142,14 +143,15 @@ final class FloorPublisher implements ConnectionHandler {
 
   /** Sends floors that were passed to {@link #trySettle}. Requires {@link #canPublish}. */
   void publishFloors(long minBaseFloor, List<KeyFloor> keyFloors) {
-    long baseFloor = Math.max(minBaseFloor, Math.max(commonBaseFloor, settled.getAgedPosition()));
+    long baseFloor =
+        Math.max(minBaseFloor, Math.max(commonBaseFloor, settled.getExpiredPosition()));
     pendingPublication = new Publication(baseFloor, keyFloors);
     publishedCounter.add(keyFloors.size());
     leases.values().forEach(lease -> lease.sendUpdate(baseFloor, keyFloors));
   }
 
   /** Called at each tick. Ends the leases that have expired or whose holder has left. */
-  void expireLeases(Roster roster) {
+  void expireLeases(GatewayMembership roster) {
     long nowNanos = context.getClock().readNanos();
     settled.addSample(nowNanos, highestPosition);
     for (var entries = leases.entrySet().iterator(); entries.hasNext(); ) {

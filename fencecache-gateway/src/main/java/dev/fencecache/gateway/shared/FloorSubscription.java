@@ -31,7 +31,7 @@ final class FloorSubscription implements ConnectionHandler {
   private final SessionFloors floors;
   private final Member self;
   private final Member publisher;
-  private Roster roster;
+  private GatewayMembership roster;
   private Deadline expiry;
   private Deadline requestedExpiry;
   private @Nullable Connection connection;
@@ -47,7 +47,7 @@ final class FloorSubscription implements ConnectionHandler {
       SessionFloors floors,
       Member self,
       Member publisher,
-      Roster roster,
+      GatewayMembership roster,
       Deadline implicitExpiry) {
     this.context = context;
     this.floors = floors;
@@ -63,7 +63,7 @@ final class FloorSubscription implements ConnectionHandler {
     return expiry.isAfter(now);
   }
 
-  void setRoster(Roster newRoster) {
+  void setRoster(GatewayMembership newRoster) {
     roster = newRoster;
   }
 

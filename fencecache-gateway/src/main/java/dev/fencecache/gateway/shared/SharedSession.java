@@ -45,9 +45,9 @@ public final class SharedSession implements ConnectionHandler {
   private final ClusterClient client;
   private final SessionFloors floors;
   private final Member self;
-  private final RosterMembership membership;
+  private final GatewayMembershipManager membership;
   private List<PendingReply> pendingReplies = new ArrayList<>();
-  private @Nullable Term term;
+  private @Nullable LeaseEpoch term;
   private @Nullable ResendIndex resendIndex;
   private boolean releaseScheduled;
 
@@ -70,7 +70,7 @@ public final class SharedSession implements ConnectionHandler {
     this.client = client;
     this.floors = floors;
     this.self = GatewayIdentity.addSocketId(member, socketId);
-    this.membership = new RosterMembership(context, client, self, new TermListener());
+    this.membership = new GatewayMembershipManager(context, client, self, new TermListener());
     context.getMetrics().registerGauge("gateway_roster_size", () -> rosterSize);
     context.getMetrics().registerGauge("gateway_missing_leases", () -> missingLeaseCount);
   }
@@ -86,7 +86,7 @@ public final class SharedSession implements ConnectionHandler {
 
   /** Returns whether replies wait for no more than a round trip to the other gateways. */
   public boolean isReady() {
-    Term current = findMemberTerm(readClocks());
+    LeaseEpoch current = findMemberTerm(readClocks());
     return current != null && !current.publisher.hasDisconnectedHolder();
   }
 
@@ -130,16 +130,16 @@ public final class SharedSession implements ConnectionHandler {
   }
 
   /** Returns the term if the session's floors cover every reply of every gateway, else null. */
-  @Nullable Term findLeasedTerm() {
+  @Nullable LeaseEpoch findLeasedTerm() {
     Deadline now = readClocks();
     return membership.isLeasedMember(now) ? findCurrentTerm() : null;
   }
 
   /** Returns whether the gateway may reply now with a state of {@code key}. */
   boolean trySettle(Key key, long historyId, long position) {
-    Term current = findMemberTerm(readClocks());
+    LeaseEpoch current = findMemberTerm(readClocks());
     if (current == null) {
-      return membership.hasAgedPosition(historyId, position);
+      return membership.hasExpiredPosition(historyId, position);
     }
     return historyId == current.getRoster().historyId()
         && current.publisher.trySettle(key.getHash(), position);
@@ -182,7 +182,7 @@ public final class SharedSession implements ConnectionHandler {
   /** Sends or fails the replies that need not wait, and publishes the floors of the others. */
   private void releaseReplies() {
     Deadline now = readClocks();
-    Term current = findMemberTerm(now);
+    LeaseEpoch current = findMemberTerm(now);
     var keyFloors = new LinkedHashSet<KeyFloor>();
     long baseFloor = 0;
     List<PendingReply> replies = pendingReplies;
@@ -197,7 +197,7 @@ public final class SharedSession implements ConnectionHandler {
                 "the database started history_id=" + client.getLineage().historyId());
         completions.add(() -> reply.failureHandler().accept(error));
       } else if (current == null
-          ? membership.hasAgedPosition(reply.position().historyId(), position)
+          ? membership.hasExpiredPosition(reply.position().historyId(), position)
           : current.publisher.trySettleKeys(keyHashes, position)) {
         completions.add(reply.sender());
       } else if (now.nanos() - reply.createdAtNanos() > SETTLEMENT_TIMEOUT.toNanos()) {
@@ -241,11 +241,11 @@ public final class SharedSession implements ConnectionHandler {
     }
   }
 
-  private @Nullable Term findMemberTerm(Deadline now) {
+  private @Nullable LeaseEpoch findMemberTerm(Deadline now) {
     return membership.isMember(now) ? findCurrentTerm() : null;
   }
 
-  private @Nullable Term findCurrentTerm() {
+  private @Nullable LeaseEpoch findCurrentTerm() {
     return term != null && term.getRoster().historyId() == client.getLineage().historyId()
         ? term
         : null;
@@ -255,17 +255,18 @@ public final class SharedSession implements ConnectionHandler {
     return Deadline.readClocks(context.getClock());
   }
 
-  private final class TermListener implements RosterMembership.Listener {
+  private final class TermListener implements GatewayMembershipManager.Listener {
     @Override
-    public void onTermStart(Roster previousRoster, Roster roster, long position) {
+    public void onTermStart(
+        GatewayMembership previousRoster, GatewayMembership roster, long position) {
       var publisher =
           new FloorPublisher(
               context, self.id(), roster, position, SharedSession.this::releaseReplies);
-      term = new Term(context, floors, self, publisher, previousRoster, roster);
+      term = new LeaseEpoch(context, floors, self, publisher, previousRoster, roster);
     }
 
     @Override
-    public void onRoster(Roster roster, long position, Deadline previousExpiry) {
+    public void onRoster(GatewayMembership roster, long position, Deadline previousExpiry) {
       if (term != null) {
         term.adoptRoster(roster, position, previousExpiry);
       }

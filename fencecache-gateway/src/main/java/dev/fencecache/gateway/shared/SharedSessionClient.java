@@ -11,7 +11,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.gateway.command.Callbacks;
 import dev.fencecache.gateway.command.ClusterClient;
@@ -51,7 +51,7 @@ public final class SharedSessionClient implements ClusterClient {
   @Override
   public int readNearCache(
       List<Key> keys, ReadRequirement requirement, Predicate<FreshAnswer> consumer) {
-    Term term = session.findLeasedTerm();
+    LeaseEpoch term = session.findLeasedTerm();
     if (term == null) {
       return 0;
     }
@@ -66,7 +66,7 @@ public final class SharedSessionClient implements ClusterClient {
 
   @Override
   public void commit(
-      Transaction transaction, CommitOptions options, ResultCallback<Receipt> callback) {
+      TransactionRequest transaction, CommitOptions options, ResultCallback<Receipt> callback) {
     local.commit(
         transaction,
         options,
@@ -154,7 +154,7 @@ public final class SharedSessionClient implements ClusterClient {
   }
 
   private void settleCommit(
-      Transaction transaction, Receipt receipt, ResultCallback<Receipt> callback) {
+      TransactionRequest transaction, Receipt receipt, ResultCallback<Receipt> callback) {
     var requestId = new UUID(transaction.requestId().high(), transaction.requestId().low());
     LongStream keyHashes = transaction.writes().stream().map(Write::key).mapToLong(Key::getHash);
     long[] indirectKeyHashes = receipt.indirectKeyHashes();

@@ -6,8 +6,8 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Limits;
@@ -172,18 +172,19 @@ public record ClusterConfig(
         .build();
   }
 
-  /** Returns the view that applies until the database holds one. */
-  public ClusterView toView() {
-    var viewMembers = new ArrayList<Member>();
+  /** Returns the membership that applies until the database holds one. */
+  public Membership toMembership() {
+    var membershipMembers = new ArrayList<Member>();
     for (MemberConfig member : members) {
       if (!member.drained()) {
-        viewMembers.add(member.toMember());
+        membershipMembers.add(member.toMember());
       } else if (postgres != null && member.role() == Role.REPLICA) {
         // A drained standby can be promoted. In this role it gets requests only as the primary.
-        viewMembers.add(new Member(member.id(), Role.PRIMARY_GROUP, member.host(), member.port()));
+        membershipMembers.add(
+            new Member(member.id(), Role.PRIMARY_GROUP, member.host(), member.port()));
       }
     }
-    return new ClusterView(0, viewMembers, copyCount, uncachedPrefixes);
+    return new Membership(0, membershipMembers, copyCount, uncachedPrefixes);
   }
 
   private static void checkMembers(List<MemberConfig> members, boolean authentication) {

@@ -94,7 +94,7 @@ public record Deployment(Path configFile, ClusterConfig config, Secrets secrets)
    */
   public FenceCacheClient.Builder createClientBuilder(Permission permission) {
     return FenceCacheClient.builder()
-        .seeds(config.toView())
+        .seeds(config.toMembership())
         .warmUpTimeout(Duration.ZERO)
         .transport(createTransportSettings(permission));
   }

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  *     default it is not
  */
 public record PostgresConfig(List<String> unpromotableReplicas, Boolean writerEndpoint) {
-  /** The primary's origin and the backup origin. */
+  /** The primary's origin and the fallback origin. */
   public static final int PRIMARY_GROUP_SIZE = 2;
 
   public PostgresConfig {

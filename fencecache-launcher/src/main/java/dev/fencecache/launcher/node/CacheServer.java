@@ -26,7 +26,7 @@ final class CacheServer implements RoleServer {
             () ->
                 new CacheNode(
                     runtime,
-                    config.toView(),
+                    config.toMembership(),
                     signer,
                     CacheSettings.of(config.cacheMemory().byteCount()).withLoopCount(loopCount)));
     runtime.execute(cacheNode::start);

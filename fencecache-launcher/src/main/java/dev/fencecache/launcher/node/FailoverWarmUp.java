@@ -4,7 +4,7 @@ import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.SlotSet;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.DatabaseState;
 import dev.fencecache.core.message.ControlMessage;
@@ -27,8 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs commits and a failover in a {@link DisposableGroup}, so that a follower has linked and
- * compiled a leader's code before it has to lead. journal/store-failover.md has the measurements.
+ * Runs commits and a failover in a {@link WarmUpGroup}, so that a follower has linked and compiled
+ * a leader's code before it has to lead. journal/store-failover.md has the measurements.
  */
 final class FailoverWarmUp implements ConnectionHandler {
   private static final Logger LOG = LoggerFactory.getLogger(FailoverWarmUp.class);
@@ -53,12 +53,12 @@ final class FailoverWarmUp implements ConnectionHandler {
   private static final long SUBSCRIPTION_CALL_ID = 2;
   private static final long FIRST_COMMIT_CALL_ID = 3;
 
-  private final DisposableGroup group;
+  private final WarmUpGroup group;
   private final AtomicInteger replyCount = new AtomicInteger();
   private final AtomicInteger committedCount = new AtomicInteger();
   private int sentCount;
 
-  private FailoverWarmUp(DisposableGroup group) {
+  private FailoverWarmUp(WarmUpGroup group) {
     this.group = group;
   }
 
@@ -91,7 +91,7 @@ final class FailoverWarmUp implements ConnectionHandler {
   static int runWarmUp(Path directory, int commitCount) {
     LOG.info("Starting the failover warm-up; its disposable group logs elections of its own");
     FileOperations.deleteRecursively(directory);
-    try (var group = new DisposableGroup()) {
+    try (var group = new WarmUpGroup()) {
       group.startMembers(directory);
       var warmUp = new FailoverWarmUp(group);
       warmUp.commitRows(warmUp.waitForLeader(), commitCount / 4);
@@ -145,15 +145,16 @@ final class FailoverWarmUp implements ConnectionHandler {
     connection.send(new ControlMessage.ProbeRequest(PROBE_CALL_ID));
     for (int index = firstIndex; index < firstIndex + BATCH_SIZE; index++) {
       // The last commit repeats its predecessor, as a retry after a failover does.
-      Transaction transaction = createTransaction(Math.min(index, firstIndex + BATCH_SIZE - 2));
+      TransactionRequest transaction =
+          createTransaction(Math.min(index, firstIndex + BATCH_SIZE - 2));
       connection.send(new OriginMessage.CommitRequest(FIRST_COMMIT_CALL_ID + index, transaction));
     }
   }
 
-  private static Transaction createTransaction(int index) {
+  private static TransactionRequest createTransaction(int index) {
     int rowId = index % ROW_COUNT;
     byte[] value = index % DELETE_INTERVAL == 0 ? null : new byte[rowId];
-    return new Transaction(
+    return new TransactionRequest(
         new RequestId(1, index),
         List.of(new Write(Key.of("row:" + rowId), value, Write.ANY_VERSION)));
   }

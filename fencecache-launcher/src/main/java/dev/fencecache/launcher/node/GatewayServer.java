@@ -52,7 +52,7 @@ final class GatewayServer implements RoleServer {
     TransportSettings transport = environment.deployment().createNodeTransportSettings(member.id());
     client =
         FenceCacheClient.builder()
-            .seeds(environment.getConfig().toView())
+            .seeds(environment.getConfig().toMembership())
             .runtime(environment.runtime())
             .nearCacheBytes(config.nearCacheMemory().byteCount())
             .connectTimeout(Duration.ZERO)

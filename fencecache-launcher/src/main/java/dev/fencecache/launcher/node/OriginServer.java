@@ -1,6 +1,6 @@
 package dev.fencecache.launcher.node;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.database.Database;
@@ -25,14 +25,15 @@ final class OriginServer implements RoleServer {
    * An open database instance.
    *
    * @param handlerDecorator adds the database's own messages to those that the origin serves
-   * @param isDispensable whether the cluster's start must not wait for the unavailable database
+   * @param isOptionalForStartup whether the cluster's start must not wait for the unavailable
+   *     database
    * @param closeAction called off the event loop, after the origin has drained
    */
   record Instance(
       Database database,
       UnaryOperator<ConnectionHandler> handlerDecorator,
-      Consumer<ClusterView> viewListener,
-      BooleanSupplier isDispensable,
+      Consumer<Membership> membershipListener,
+      BooleanSupplier isOptionalForStartup,
       Runnable closeAction) {}
 
   private final NodeEnvironment environment;
@@ -50,11 +51,13 @@ final class OriginServer implements RoleServer {
         OriginSettings.DEFAULTS.withReadsPerSecond(
             config.getReadCapacity(environment.member().role()));
     prefixFile = new UncachedPrefixFile(environment.dataDirectory());
-    ClusterView view = config.toView().addUncachedPrefixes(prefixFile.getPrefixes().prefixes());
-    origin = runtime.call(() -> new Origin(runtime, view, instance.database(), signer, settings));
+    Membership membership =
+        config.toMembership().addUncachedPrefixes(prefixFile.getPrefixes().prefixes());
+    origin =
+        runtime.call(() -> new Origin(runtime, membership, instance.database(), signer, settings));
     runtime.execute(
         () -> {
-          origin.setViewListener(createViewListener());
+          origin.setMembershipListener(createMembershipListener());
           origin.retainPrefixes(prefixFile.getPrefixes());
           origin.retainPrefixes(
               new RetainedPrefixes(config.publishedVersion(), config.uncachedPrefixes()));
@@ -71,15 +74,15 @@ final class OriginServer implements RoleServer {
     environment.startListener(instance.handlerDecorator().apply(origin));
   }
 
-  private Consumer<ClusterView> createViewListener() {
-    return instance.viewListener().andThen(prefixFile::savePrefixes);
+  private Consumer<Membership> createMembershipListener() {
+    return instance.membershipListener().andThen(prefixFile::savePrefixes);
   }
 
   private void startFreshnessMonitor() {
     var prober =
         new FailoverProber(
-            environment.runtime(), origin.getView(), List.of(Role.RELAY, Role.PRIMARY_GROUP));
-    origin.setViewListener(createViewListener().andThen(prober::updateView));
+            environment.runtime(), origin.getMembership(), List.of(Role.RELAY, Role.PRIMARY_GROUP));
+    origin.setMembershipListener(createMembershipListener().andThen(prober::updateMembership));
     new FreshnessMonitor(environment.runtime(), prober, this::hasReached)
         .start("freshness_age_seconds");
   }
@@ -91,7 +94,7 @@ final class OriginServer implements RoleServer {
 
   @Override
   public boolean isReady() {
-    return origin.isReady() || instance.isDispensable().getAsBoolean();
+    return origin.isReady() || instance.isOptionalForStartup().getAsBoolean();
   }
 
   @Override

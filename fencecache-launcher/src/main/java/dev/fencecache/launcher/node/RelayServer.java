@@ -14,7 +14,8 @@ final class RelayServer implements RoleServer {
     NettyRuntime runtime = environment.runtime();
     relay =
         runtime.call(
-            () -> new Relay(runtime, environment.getConfig().toView(), RelaySettings.DEFAULTS));
+            () ->
+                new Relay(runtime, environment.getConfig().toMembership(), RelaySettings.DEFAULTS));
     runtime.execute(relay::start);
     environment.startListener(relay);
   }

@@ -1,7 +1,7 @@
 package dev.fencecache.launcher.node;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.launcher.config.MemberConfig;
@@ -63,7 +63,7 @@ final class RoleFactory {
         adapter.getDatabase(),
         adapter::wrapHandler,
         _ -> {},
-        adapter::isDispensable,
+        adapter::isOptionalForStartup,
         adapter::close);
   }
 
@@ -76,23 +76,27 @@ final class RoleFactory {
 
   static OriginServer.Instance adaptStore(StoreNode store) {
     return new OriginServer.Instance(
-        store.getDatabase(), store::wrapHandler, store::updateView, () -> false, store::close);
+        store.getDatabase(),
+        store::wrapHandler,
+        store::updateMembership,
+        () -> false,
+        store::close);
   }
 
   private static StoreNode startStore(NodeEnvironment environment) {
     environment.getConfig().checkPrimaryGroup();
     Role role = environment.member().role();
-    ClusterView view = environment.getConfig().toView();
+    Membership membership = environment.getConfig().toMembership();
     StoreSettings settings =
         StoreSettings.withReadCapacity(environment.getConfig().getReadCapacity(role));
     ByteSize minLog = environment.getConfig().storeMinLog();
     if (role == Role.REPLICA) {
-      return StoreNode.startReplica(environment.runtime(), view, settings);
+      return StoreNode.startReplica(environment.runtime(), membership, settings);
     }
     StoreNode member =
         StoreNode.startGroupMember(
             environment.runtime(),
-            view,
+            membership,
             settings,
             RaftSettings.inDirectory(
                 environment.dataDirectory(),

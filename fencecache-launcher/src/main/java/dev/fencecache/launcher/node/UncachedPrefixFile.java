@@ -1,6 +1,6 @@
 package dev.fencecache.launcher.node;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.server.origin.RetainedPrefixes;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,10 +23,10 @@ final class UncachedPrefixFile extends StateFile<RetainedPrefixes> {
     return getState();
   }
 
-  /** Starts to write the prefixes of {@code view} if it is newer. Does not block. */
-  synchronized void savePrefixes(ClusterView view) {
-    if (view.version() > getState().version()) {
-      saveState(new RetainedPrefixes(view.version(), view.uncachedPrefixes()));
+  /** Starts to write the prefixes of {@code membership} if it is newer. Does not block. */
+  synchronized void savePrefixes(Membership membership) {
+    if (membership.version() > getState().version()) {
+      saveState(new RetainedPrefixes(membership.version(), membership.uncachedPrefixes()));
     }
   }
 }

@@ -66,7 +66,7 @@ class ConfigFileTest {
     ConfigFile.write(file, config);
 
     assertThat(ConfigFile.read(file)).isEqualTo(config);
-    assertThat(config.toView().findMember("relay-1")).isEmpty();
+    assertThat(config.toMembership().findMember("relay-1")).isEmpty();
   }
 
   @Test

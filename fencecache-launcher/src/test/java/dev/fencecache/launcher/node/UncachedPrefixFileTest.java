@@ -2,7 +2,7 @@ package dev.fencecache.launcher.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.server.origin.RetainedPrefixes;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,12 +19,12 @@ class UncachedPrefixFileTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "{\"version\": 1, \"pre", "{}", "null"})
-  void replacesDamagedFileWithNextView(String contents, @TempDir Path directory)
+  void replacesDamagedFileWithNextMembership(String contents, @TempDir Path directory)
       throws IOException {
     Files.writeString(directory.resolve("uncached-prefixes.json"), contents);
 
     var file = new UncachedPrefixFile(directory);
-    file.savePrefixes(new ClusterView(1, List.of(), 1, List.of("stock:")));
+    file.savePrefixes(new Membership(1, List.of(), 1, List.of("stock:")));
     file.getLastWrite().join();
 
     assertThat(new UncachedPrefixFile(directory).getPrefixes())
@@ -36,7 +36,7 @@ class UncachedPrefixFileTest {
     var file = new UncachedPrefixFile(directory);
     // A file cannot replace a directory.
     Path path = Files.createDirectory(directory.resolve("uncached-prefixes.json"));
-    file.savePrefixes(new ClusterView(1, List.of(), 1, List.of("stock:")));
+    file.savePrefixes(new Membership(1, List.of(), 1, List.of("stock:")));
     file.getLastWrite().join();
 
     Files.delete(path);

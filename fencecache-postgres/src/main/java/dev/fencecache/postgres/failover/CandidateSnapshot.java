@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The primary's unlisted standbys and exclusions, as JSON. A restored dump replaces those records,
  * so each round passes the last snapshot to {@code fencecache.restore_candidates}. Every origin
- * takes snapshots, because the backup origin can run the first round after a restore.
+ * takes snapshots, because the fallback origin can run the first round after a restore.
  */
 final class CandidateSnapshot {
   private static final String CURRENT_HISTORY =

@@ -66,7 +66,7 @@ public final class PromotionGuard implements AutoCloseable {
    * Creates a guard that watches {@code instances}.
    *
    * @param originsByNodeId returns the origin of each instance
-   * @param origins returns all origins, the backup origin included
+   * @param origins returns all origins, the fallback origin included
    */
   public PromotionGuard(
       NodeContext context,
@@ -149,7 +149,7 @@ public final class PromotionGuard implements AutoCloseable {
    * Returns whether the cluster can start without this node's own instance, which is no candidate
    * and is down or has had {@link #FIRST_REPLAY_TIMEOUT} to replay a round.
    */
-  public boolean isOwnInstanceDispensable() {
+  public boolean isOwnInstanceOptionalForStartup() {
     InstanceMonitor monitor = monitors.get(context.getNodeId());
     if (monitor == null || monitor.isCandidate()) {
       return false;

@@ -1,6 +1,6 @@
 package dev.fencecache.postgres.schema;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.util.List;
 import java.util.Map;
@@ -20,10 +20,10 @@ public record CachedTable(
     List<String> columnNames,
     @Nullable String valueColumn)
     implements Definition {
-  /** Holds the keys under {@link ClusterView#RESERVED_PREFIX}. */
+  /** Holds the keys under {@link Membership#RESERVED_PREFIX}. */
   public static final CachedTable RESERVED =
       new CachedTable(
-          ClusterView.RESERVED_PREFIX,
+          Membership.RESERVED_PREFIX,
           new TableName("fencecache", "reserved_row"),
           new KeyColumns(List.of("name"), List.of(KeyType.TEXT)),
           List.of("name", "value"),

@@ -1,7 +1,7 @@
 package dev.fencecache.postgres.schema;
 
-import dev.fencecache.core.cluster.ClusterView;
-import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -136,9 +136,11 @@ public final class Installer {
             connection,
             "SELECT encode(value, 'hex') AS value FROM fencecache.reserved_row WHERE ?::text || name = ?",
             CachedTable.RESERVED.keyPrefix(),
-            ClusterView.ROW_KEY.toString())
+            Membership.ROW_KEY.toString())
         .stream()
-        .map(row -> ClusterViewCodec.decodeView(HexFormat.of().parseHex(row.getString("value"))))
+        .map(
+            row ->
+                MembershipCodec.decodeMembership(HexFormat.of().parseHex(row.getString("value"))))
         .anyMatch(view -> !view.uncachedPrefixes().isEmpty());
   }
 

@@ -1,6 +1,6 @@
 package dev.fencecache.server.cache;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Lineage;
@@ -47,22 +47,26 @@ public final class CacheNode implements ConnectionHandler {
   private @Nullable CacheService service;
   private @Nullable HeartbeatPoller poller;
 
-  public CacheNode(NodeContext context, ClusterView view, Signer signer, CacheSettings settings) {
+  public CacheNode(
+      NodeContext context, Membership membership, Signer signer, CacheSettings settings) {
     this.context = context;
     this.signer = signer;
     this.settings = settings;
     memory = settings.allocator().allocateMemory(settings.memoryBytes());
     prober =
-        new FailoverProber(context, view, List.of(Role.RELAY, Role.PRIMARY_GROUP, Role.REPLICA));
-    relayProber = new FailoverProber(context, view, List.of(Role.RELAY));
+        new FailoverProber(
+            context, membership, List.of(Role.RELAY, Role.PRIMARY_GROUP, Role.REPLICA));
+    relayProber = new FailoverProber(context, membership, List.of(Role.RELAY));
     freshness =
         new FreshnessMonitor(
             context,
             this::probeForMonitoring,
             position -> service != null && service.hasReached(position));
-    control = new ControlService(context, view, prober, prober::getLineage, prober::getPrimaryView);
-    prober.setViewListener(this::updateView);
-    forwarder = new ReadForwarder(context, control::getView);
+    control =
+        new ControlService(
+            context, membership, prober, prober::getLineage, prober::getPrimaryMembership);
+    prober.setMembershipListener(this::updateMembership);
+    forwarder = new ReadForwarder(context, control::getMembership);
     status = new StatusPublisher(context, this::findCopiedSlots);
     historyTracker = new HistoryTracker(context, prober, this::adoptHistory);
     prober.setOutageListener(historyTracker::verifyHistory);
@@ -81,8 +85,8 @@ public final class CacheNode implements ConnectionHandler {
     return service != null && service.isReady();
   }
 
-  public ClusterView getView() {
-    return control.getView();
+  public Membership getMembership() {
+    return control.getMembership();
   }
 
   /** Returns up to ten of the most read keys with their estimated reads per second. */
@@ -177,11 +181,15 @@ public final class CacheNode implements ConnectionHandler {
             ? retained.getState()
             : new CacheState(
                 probe.historyId(), memory, settings.fenceCapacity(), context.getMetrics());
-    var repairer = new GapRepairer(context, state, control.getView());
+    var repairer = new GapRepairer(context, state, control.getMembership());
     var heartbeatTracker = new HeartbeatTracker(context, state, repairer);
     var follower =
         new StreamFollower(
-            context, state, heartbeatTracker, historyTracker::verifyHistory, this::updateView);
+            context,
+            state,
+            heartbeatTracker,
+            historyTracker::verifyHistory,
+            this::updateMembership);
     if (retained != null) {
       follower.resumeStream(retained.getFollower(), fork);
     }
@@ -194,15 +202,15 @@ public final class CacheNode implements ConnectionHandler {
     // A history that empties this node empties the others too, so copying would only delay fills.
     boolean copyFromPeers = service == null || (retained != null && retained.isStarting());
     service = new CacheService(context, signer, settings, state, follower, repairer);
-    service.applyView(control.getView(), copyFromPeers);
+    service.applyMembership(control.getMembership(), copyFromPeers);
   }
 
-  private void updateView(ClusterView view) {
-    if (control.updateView(view)) {
-      prober.updateView(view);
-      relayProber.updateView(view);
+  private void updateMembership(Membership membership) {
+    if (control.updateMembership(membership)) {
+      prober.updateMembership(membership);
+      relayProber.updateMembership(membership);
       if (service != null) {
-        service.applyView(view, /* copyFromPeers= */ true);
+        service.applyMembership(membership, /* copyFromPeers= */ true);
       }
     }
   }

@@ -1,6 +1,6 @@
 package dev.fencecache.server.cache;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
@@ -120,13 +120,13 @@ final class CacheService {
         && follower.getLowestAppliedPosition() >= position.position();
   }
 
-  void applyView(ClusterView view, boolean copyFromPeers) {
-    repairer.updateView(view);
-    var assignment = new SlotAssignment(view);
-    SlotSet trackedSlots = assignment.findSlots(context.getNodeId(), view.getTrackingCount());
-    SlotSet storedSlots = assignment.findSlots(context.getNodeId(), view.copyCount());
-    follower.trackSlots(view, trackedSlots);
-    feed.applyView(view, assignment);
+  void applyMembership(Membership membership, boolean copyFromPeers) {
+    repairer.updateMembership(membership);
+    var assignment = new SlotAssignment(membership);
+    SlotSet trackedSlots = assignment.findSlots(context.getNodeId(), membership.getTrackingCount());
+    SlotSet storedSlots = assignment.findSlots(context.getNodeId(), membership.copyCount());
+    follower.trackSlots(membership, trackedSlots);
+    feed.applyMembership(membership, assignment);
     if (copyFromPeers) {
       refill.updateSlots(assignment, trackedSlots, storedSlots);
     } else {

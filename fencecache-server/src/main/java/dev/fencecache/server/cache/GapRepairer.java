@@ -1,7 +1,7 @@
 package dev.fencecache.server.cache;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotCounts;
@@ -63,13 +63,13 @@ final class GapRepairer {
    */
   record Target(SlotCounts counts, long overduePosition, long urgentPosition) {}
 
-  GapRepairer(NodeContext context, CacheState state, ClusterView view) {
+  GapRepairer(NodeContext context, CacheState state, Membership membership) {
     this.context = context;
     this.state = state;
-    locator = new PrimaryLocator(context, view, _ -> {});
+    locator = new PrimaryLocator(context, membership, _ -> {});
     caller = new PeerCaller(context);
     readWindowStartNanos = context.getClock().readNanos();
-    sharer = new RecordSharer(context, view);
+    sharer = new RecordSharer(context, membership);
   }
 
   PrimaryLocator getLocator() {
@@ -140,10 +140,10 @@ final class GapRepairer {
     }
   }
 
-  void updateView(ClusterView view) {
+  void updateMembership(Membership membership) {
     target = null;
-    locator.updateView(view);
-    sharer.updateView(view);
+    locator.updateMembership(membership);
+    sharer.updateMembership(membership);
   }
 
   void close() {

@@ -80,7 +80,7 @@ final class PeerRefill {
     return pendingSlots.get(slot);
   }
 
-  /** Returns whether the slots of the first view are still being copied. */
+  /** Returns whether the slots of the first membership are still being copied. */
   boolean isStarting() {
     return starting;
   }
@@ -126,7 +126,7 @@ final class PeerRefill {
     startCopies();
   }
 
-  /** Puts the slots of the first view in service without copying them. */
+  /** Puts the slots of the first membership in service without copying them. */
   void startWithEmptySlots(SlotSet newTrackedSlots, SlotSet newStoredSlots) {
     trackedSlots = newTrackedSlots;
     storedSlots = newStoredSlots;
@@ -153,7 +153,7 @@ final class PeerRefill {
   }
 
   /** Returns false once sources stay silent, or most of the cluster is down or starting too. */
-  private boolean isWorthContinuing() {
+  private boolean shouldContinueRefill() {
     return context.getClock().readNanos() - lastReplyNanos < MAX_SILENT_NANOS
         && skippedSources.size() < MAX_EXCESS_SKIPPED_COUNT + answeringSources.size();
   }
@@ -186,7 +186,8 @@ final class PeerRefill {
     void tryNextSource() {
       int[] nodeIndexes = assignment.getPreferenceList(slot);
       // This node has one of the ranks.
-      while (nextRank < Math.min(nodeIndexes.length, MAX_SOURCE_COUNT + 1) && isWorthContinuing()) {
+      while (nextRank < Math.min(nodeIndexes.length, MAX_SOURCE_COUNT + 1)
+          && shouldContinueRefill()) {
         Member source = assignment.getCacheNodes().get(nodeIndexes[nextRank++]);
         if (!source.id().equals(context.getNodeId()) && !skippedSources.contains(source)) {
           callSource(

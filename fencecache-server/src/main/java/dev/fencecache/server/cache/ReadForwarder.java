@@ -1,6 +1,6 @@
 package dev.fencecache.server.cache;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.RequestError;
@@ -38,7 +38,7 @@ final class ReadForwarder implements ConnectionHandler {
   private record Envelope(Connection connection, Message message) {}
 
   private final NodeContext context;
-  private final Supplier<ClusterView> viewSource;
+  private final Supplier<Membership> membershipSource;
   private final Counter hitCounter;
   private final Counter failureCounter;
   private final Map<String, Connection> targets = new HashMap<>();
@@ -47,9 +47,9 @@ final class ReadForwarder implements ConnectionHandler {
   private long lastCallId;
   private long delayNanos;
 
-  ReadForwarder(NodeContext context, Supplier<ClusterView> viewSource) {
+  ReadForwarder(NodeContext context, Supplier<Membership> membershipSource) {
     this.context = context;
-    this.viewSource = viewSource;
+    this.membershipSource = membershipSource;
     hitCounter = context.getMetrics().getCounter("forwarded_reads_total", "result", "hit");
     failureCounter = context.getMetrics().getCounter("forwarded_reads_total", "result", "failed");
   }
@@ -98,7 +98,7 @@ final class ReadForwarder implements ConnectionHandler {
   }
 
   private @Nullable Connection connectTarget(String nodeId) {
-    return viewSource
+    return membershipSource
         .get()
         .findMember(nodeId)
         .filter(member -> member.role() == Role.CACHE)

@@ -1,7 +1,7 @@
 package dev.fencecache.server.cache;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.SlotRecords;
 import dev.fencecache.core.link.PeerLink;
@@ -25,15 +25,15 @@ final class RecordSharer {
   private int trackingCount;
   private @Nullable Timer idleTimer;
 
-  RecordSharer(NodeContext context, ClusterView view) {
+  RecordSharer(NodeContext context, Membership membership) {
     this.context = context;
-    assignment = new SlotAssignment(view);
-    trackingCount = view.getTrackingCount();
+    assignment = new SlotAssignment(membership);
+    trackingCount = membership.getTrackingCount();
   }
 
-  void updateView(ClusterView view) {
-    assignment = new SlotAssignment(view);
-    trackingCount = view.getTrackingCount();
+  void updateMembership(Membership membership) {
+    assignment = new SlotAssignment(membership);
+    trackingCount = membership.getTrackingCount();
     closeLinks();
   }
 

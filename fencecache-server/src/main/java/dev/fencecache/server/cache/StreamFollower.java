@@ -1,6 +1,6 @@
 package dev.fencecache.server.cache;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
@@ -27,7 +27,7 @@ final class StreamFollower implements StreamListener {
   private final CacheState state;
   private final HeartbeatTracker heartbeatTracker;
   private final Runnable historyMismatchListener;
-  private final Consumer<ClusterView> viewListener;
+  private final Consumer<Membership> membershipListener;
   private final long replayEndNanos;
   private @Nullable StreamSubscriber subscriber;
   private @Nullable OutboxBatch pendingBatch;
@@ -45,12 +45,12 @@ final class StreamFollower implements StreamListener {
       CacheState state,
       HeartbeatTracker heartbeatTracker,
       Runnable historyMismatchListener,
-      Consumer<ClusterView> viewListener) {
+      Consumer<Membership> membershipListener) {
     this.context = context;
     this.state = state;
     this.heartbeatTracker = heartbeatTracker;
     this.historyMismatchListener = historyMismatchListener;
-    this.viewListener = viewListener;
+    this.membershipListener = membershipListener;
     replayEndNanos = context.getClock().readNanos() + REPLAY_NANOS;
     context.getMetrics().registerGauge("stream_position", () -> (double) streamPosition);
     context.getMetrics().registerGauge("applied_position", () -> (double) lowestAppliedPosition);
@@ -90,10 +90,10 @@ final class StreamFollower implements StreamListener {
     updateLowestAppliedPosition();
   }
 
-  /** Tracks {@code newSlots} through the relays of {@code view}. */
-  void trackSlots(ClusterView view, SlotSet newSlots) {
+  /** Tracks {@code newSlots} through the relays of {@code membership}. */
+  void trackSlots(Membership membership, SlotSet newSlots) {
     if (subscriber != null && newSlots.equals(slotSet)) {
-      subscriber.setSources(view.getMembers(Role.RELAY));
+      subscriber.setSources(membership.getMembers(Role.RELAY));
       return;
     }
     finishBatch();
@@ -112,7 +112,7 @@ final class StreamFollower implements StreamListener {
     subscriber =
         new StreamSubscriber(
             context,
-            view.getMembers(Role.RELAY),
+            membership.getMembers(Role.RELAY),
             new LogPosition(state.getHistoryId(), streamPosition),
             newSlots,
             this);
@@ -209,8 +209,8 @@ final class StreamFollower implements StreamListener {
   }
 
   @Override
-  public void onView(ClusterView view) {
-    viewListener.accept(view);
+  public void onMembership(Membership membership) {
+    membershipListener.accept(membership);
   }
 
   private void updateLowestAppliedPosition() {

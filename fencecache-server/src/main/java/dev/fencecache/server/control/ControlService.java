@@ -1,7 +1,7 @@
 package dev.fencecache.server.control;
 
-import dev.fencecache.core.cluster.ClusterView;
-import dev.fencecache.core.cluster.HashedView;
+import dev.fencecache.core.cluster.HashedMembership;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
@@ -22,19 +22,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the {@link ControlMessage} requests for an origin, a relay or a cache node, and holds the
- * node's view. Confined to the event loop.
+ * node's membership. Confined to the event loop.
  */
 public final class ControlService {
   private final ProbeSource probeSource;
   private final Supplier<Lineage> lineageSupplier;
-  private final Supplier<HashedView> primaryViewSupplier;
+  private final Supplier<HashedMembership> primaryMembershipSupplier;
   private final Clock clock;
   private final Counter probeRequestCounter;
   private final StartAnnouncer announcer = new StartAnnouncer();
-  // The view version that each watcher is known to have.
+  // The membership version that each watcher is known to have.
   private final Map<Connection, Long> watcherVersions = new LinkedHashMap<>();
-  private Consumer<ClusterView> viewListener = _ -> {};
-  private ClusterView view;
+  private Consumer<Membership> membershipListener = _ -> {};
+  private Membership membership;
 
   /**
    * Creates the service.
@@ -42,39 +42,39 @@ public final class ControlService {
    * @param probeSource called once per request, so it must batch, as {@link
    *     dev.fencecache.core.link.ProbeBatcher} and the probers built on it do
    * @param lineageSupplier called within the callback of each probe
-   * @param primaryViewSupplier called within the callback of each probe
+   * @param primaryMembershipSupplier called within the callback of each probe
    */
   public ControlService(
       NodeContext context,
-      ClusterView view,
+      Membership membership,
       ProbeSource probeSource,
       Supplier<Lineage> lineageSupplier,
-      Supplier<HashedView> primaryViewSupplier) {
-    this.primaryViewSupplier = primaryViewSupplier;
+      Supplier<HashedMembership> primaryMembershipSupplier) {
+    this.primaryMembershipSupplier = primaryMembershipSupplier;
     this.lineageSupplier = lineageSupplier;
-    this.view = view;
+    this.membership = membership;
     this.probeSource = probeSource;
     this.clock = context.getClock();
     this.probeRequestCounter = context.getMetrics().getCounter("probe_requests_total");
   }
 
-  public ClusterView getView() {
-    return view;
+  public Membership getMembership() {
+    return membership;
   }
 
-  /** Registers the listener that receives each view adopted from now on. */
-  public void setViewListener(Consumer<ClusterView> listener) {
-    viewListener = listener;
+  /** Registers the listener that receives each membership adopted from now on. */
+  public void setMembershipListener(Consumer<Membership> listener) {
+    membershipListener = listener;
   }
 
-  /** Adopts and publishes {@code newView} if it is newer, and returns whether it was. */
-  public boolean updateView(ClusterView newView) {
-    if (newView.version() <= view.version()) {
+  /** Adopts and publishes {@code newMembership} if it is newer, and returns whether it was. */
+  public boolean updateMembership(Membership newMembership) {
+    if (newMembership.version() <= membership.version()) {
       return false;
     }
-    view = newView;
-    watcherVersions.forEach(this::sendViewIfNewer);
-    viewListener.accept(newView);
+    membership = newMembership;
+    watcherVersions.forEach(this::sendMembershipIfNewer);
+    membershipListener.accept(newMembership);
     return true;
   }
 
@@ -85,11 +85,11 @@ public final class ControlService {
       case ControlMessage.Ping _ ->
           connection.send(new ControlMessage.Pong(callId, clock.readNanos()));
       case ControlMessage.ProbeRequest request -> serveProbe(connection, request, probeSource);
-      case ControlMessage.WatchView(long knownVersion) -> {
+      case ControlMessage.WatchMembership(long knownVersion) -> {
         if (watcherVersions.put(connection, knownVersion) == null) {
-          announcer.announcePeer(connection, view);
+          announcer.announcePeer(connection, membership);
         }
-        sendViewIfNewer(connection, knownVersion);
+        sendMembershipIfNewer(connection, knownVersion);
       }
       case ControlMessage.WatchStarts _ -> announcer.addWatcher(connection);
       default -> {
@@ -120,16 +120,16 @@ public final class ControlService {
   }
 
   private Message createProbeReply(ControlMessage.ProbeRequest request, LogPosition position) {
-    HashedView primaryView = primaryViewSupplier.get();
-    boolean needsView =
-        request.knownViewHash() != HashedView.NO_HASH
-            && request.knownViewHash() != primaryView.hash();
+    HashedMembership primaryMembership = primaryMembershipSupplier.get();
+    boolean needsMembership =
+        request.knownMembershipHash() != HashedMembership.NO_HASH
+            && request.knownMembershipHash() != primaryMembership.hash();
     return new ControlMessage.ProbeReply(
         request.callId(),
         position,
         selectLineage(request, position),
-        primaryView.hash(),
-        needsView ? primaryView.view() : null);
+        primaryMembership.hash(),
+        needsMembership ? primaryMembership.membership() : null);
   }
 
   private @Nullable Lineage selectLineage(
@@ -141,9 +141,9 @@ public final class ControlService {
     return lineage.historyId() == position.historyId() ? lineage : Lineage.of(position.historyId());
   }
 
-  private void sendViewIfNewer(Connection connection, long knownVersion) {
-    if (view.version() > knownVersion) {
-      connection.send(new ControlMessage.ViewUpdate(view));
+  private void sendMembershipIfNewer(Connection connection, long knownVersion) {
+    if (membership.version() > knownVersion) {
+      connection.send(new ControlMessage.MembershipUpdate(membership));
     }
   }
 }

@@ -1,6 +1,6 @@
 package dev.fencecache.server.control;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.runtime.Connection;
@@ -28,12 +28,15 @@ final class StartAnnouncer {
     watchers.remove(connection);
   }
 
-  /** Announces the peer of {@code connection} if it is a cache node of {@code view}. */
-  void announcePeer(Connection connection, ClusterView view) {
+  /** Announces the peer of {@code connection} if it is a cache node of {@code membership}. */
+  void announcePeer(Connection connection, Membership membership) {
     String peerId = connection.getPeerId();
     if (!watchers.isEmpty()
         && connection.hasPermission(Permission.NODE)
-        && view.findMember(peerId).filter(member -> member.role() == Role.CACHE).isPresent()) {
+        && membership
+            .findMember(peerId)
+            .filter(member -> member.role() == Role.CACHE)
+            .isPresent()) {
       int spreadMillis =
           Math.clamp(
               (long) SPREAD_MILLIS_PER_CLIENT * watchers.size(),

@@ -1,15 +1,15 @@
 package dev.fencecache.server.origin;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.GatewayRosterRow;
-import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.codec.MalformedMessageException;
+import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Signature;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.Database;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /** Commits transactions and signs their receipts. Confined to the event loop. */
 final class CommitService {
   private static final byte[] RESERVED_PREFIX =
-      ClusterView.RESERVED_PREFIX.getBytes(StandardCharsets.UTF_8);
+      Membership.RESERVED_PREFIX.getBytes(StandardCharsets.UTF_8);
   private static final int WRITE_OVERHEAD_BYTES = 256;
 
   /** A caller can have given up during such a pause, and committed through another process. */
@@ -47,7 +47,7 @@ final class CommitService {
   private final Signer signer;
   private final RequestGate gate;
   private final PauseDetector pauseDetector;
-  private final Runnable viewWriteListener;
+  private final Runnable membershipWriteListener;
   private final long maxPendingBytes;
   private final Metrics metrics;
   private final Counter committedCounter;
@@ -58,14 +58,14 @@ final class CommitService {
       Database database,
       Signer signer,
       RequestGate gate,
-      Runnable viewWriteListener,
+      Runnable membershipWriteListener,
       OriginSettings settings) {
     this.clock = context.getClock();
     this.database = database;
     this.signer = signer;
     this.gate = gate;
     this.pauseDetector = new PauseDetector(context, MIN_LONG_PAUSE, Duration.ofMillis(100));
-    this.viewWriteListener = viewWriteListener;
+    this.membershipWriteListener = membershipWriteListener;
     this.maxPendingBytes = settings.maxPendingCommitBytes();
     this.metrics = context.getMetrics();
     this.committedCounter = metrics.getCounter("commits_total", "outcome", "committed");
@@ -107,11 +107,11 @@ final class CommitService {
     if (!connection.hasPermission(required)) {
       return RequestError.of(
           ErrorCode.PERMISSION_DENIED,
-          "a key with prefix=" + ClusterView.RESERVED_PREFIX + " requires permission=" + required);
+          "a key with prefix=" + Membership.RESERVED_PREFIX + " requires permission=" + required);
     }
-    if (write.key().equals(ClusterView.ROW_KEY) && write.value() != null) {
+    if (write.key().equals(Membership.ROW_KEY) && write.value() != null) {
       try {
-        ClusterViewCodec.decodeView(write.value());
+        MembershipCodec.decodeMembership(write.value());
       } catch (MalformedMessageException | IllegalArgumentException e) {
         return RequestError.of(ErrorCode.INVALID_REQUEST, "invalid member list: " + e.getMessage());
       }
@@ -133,7 +133,7 @@ final class CommitService {
         Callback.of(
             receipt -> {
               committedCounter.increment();
-              notifyIfViewWritten(request);
+              notifyIfMembershipWritten(request);
               sendReply.accept(signReceipt(request, receipt));
             },
             error -> {
@@ -144,18 +144,18 @@ final class CommitService {
   }
 
   /** The attempt can still be delayed between this origin and its database. */
-  private static Transaction addDeadline(CommitRequest request) {
-    Transaction transaction = request.transaction();
+  private static TransactionRequest addDeadline(CommitRequest request) {
+    TransactionRequest transaction = request.transaction();
     return transaction.attempt() == null || request.deadlineNanos() == ControlMessage.Pong.NO_TIME
         ? transaction
         : transaction.withAttempt(transaction.attempt().withDeadline(request.deadlineNanos()));
   }
 
   /** The outbox feed reports this write only if a relay reads it, and as late as that happens. */
-  private void notifyIfViewWritten(CommitRequest request) {
+  private void notifyIfMembershipWritten(CommitRequest request) {
     for (Write write : request.transaction().writes()) {
-      if (write.key().equals(ClusterView.ROW_KEY)) {
-        viewWriteListener.run();
+      if (write.key().equals(Membership.ROW_KEY)) {
+        membershipWriteListener.run();
       }
     }
   }

@@ -1,7 +1,7 @@
 package dev.fencecache.server.origin;
 
-import dev.fencecache.core.cluster.ClusterView;
-import dev.fencecache.core.cluster.HashedView;
+import dev.fencecache.core.cluster.HashedMembership;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
@@ -39,7 +39,7 @@ public final class Origin implements ConnectionHandler {
   private final ReadService reads;
   private final GapReader gaps;
   private final CommitService commits;
-  private final ViewPublisher viewPublisher;
+  private final MembershipPublisher membershipPublisher;
   private final SubscriptionTable subscriptions;
   private final OutboxFeed feed;
   private final HeartbeatSource heartbeats;
@@ -52,7 +52,7 @@ public final class Origin implements ConnectionHandler {
 
   public Origin(
       NodeContext context,
-      ClusterView view,
+      Membership membership,
       Database database,
       Signer signer,
       OriginSettings settings) {
@@ -62,10 +62,15 @@ public final class Origin implements ConnectionHandler {
     this.gate = new RequestGate(context, database);
     this.control =
         new ControlService(
-            context, view, this::probeDatabase, database::getLineage, this::getHashedView);
-    this.viewPublisher =
-        new ViewPublisher(context, database, gate, admission, control, signer.computeFingerprint());
-    this.probeBatcher = new ProbeBatcher(context, viewPublisher::probeDatabase);
+            context,
+            membership,
+            this::probeDatabase,
+            database::getLineage,
+            this::getHashedMembership);
+    this.membershipPublisher =
+        new MembershipPublisher(
+            context, database, gate, admission, control, signer.computeFingerprint());
+    this.probeBatcher = new ProbeBatcher(context, membershipPublisher::probeDatabase);
     this.floorWaiter = new FloorWaiter(context, database, gate, probeBatcher);
     this.reads =
         new ReadService(
@@ -73,7 +78,7 @@ public final class Origin implements ConnectionHandler {
             signer,
             gate,
             this::probeDatabase,
-            () -> getHashedView().hash(),
+            () -> getHashedMembership().hash(),
             floorWaiter,
             admission,
             new ReadScheduler(context),
@@ -81,7 +86,12 @@ public final class Origin implements ConnectionHandler {
     this.gaps = new GapReader(context.getClock(), database, gate, admission);
     this.commits =
         new CommitService(
-            context, database, signer, gate, viewPublisher::loadCommittedView, settings);
+            context,
+            database,
+            signer,
+            gate,
+            membershipPublisher::loadCommittedMembership,
+            settings);
     this.subscriptions = new SubscriptionTable(context);
     this.feed =
         new OutboxFeed(
@@ -89,7 +99,7 @@ public final class Origin implements ConnectionHandler {
             database,
             gate,
             subscriptions,
-            viewPublisher::loadViewIfWritten,
+            membershipPublisher::loadMembershipIfWritten,
             commits::hasPendingCommits,
             settings);
     this.heartbeats = new HeartbeatSource(context, database, gate, subscriptions);
@@ -100,19 +110,23 @@ public final class Origin implements ConnectionHandler {
     metrics.registerGauge("read_capacity", settings::readsPerSecond);
   }
 
-  /** Records the version of some of the initial view's prefixes. Must precede {@link #start}. */
+  /**
+   * Records the version of some of the initial membership's prefixes. Must precede {@link #start}.
+   */
   public void retainPrefixes(RetainedPrefixes retained) {
-    viewPublisher.retainPrefixes(retained);
+    membershipPublisher.retainPrefixes(retained);
   }
 
   /** Only a row with this id removes an uncached prefix. Must precede {@link #start}. */
   public void setClusterId(int clusterId) {
-    viewPublisher.setClusterId(clusterId);
+    membershipPublisher.setClusterId(clusterId);
   }
 
-  /** Records the last publication that the initial view includes. Must precede {@link #start}. */
+  /**
+   * Records the last publication that the initial membership includes. Must precede {@link #start}.
+   */
   public void setConfiguredVersion(long version) {
-    viewPublisher.setConfiguredVersion(version);
+    membershipPublisher.setConfiguredVersion(version);
   }
 
   /**
@@ -120,13 +134,13 @@ public final class Origin implements ConnectionHandler {
    * that adopted them could not commit their correction.
    */
   public void requireSharedMajority() {
-    viewPublisher.requireSharedMajority();
+    membershipPublisher.requireSharedMajority();
   }
 
   public void start() {
     database.setStateListener(this::handleStateChange);
     handleStateChange();
-    viewPublisher.start();
+    membershipPublisher.start();
     heartbeats.scheduleHeartbeat();
   }
 
@@ -135,13 +149,13 @@ public final class Origin implements ConnectionHandler {
     return state.mode() != Mode.UNAVAILABLE && !gate.isDraining();
   }
 
-  public ClusterView getView() {
-    return control.getView();
+  public Membership getMembership() {
+    return control.getMembership();
   }
 
-  /** Registers the listener that receives each view adopted from now on. */
-  public void setViewListener(Consumer<ClusterView> listener) {
-    control.setViewListener(listener);
+  /** Registers the listener that receives each membership adopted from now on. */
+  public void setMembershipListener(Consumer<Membership> listener) {
+    control.setMembershipListener(listener);
   }
 
   /** Refuses new requests, and runs {@code onDrained} once the accepted ones are answered. */
@@ -180,8 +194,8 @@ public final class Origin implements ConnectionHandler {
     control.handleMessage(connection, request);
   }
 
-  private HashedView getHashedView() {
-    return viewPublisher.getHashedView();
+  private HashedMembership getHashedMembership() {
+    return membershipPublisher.getHashedMembership();
   }
 
   private void announcePromotion() {
@@ -211,10 +225,10 @@ public final class Origin implements ConnectionHandler {
     }
     if (historyChanged || current.mode() != previous.mode()) {
       endSubscriptionsUnlessPrimary();
-      viewPublisher.startEpoch();
+      membershipPublisher.startEpoch();
     }
     if (current.primaryId() != null && !current.primaryId().equals(previous.primaryId())) {
-      viewPublisher.updateWatchedMembers();
+      membershipPublisher.updateWatchedMembers();
     }
     if (current.mode() == Mode.PRIMARY && previous.mode() != Mode.PRIMARY) {
       announcePromotion();

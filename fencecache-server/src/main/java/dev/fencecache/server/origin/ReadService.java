@@ -44,7 +44,7 @@ final class ReadService {
   private final Signer signer;
   private final RequestGate gate;
   private final ProbeSource probeSource;
-  private final LongSupplier viewHashSupplier;
+  private final LongSupplier membershipHashSupplier;
   private final FloorWaiter floorWaiter;
   private final AdmissionController admission;
   private final ReadScheduler scheduler;
@@ -58,7 +58,7 @@ final class ReadService {
       Signer signer,
       RequestGate gate,
       ProbeSource probeSource,
-      LongSupplier viewHashSupplier,
+      LongSupplier membershipHashSupplier,
       FloorWaiter floorWaiter,
       AdmissionController admission,
       ReadScheduler scheduler,
@@ -67,7 +67,7 @@ final class ReadService {
     this.signer = signer;
     this.gate = gate;
     this.probeSource = probeSource;
-    this.viewHashSupplier = viewHashSupplier;
+    this.membershipHashSupplier = membershipHashSupplier;
     this.floorWaiter = floorWaiter;
     this.admission = admission;
     this.scheduler = scheduler;
@@ -259,7 +259,7 @@ final class ReadService {
             answer == null ? null : signer.signAnswer(request.keys().get(index), answer));
       }
       return new OriginMessage.ReadReply(
-          request.callId(), signedAnswers, probe, viewHashSupplier.getAsLong());
+          request.callId(), signedAnswers, probe, membershipHashSupplier.getAsLong());
     }
   }
 }

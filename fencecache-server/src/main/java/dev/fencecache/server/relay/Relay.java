@@ -2,8 +2,8 @@ package dev.fencecache.server.relay;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Lineage;
@@ -63,17 +63,18 @@ public final class Relay implements ConnectionHandler {
   private volatile long retainedBytes;
   private boolean draining;
 
-  public Relay(NodeContext context, ClusterView view, RelaySettings settings) {
+  public Relay(NodeContext context, Membership membership, RelaySettings settings) {
     this.context = context;
     this.settings = settings;
-    this.cacheNodeIds = collectCacheNodeIds(view);
-    this.locator = new PrimaryLocator(context, view, this::followPrimary);
+    this.cacheNodeIds = collectCacheNodeIds(membership);
+    this.locator = new PrimaryLocator(context, membership, this::followPrimary);
     this.cacheNodeProbes = new ProbeBatcher(context, locator, CACHE_NODE_PROBE_INTERVAL);
     this.history = new HistoryTracker(context, locator, _ -> adoptHistory(locator.getLineage()));
     locator.setOutageListener(history::verifyHistory);
     this.control =
-        new ControlService(context, view, locator, locator::getLineage, locator::getPrimaryView);
-    locator.setViewListener(this::updateView);
+        new ControlService(
+            context, membership, locator, locator::getLineage, locator::getPrimaryMembership);
+    locator.setMembershipListener(this::updateMembership);
     this.subscriptions = new SubscriptionTable(context);
     this.freshness = new FreshnessMonitor(context, locator, this::hasReached);
     Metrics metrics = context.getMetrics();
@@ -93,8 +94,8 @@ public final class Relay implements ConnectionHandler {
     return fanOut != null && !draining && freshness.getAgeSeconds() < MAX_READY_LAG_SECONDS;
   }
 
-  public ClusterView getView() {
-    return control.getView();
+  public Membership getMembership() {
+    return control.getMembership();
   }
 
   /** Sends the subscribers to other relays, then runs {@code onDrained}. */
@@ -164,15 +165,15 @@ public final class Relay implements ConnectionHandler {
     }
   }
 
-  private void updateView(ClusterView view) {
-    if (control.updateView(view)) {
-      cacheNodeIds = collectCacheNodeIds(view);
-      locator.updateView(view);
+  private void updateMembership(Membership membership) {
+    if (control.updateMembership(membership)) {
+      cacheNodeIds = collectCacheNodeIds(membership);
+      locator.updateMembership(membership);
     }
   }
 
-  private static Set<String> collectCacheNodeIds(ClusterView view) {
-    return view.getMembers(Role.CACHE).stream().map(Member::id).collect(Collectors.toSet());
+  private static Set<String> collectCacheNodeIds(Membership membership) {
+    return membership.getMembers(Role.CACHE).stream().map(Member::id).collect(Collectors.toSet());
   }
 
   private boolean hasReached(LogPosition position) {
@@ -249,8 +250,8 @@ public final class Relay implements ConnectionHandler {
     }
 
     @Override
-    public void onView(ClusterView view) {
-      updateView(view);
+    public void onMembership(Membership membership) {
+      updateMembership(membership);
     }
 
     @Override

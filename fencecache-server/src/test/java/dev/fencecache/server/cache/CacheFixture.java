@@ -1,7 +1,7 @@
 package dev.fencecache.server.cache;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.OutboxRecord;
@@ -34,24 +34,24 @@ final class CacheFixture {
   final SimulatedNetwork network = new SimulatedNetwork(1);
   final ScriptedUpstream upstream = new ScriptedUpstream();
   final Signer signer = new Signer(new byte[Signer.SECRET_BYTES]);
-  final ClusterView view;
+  final Membership membership;
 
   CacheFixture(int cacheCount) {
-    view = createView(0, IntStream.rangeClosed(1, cacheCount).toArray());
+    membership = createMembership(0, IntStream.rangeClosed(1, cacheCount).toArray());
     SimulatedProcess relay = network.startProcess("relay-1");
     relay.listen(upstream);
     relay.scheduleRepeating(Duration.ofMillis(10).toNanos(), upstream::sendBatches);
     network.startProcess("primary-1").listen(upstream);
   }
 
-  static ClusterView createView(long version, int... cacheNumbers) {
+  static Membership createMembership(long version, int... cacheNumbers) {
     var members = new ArrayList<Member>();
     members.add(new Member("primary-1", Role.PRIMARY_GROUP, "primary-1", 1));
     members.add(new Member("relay-1", Role.RELAY, "relay-1", 1));
     for (int number : cacheNumbers) {
       members.add(new Member("cache-" + number, Role.CACHE, "cache-" + number, 1));
     }
-    return new ClusterView(version, members, 2, List.of());
+    return new Membership(version, members, 2, List.of());
   }
 
   Node startNode(int number, CacheSettings settings) {
@@ -84,7 +84,7 @@ final class CacheFixture {
 
     private Node(SimulatedProcess process, CacheSettings settings) {
       this.process = process;
-      cache = new CacheNode(process, view, signer, settings);
+      cache = new CacheNode(process, membership, signer, settings);
       process.listen(cache);
       cache.start();
     }

@@ -188,14 +188,14 @@ class CacheFreshnessTest {
 
   @Test
   void doesNotExtendEntryAcrossIntervalInWhichSlotWasLost() {
-    upstream.sendView(CacheFixture.createView(1));
+    upstream.sendMembership(CacheFixture.createMembership(1));
     fixture.advanceMillis(100);
     node.fillWithoutLease(KEY, 1);
     commitAndDeliver(KEY, "v2");
     assertThat(node.sendGet(KEY, 1).getAnswer().validThrough()).isEqualTo(1);
 
     upstream.truncatedPosition = 2;
-    upstream.sendView(CacheFixture.createView(2, 1));
+    upstream.sendMembership(CacheFixture.createMembership(2, 1));
     fixture.advanceMillis(100);
     commitAndDeliver(OTHER_KEY, "x");
 

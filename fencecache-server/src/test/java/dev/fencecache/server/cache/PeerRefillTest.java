@@ -89,7 +89,7 @@ class PeerRefillTest {
 
     assertThat(Arrays.stream(findServedSlots(node).toArray()))
         .isNotEmpty()
-        .allMatch(new SlotAssignment(fixture.view).findSlots("cache-2", 1)::contains);
+        .allMatch(new SlotAssignment(fixture.membership).findSlots("cache-2", 1)::contains);
   }
 
   @Test
@@ -156,7 +156,7 @@ class PeerRefillTest {
   @Test
   void stopsCopyingSlotsThatItNoLongerTracks() {
     CacheFixture.Node node = startNodeWhilePeerIsPaused();
-    upstream.sendView(CacheFixture.createView(1, 1));
+    upstream.sendMembership(CacheFixture.createMembership(1, 1));
     fixture.advanceMillis(10);
 
     peer.process.resume();

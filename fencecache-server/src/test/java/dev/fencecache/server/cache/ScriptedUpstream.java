@@ -1,6 +1,6 @@
 package dev.fencecache.server.cache;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
@@ -106,8 +106,9 @@ final class ScriptedUpstream implements ConnectionHandler {
     }
   }
 
-  void sendView(ClusterView view) {
-    subscriptions.forEach(target -> target.connection.send(new ControlMessage.ViewUpdate(view)));
+  void sendMembership(Membership membership) {
+    subscriptions.forEach(
+        target -> target.connection.send(new ControlMessage.MembershipUpdate(membership)));
   }
 
   @Override

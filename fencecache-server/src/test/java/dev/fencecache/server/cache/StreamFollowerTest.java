@@ -28,7 +28,7 @@ class StreamFollowerTest {
 
   @BeforeEach
   void startStream() {
-    follower.trackSlots(fixture.view, SlotSet.ALL);
+    follower.trackSlots(fixture.membership, SlotSet.ALL);
     follower.onStreamStart(0);
   }
 
@@ -69,11 +69,11 @@ class StreamFollowerTest {
 
   @Test
   void replaysNewSlotsIfHistoryChangesBeforeTheirFirstBatch() {
-    follower.trackSlots(fixture.view, SlotSet.of(SLOT));
+    follower.trackSlots(fixture.membership, SlotSet.of(SLOT));
     fixture.upstream.commitWrite(KEY, "v1");
     fixture.upstream.commitWrite(KEY, "v2");
     fixture.deliverStream();
-    follower.trackSlots(fixture.view, SlotSet.ALL);
+    follower.trackSlots(fixture.membership, SlotSet.ALL);
     // The slot is copied from a peer that is at position 1.
     state.ensureStreamReaches(KEY.getSlot(), 1);
     state.fillEntry(KEY, fixture.upstream.readRow(KEY, 1), true);
@@ -81,7 +81,7 @@ class StreamFollowerTest {
     follower.close();
     StreamFollower successor = createFollower();
     successor.resumeStream(follower, 2);
-    successor.trackSlots(fixture.view, SlotSet.ALL);
+    successor.trackSlots(fixture.membership, SlotSet.ALL);
     fixture.deliverStream();
 
     assertThat(state.readEntry(KEY, 0)).isNull();
@@ -92,7 +92,7 @@ class StreamFollowerTest {
     return new StreamFollower(
         process,
         state,
-        new HeartbeatTracker(process, state, new GapRepairer(process, state, fixture.view)),
+        new HeartbeatTracker(process, state, new GapRepairer(process, state, fixture.membership)),
         () -> {},
         _ -> {});
   }

@@ -126,7 +126,8 @@ class ProbeTest {
   void locatorFindsSuccessorOfFrozenPrimary(String successorId) {
     var primaryIds = new ArrayList<String>();
     var locator =
-        new PrimaryLocator(cluster.client, cluster.view, member -> primaryIds.add(member.id()));
+        new PrimaryLocator(
+            cluster.client, cluster.membership, member -> primaryIds.add(member.id()));
     locator.searchPrimary();
     cluster.runMillis(100);
 
@@ -145,7 +146,7 @@ class ProbeTest {
     cluster.blockPeer("relay-1", "client-1");
     var link =
         new PeerLink(
-            cluster.client, cluster.view.findMember("relay-1").orElseThrow(), (_, _) -> {});
+            cluster.client, cluster.membership.findMember("relay-1").orElseThrow(), (_, _) -> {});
     cluster.runMillis(10);
 
     cluster.network.findProcess("relay-1").kill();
@@ -157,6 +158,6 @@ class ProbeTest {
 
   private FailoverProber createProber() {
     return new FailoverProber(
-        cluster.client, cluster.view, List.of(Role.RELAY, Role.PRIMARY_GROUP));
+        cluster.client, cluster.membership, List.of(Role.RELAY, Role.PRIMARY_GROUP));
   }
 }

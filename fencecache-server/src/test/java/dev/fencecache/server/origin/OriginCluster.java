@@ -1,7 +1,7 @@
 package dev.fencecache.server.origin;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Receipt;
@@ -27,8 +27,8 @@ public final class OriginCluster {
   public static final double READS_PER_SECOND = 1000;
   public final SimulatedNetwork network = new SimulatedNetwork(1);
   public final Signer signer = new Signer(new byte[Signer.SECRET_BYTES]);
-  public final ClusterView view =
-      new ClusterView(
+  public final Membership membership =
+      new Membership(
           0,
           List.of(
               createMember("primary-1", Role.PRIMARY_GROUP),
@@ -47,14 +47,14 @@ public final class OriginCluster {
   public OriginCluster(PositionModel model) {
     group = new SimulatedDatabaseGroup(network, model, new SplittableRandom(1));
     group.setPrimaryId("primary-1");
-    view.getMembers(Role.PRIMARY_GROUP).forEach(member -> startOrigin(member, view));
-    view.getMembers(Role.REPLICA).forEach(member -> startOrigin(member, view));
+    membership.getMembers(Role.PRIMARY_GROUP).forEach(member -> startOrigin(member, membership));
+    membership.getMembers(Role.REPLICA).forEach(member -> startOrigin(member, membership));
     runMillis(200);
   }
 
   public Relay startRelay(String id, RelaySettings settings) {
     SimulatedProcess process = network.startProcess(id);
-    var relay = new Relay(process, view, settings);
+    var relay = new Relay(process, membership, settings);
     process.listen(relay);
     relay.start();
     runMillis(200);
@@ -75,7 +75,7 @@ public final class OriginCluster {
   }
 
   public RecordingPeer connectPeer(String id) {
-    return new RecordingPeer(client, view.findMember(id).orElseThrow());
+    return new RecordingPeer(client, membership.findMember(id).orElseThrow());
   }
 
   public long getCount(String id, String name, String... labels) {
@@ -88,11 +88,11 @@ public final class OriginCluster {
         .setFaults(new InjectedFaults(Set.of(receiverId), 0, 0, 0, InjectedFaults.UNTHROTTLED));
   }
 
-  void startOrigin(Member member, ClusterView configuredView) {
+  void startOrigin(Member member, Membership configuredMembership) {
     SimulatedProcess process = network.startProcess(member.id());
     SimulatedDatabase database = group.openInstance(process, member.role(), READS_PER_SECOND);
     var settings = OriginSettings.DEFAULTS.withReadsPerSecond(READS_PER_SECOND);
-    var origin = new Origin(process, configuredView, database, signer, settings);
+    var origin = new Origin(process, configuredMembership, database, signer, settings);
     databases.put(member.id(), database);
     origins.put(member.id(), origin);
     process.listen(origin);

@@ -2,9 +2,9 @@ package dev.fencecache.server.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
-import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
@@ -14,7 +14,7 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.data.SlotSet;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.link.PrimaryLocator;
 import dev.fencecache.core.message.ControlMessage;
@@ -113,37 +113,41 @@ class OriginTest {
   @Test
   void adoptsMemberListWhoseRecordNoRelayReceived() {
     cluster.runMillis(500);
-    primary.send(new ControlMessage.WatchView(-1));
+    primary.send(new ControlMessage.WatchMembership(-1));
     cluster.runMillis(10);
-    ClusterView view = primary.getMessages(ControlMessage.ViewUpdate.class).getFirst().view();
-    var next = new ClusterView(view.version() + 1, view.members(), 1, List.of());
+    Membership membership =
+        primary.getMessages(ControlMessage.MembershipUpdate.class).getFirst().membership();
+    var next = new Membership(membership.version() + 1, membership.members(), 1, List.of());
 
-    byte[] row = ClusterViewCodec.encodeView(next);
-    cluster.group.commitWrites(List.of(new Write(ClusterView.ROW_KEY, row, Write.ANY_VERSION)));
+    byte[] row = MembershipCodec.encodeMembership(next);
+    cluster.group.commitWrites(List.of(new Write(Membership.ROW_KEY, row, Write.ANY_VERSION)));
     cluster.group.truncateLog();
     cluster.runMillis(5000);
 
-    assertThat(primary.getMessages(ControlMessage.ViewUpdate.class).getLast().view())
+    assertThat(primary.getMessages(ControlMessage.MembershipUpdate.class).getLast().membership())
         .isEqualTo(next);
   }
 
   @Test
   void keepsOwnMembersIfTheDataHasTheMemberListOfAnotherCluster() {
     List<Member> otherMembers =
-        cluster.view.members().stream()
+        cluster.membership.members().stream()
             .map(member -> new Member(member.id(), member.role(), "other", member.port()))
             .toList();
     byte[] row =
-        ClusterViewCodec.encodeView(new ClusterView(3, otherMembers, 2, List.of("stock:")));
+        MembershipCodec.encodeMembership(new Membership(3, otherMembers, 2, List.of("stock:")));
 
-    cluster.group.commitWrites(List.of(new Write(ClusterView.ROW_KEY, row, Write.ANY_VERSION)));
+    cluster.group.commitWrites(List.of(new Write(Membership.ROW_KEY, row, Write.ANY_VERSION)));
     cluster.runMillis(5000);
 
     assertThat(cluster.origins.values())
-        .extracting(Origin::getView)
+        .extracting(Origin::getMembership)
         .containsOnly(
-            new ClusterView(
-                3, cluster.view.members(), cluster.view.copyCount(), List.of("stock:")));
+            new Membership(
+                3,
+                cluster.membership.members(),
+                cluster.membership.copyCount(),
+                List.of("stock:")));
   }
 
   @Test
@@ -248,7 +252,8 @@ class OriginTest {
   void searchingPeerFindsNewPrimaryBeforeItsNextRetry(int outageMillis) {
     var primaryIds = new ArrayList<String>();
     var locator =
-        new PrimaryLocator(cluster.client, cluster.view, member -> primaryIds.add(member.id()));
+        new PrimaryLocator(
+            cluster.client, cluster.membership, member -> primaryIds.add(member.id()));
     cluster.group.setPrimaryId(null);
     locator.searchPrimary();
     cluster.runMillis(outageMillis);
@@ -408,7 +413,7 @@ class OriginTest {
     Origin origin = cluster.origins.get("primary-1");
 
     origin.onMessage(
-        connection, createCommit(new Write(ClusterView.ROW_KEY, null, Write.ANY_VERSION)));
+        connection, createCommit(new Write(Membership.ROW_KEY, null, Write.ANY_VERSION)));
     origin.onMessage(connection, new StreamMessage.Subscribe(2, SlotSet.ALL, null, true));
     origin.onMessage(connection, new StreamMessage.Subscribe(3, SlotSet.ALL, null, false));
 
@@ -443,48 +448,58 @@ class OriginTest {
   void publishesValidMemberListToRelayWatchersAndOtherOrigins() {
     cluster.startRelays();
     RecordingPeer watcher = cluster.connectPeer("relay-1");
-    watcher.send(new ControlMessage.WatchView(0));
-    var newView = new ClusterView(1, cluster.view.members(), 2, List.of());
+    watcher.send(new ControlMessage.WatchMembership(0));
+    var newMembership = new Membership(1, cluster.membership.members(), 2, List.of());
 
-    primary.send(createCommit(new Write(ClusterView.ROW_KEY, new byte[] {9}, Write.ANY_VERSION)));
+    primary.send(createCommit(new Write(Membership.ROW_KEY, new byte[] {9}, Write.ANY_VERSION)));
     primary.send(
         createCommit(
             new Write(
-                ClusterView.ROW_KEY, ClusterViewCodec.encodeView(newView), Write.ANY_VERSION)));
+                Membership.ROW_KEY,
+                MembershipCodec.encodeMembership(newMembership),
+                Write.ANY_VERSION)));
     cluster.runMillis(200);
 
     assertThat(primary.getErrorCodes()).containsExactly(ErrorCode.INVALID_REQUEST);
     assertThat(watcher.getMessages(Message.class))
-        .containsExactly(new ControlMessage.ViewUpdate(newView));
-    assertThat(cluster.origins.values()).extracting(Origin::getView).containsOnly(newView);
+        .containsExactly(new ControlMessage.MembershipUpdate(newMembership));
+    assertThat(cluster.origins.values())
+        .extracting(Origin::getMembership)
+        .containsOnly(newMembership);
   }
 
   @Test
   void replicaLearnsMemberListFromAnyGroupMember() {
     cluster.startRelays();
-    var newView = new ClusterView(1, cluster.view.members(), 2, List.of());
+    var newMembership = new Membership(1, cluster.membership.members(), 2, List.of());
     cluster.blockPeer("primary-1", "replica-1");
 
     primary.send(
         createCommit(
             new Write(
-                ClusterView.ROW_KEY, ClusterViewCodec.encodeView(newView), Write.ANY_VERSION)));
+                Membership.ROW_KEY,
+                MembershipCodec.encodeMembership(newMembership),
+                Write.ANY_VERSION)));
     cluster.runMillis(200);
 
-    assertThat(cluster.origins.get("replica-1").getView()).isEqualTo(newView);
+    assertThat(cluster.origins.get("replica-1").getMembership()).isEqualTo(newMembership);
   }
 
   @Test
   void publishesMemberListWhileNoRelayReadsTheOutbox() {
-    var newView = new ClusterView(1, cluster.view.members(), 2, List.of("stock:"));
+    var newMembership = new Membership(1, cluster.membership.members(), 2, List.of("stock:"));
 
     primary.send(
         createCommit(
             new Write(
-                ClusterView.ROW_KEY, ClusterViewCodec.encodeView(newView), Write.ANY_VERSION)));
+                Membership.ROW_KEY,
+                MembershipCodec.encodeMembership(newMembership),
+                Write.ANY_VERSION)));
     cluster.runMillis(500);
 
-    assertThat(cluster.origins.values()).extracting(Origin::getView).containsOnly(newView);
+    assertThat(cluster.origins.values())
+        .extracting(Origin::getMembership)
+        .containsOnly(newMembership);
   }
 
   @Test
@@ -512,7 +527,8 @@ class OriginTest {
 
   private CommitRequest createCommit(Write write) {
     long callId = nextCallId++;
-    return new CommitRequest(callId, new Transaction(new RequestId(0, callId), List.of(write)));
+    return new CommitRequest(
+        callId, new TransactionRequest(new RequestId(0, callId), List.of(write)));
   }
 
   private static SignedAnswer getFirstAnswer(RecordingPeer peer) {

@@ -99,7 +99,8 @@ class RelayTest {
   void slowSubscriberDelaysNoOtherAndLosesNothing() {
     cluster.startRelays();
     SimulatedProcess slowProcess = cluster.network.startProcess("cache-1");
-    var slow = new RecordingPeer(slowProcess, cluster.view.findMember("relay-1").orElseThrow());
+    var slow =
+        new RecordingPeer(slowProcess, cluster.membership.findMember("relay-1").orElseThrow());
     slow.send(new Subscribe(1, SlotSet.ALL, null, false));
     RecordingPeer fast = subscribe("relay-1", SlotSet.ALL);
     slowProcess.pause();
@@ -120,7 +121,7 @@ class RelayTest {
   void throttleLimitsTheWholePipelineAcrossFailoverAndRelayRestart() {
     cluster.startRelays();
     cluster
-        .view
+        .membership
         .getMembers(Role.PRIMARY_GROUP)
         .forEach(
             member ->

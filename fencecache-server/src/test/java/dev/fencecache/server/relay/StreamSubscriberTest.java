@@ -108,7 +108,7 @@ class StreamSubscriberTest implements StreamListener {
 
   /** Returns the id of the relay that the subscriber chose. */
   private String startSubscriber(RelaySettings settings) {
-    List<Member> sources = cluster.view.getMembers(Role.RELAY);
+    List<Member> sources = cluster.membership.getMembers(Role.RELAY);
     sources.forEach(source -> relays.put(source.id(), cluster.startRelay(source.id(), settings)));
     long historyId = cluster.group.getHead().historyId();
     new StreamSubscriber(cluster.client, sources.subList(0, 1), historyId, SlotSet.ALL, this)

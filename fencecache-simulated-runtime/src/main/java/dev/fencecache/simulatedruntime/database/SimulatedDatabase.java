@@ -13,7 +13,7 @@ import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotCounts;
 import dev.fencecache.core.data.SlotRecords;
 import dev.fencecache.core.data.SlotSet;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.Database;
 import dev.fencecache.core.database.DatabaseState;
@@ -86,7 +86,7 @@ public final class SimulatedDatabase implements Database {
   }
 
   @Override
-  public void commit(Transaction transaction, Callback<Receipt> callback) {
+  public void commit(TransactionRequest transaction, Callback<Receipt> callback) {
     if (isCurrentPrimary()) {
       group.commitTransaction(transaction, delayCallback(callback));
     } else {

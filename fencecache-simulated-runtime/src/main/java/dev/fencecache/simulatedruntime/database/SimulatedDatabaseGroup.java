@@ -11,7 +11,7 @@ import dev.fencecache.core.data.PrefixKeys;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.runtime.NodeContext;
@@ -169,7 +169,7 @@ public final class SimulatedDatabaseGroup {
     return truncatedThrough;
   }
 
-  void commitTransaction(Transaction transaction, Callback<Receipt> callback) {
+  void commitTransaction(TransactionRequest transaction, Callback<Receipt> callback) {
     RequestId id = transaction.requestId();
     List<String> digest =
         transaction.writes().stream()

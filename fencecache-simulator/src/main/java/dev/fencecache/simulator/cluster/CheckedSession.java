@@ -15,7 +15,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.simulatedruntime.SimulatedNetwork;
 import dev.fencecache.simulator.check.Invariant;
@@ -98,7 +98,8 @@ public final class CheckedSession {
   /** Commits {@code writes}; {@code callback} receives the error, if any. */
   public void commitWrites(List<Write> writes, Consumer<Optional<FenceCacheException>> callback) {
     RandomGenerator random = client.getProcess().getRandom();
-    var transaction = new Transaction(new RequestId(random.nextLong(), random.nextLong()), writes);
+    var transaction =
+        new TransactionRequest(new RequestId(random.nextLong(), random.nextLong()), writes);
     var call = new PendingCall();
     var receiver =
         new ResultCallback<Receipt>() {

@@ -1,6 +1,6 @@
 package dev.fencecache.simulator.cluster;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Write;
@@ -27,7 +27,7 @@ public interface DatabaseBackend {
     List<String> restoreDatabase();
   }
 
-  Instance openInstance(SimulatedProcess process, Role role, ClusterView view);
+  Instance openInstance(SimulatedProcess process, Role role, Membership membership);
 
   LogPosition getHead();
 

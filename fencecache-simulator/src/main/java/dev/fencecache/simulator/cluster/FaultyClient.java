@@ -31,7 +31,7 @@ public final class FaultyClient implements UnreliableLinks.Interceptor {
 
   public FaultyClient(SimulatedCluster cluster) {
     this.process = cluster.getNetwork().startProcess(ID);
-    this.cacheNodes = cluster.getView().getMembers(Role.CACHE);
+    this.cacheNodes = cluster.getMembership().getMembers(Role.CACHE);
   }
 
   @Override

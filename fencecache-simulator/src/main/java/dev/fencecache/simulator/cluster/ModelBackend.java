@@ -2,7 +2,7 @@ package dev.fencecache.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Write;
@@ -39,7 +39,7 @@ final class ModelBackend implements DatabaseBackend {
   }
 
   @Override
-  public Instance openInstance(SimulatedProcess process, Role role, ClusterView view) {
+  public Instance openInstance(SimulatedProcess process, Role role, Membership membership) {
     SimulatedDatabase database = group.openInstance(process, role, plan.origin().readsPerSecond());
     long maxLatencyNanos = plan.maxDatabaseLatency().toNanos();
     database.setLatency(() -> random.nextLong(maxLatencyNanos + 1));

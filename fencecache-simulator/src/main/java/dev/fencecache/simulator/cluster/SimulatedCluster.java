@@ -3,10 +3,10 @@ package dev.fencecache.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.client.engine.ClientEngine;
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
-import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Database;
 import dev.fencecache.core.metrics.MetricId;
@@ -43,13 +43,14 @@ public final class SimulatedCluster {
   private final AnswerChecker answers = new AnswerChecker();
   private final DatabaseBackend backend;
   private final Signer signer = new Signer(new byte[Signer.SECRET_BYTES]);
-  // Each node restarts with the view that it was first started with, as from a configuration file.
-  private final Map<String, ClusterView> configuredViews = new LinkedHashMap<>();
+  // Each node restarts with the membership that it was first started with, as from a configuration
+  // file.
+  private final Map<String, Membership> configuredMemberships = new LinkedHashMap<>();
   private final Map<String, SimulatedClient> clients = new TreeMap<>();
-  private final Map<String, Supplier<ClusterView>> viewSuppliers = new HashMap<>();
+  private final Map<String, Supplier<Membership>> membershipSuppliers = new HashMap<>();
   private final Map<String, Database> databases = new HashMap<>();
   private final Map<String, Long> endedProcessCounts = new TreeMap<>();
-  private ClusterView view;
+  private Membership membership;
 
   /** Starts every process of {@code plan}. */
   public SimulatedCluster(ClusterPlan plan, SplittableRandom random) {
@@ -60,13 +61,13 @@ public final class SimulatedCluster {
         plan.database() == DatabaseKind.STORE
             ? new StoreBackend(network, plan, random.split(), answers)
             : new ModelBackend(network, plan, random.split(), answers);
-    this.view = createView(plan.shape());
+    this.membership = createMembership(plan.shape());
     network.setLinkBehavior(links);
     links.addInterceptor(new MessageChecker(answers));
-    backend.setPrimaryId(view.members().getFirst().id());
-    view.members().forEach(member -> configuredViews.put(member.id(), view));
+    backend.setPrimaryId(membership.members().getFirst().id());
+    membership.members().forEach(member -> configuredMemberships.put(member.id(), membership));
     for (int number = 1; number <= plan.shape().clientCount(); number++) {
-      configuredViews.put(CLIENT_PREFIX + number, view);
+      configuredMemberships.put(CLIENT_PREFIX + number, membership);
     }
     getProcessIds().forEach(this::startProcess);
   }
@@ -92,17 +93,17 @@ public final class SimulatedCluster {
     return backend;
   }
 
-  public ClusterView getView() {
-    return view;
+  public Membership getMembership() {
+    return membership;
   }
 
   /** Returns the ids of all nodes and clients, whether or not they are running. */
   public List<String> getProcessIds() {
-    return List.copyOf(configuredViews.keySet());
+    return List.copyOf(configuredMemberships.keySet());
   }
 
   public List<String> getNodeIds(Role role) {
-    return view.getMembers(role).stream().map(Member::id).toList();
+    return membership.getMembers(role).stream().map(Member::id).toList();
   }
 
   /** Returns the latest incarnation of each client. */
@@ -115,9 +116,9 @@ public final class SimulatedCluster {
     return requireNonNull(databases.get(id));
   }
 
-  /** Returns the view of the latest incarnation of a node. */
-  public ClusterView getNodeView(String id) {
-    return requireNonNull(viewSuppliers.get(id)).get();
+  /** Returns the membership of the latest incarnation of a node. */
+  public Membership getNodeMembership(String id) {
+    return requireNonNull(membershipSuppliers.get(id)).get();
   }
 
   public Optional<SimulatedProcess> findProcess(String id) {
@@ -126,16 +127,16 @@ public final class SimulatedCluster {
 
   /** Starts the process with empty memory, unless it is running or has been removed. */
   public void startProcess(String id) {
-    ClusterView configuredView = configuredViews.get(id);
-    if (configuredView == null || network.findProcess(id) != null) {
+    Membership configuredMembership = configuredMemberships.get(id);
+    if (configuredMembership == null || network.findProcess(id) != null) {
       return;
     }
     SimulatedProcess process = network.startProcess(id);
-    configuredView
+    configuredMembership
         .findMember(id)
         .ifPresentOrElse(
-            member -> startNode(process, member.role(), configuredView),
-            () -> startClient(process, configuredView));
+            member -> startNode(process, member.role(), configuredMembership),
+            () -> startClient(process, configuredMembership));
   }
 
   public void killProcess(String id) {
@@ -149,29 +150,31 @@ public final class SimulatedCluster {
 
   /** Starts {@code member} and commits a member list that has it. */
   public void addMember(Member member) {
-    publishView(Stream.concat(view.members().stream(), Stream.of(member)).toList());
-    configuredViews.putIfAbsent(member.id(), view);
+    publishMembership(Stream.concat(membership.members().stream(), Stream.of(member)).toList());
+    configuredMemberships.putIfAbsent(member.id(), membership);
     startProcess(member.id());
   }
 
   /** Commits a member list without {@code member}, whose process keeps running. */
   public void removeMember(Member member) {
-    publishView(view.members().stream().filter(other -> !other.equals(member)).toList());
+    publishMembership(
+        membership.members().stream().filter(other -> !other.equals(member)).toList());
   }
 
   /** Commits {@code members} as the next version of the member list. */
-  public void publishView(List<Member> members) {
-    commitView(members, view.uncachedPrefixes());
+  public void publishMembership(List<Member> members) {
+    commitMembership(members, membership.uncachedPrefixes());
   }
 
   public void publishUncachedPrefixes(List<String> prefixes) {
-    commitView(view.members(), prefixes);
+    commitMembership(membership.members(), prefixes);
   }
 
-  private void commitView(List<Member> members, List<String> uncachedPrefixes) {
-    view = new ClusterView(view.version() + 1, members, view.copyCount(), uncachedPrefixes);
-    byte[] row = ClusterViewCodec.encodeView(view);
-    backend.commitWrites(List.of(new Write(ClusterView.ROW_KEY, row, Write.ANY_VERSION)));
+  private void commitMembership(List<Member> members, List<String> uncachedPrefixes) {
+    membership =
+        new Membership(membership.version() + 1, members, membership.copyCount(), uncachedPrefixes);
+    byte[] row = MembershipCodec.encodeMembership(membership);
+    backend.commitWrites(List.of(new Write(Membership.ROW_KEY, row, Write.ANY_VERSION)));
   }
 
   /**
@@ -208,34 +211,35 @@ public final class SimulatedCluster {
     }
   }
 
-  private void startNode(SimulatedProcess process, Role role, ClusterView configuredView) {
+  private void startNode(SimulatedProcess process, Role role, Membership configuredMembership) {
     if (role == Role.CACHE) {
-      var cache = new CacheNode(process, configuredView, signer, plan.cache());
+      var cache = new CacheNode(process, configuredMembership, signer, plan.cache());
       process.listen(cache);
-      viewSuppliers.put(process.getNodeId(), cache::getView);
+      membershipSuppliers.put(process.getNodeId(), cache::getMembership);
       cache.start();
     } else if (role == Role.RELAY) {
-      var relay = new Relay(process, configuredView, plan.relay());
+      var relay = new Relay(process, configuredMembership, plan.relay());
       process.listen(relay);
-      viewSuppliers.put(process.getNodeId(), relay::getView);
+      membershipSuppliers.put(process.getNodeId(), relay::getMembership);
       relay.start();
     } else {
-      DatabaseBackend.Instance instance = backend.openInstance(process, role, configuredView);
-      var origin = new Origin(process, configuredView, instance.database(), signer, plan.origin());
+      DatabaseBackend.Instance instance = backend.openInstance(process, role, configuredMembership);
+      var origin =
+          new Origin(process, configuredMembership, instance.database(), signer, plan.origin());
       databases.put(process.getNodeId(), instance.database());
       process.listen(instance.handlerWrapper().apply(origin));
-      viewSuppliers.put(process.getNodeId(), origin::getView);
+      membershipSuppliers.put(process.getNodeId(), origin::getMembership);
       origin.start();
     }
   }
 
-  private void startClient(SimulatedProcess process, ClusterView configuredView) {
-    var engine = new ClientEngine(process, configuredView.members(), plan.client());
+  private void startClient(SimulatedProcess process, Membership configuredMembership) {
+    var engine = new ClientEngine(process, configuredMembership.members(), plan.client());
     clients.put(process.getNodeId(), new SimulatedClient(network, process, engine, answers));
     engine.start();
   }
 
-  private static ClusterView createView(ClusterPlan.Shape shape) {
+  private static Membership createMembership(ClusterPlan.Shape shape) {
     var counts = new EnumMap<Role, Integer>(Role.class);
     counts.put(Role.PRIMARY_GROUP, ClusterPlan.PRIMARY_GROUP_SIZE);
     counts.put(Role.REPLICA, shape.replicaCount());
@@ -246,6 +250,6 @@ public final class SimulatedCluster {
         (role, count) ->
             IntStream.rangeClosed(1, count)
                 .forEach(number -> members.add(createMember(role, number))));
-    return new ClusterView(0, members, shape.copyCount(), List.of());
+    return new Membership(0, members, shape.copyCount(), List.of());
   }
 }

@@ -2,13 +2,13 @@ package dev.fencecache.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.simulatedruntime.SimulatedNetwork;
@@ -75,10 +75,10 @@ final class StoreBackend implements DatabaseBackend {
   }
 
   @Override
-  public Instance openInstance(SimulatedProcess process, Role role, ClusterView view) {
+  public Instance openInstance(SimulatedProcess process, Role role, Membership membership) {
     if (role == Role.REPLICA) {
       var replica = new Replica(process, plan.store());
-      replica.updateView(view);
+      replica.updateMembership(membership);
       return new Instance(replica, replica::wrapHandler);
     }
     var participant = new LogParticipant(process);
@@ -142,7 +142,7 @@ final class StoreBackend implements DatabaseBackend {
 
     List<CommittedWrite> writes =
         history.findWrites(0, Long.MAX_VALUE).stream()
-            .filter(write -> !write.key().equals(ClusterView.ROW_KEY))
+            .filter(write -> !write.key().equals(Membership.ROW_KEY))
             .toList();
     int kind = random.nextInt(5);
     if (kind == 0) {
@@ -200,7 +200,7 @@ final class StoreBackend implements DatabaseBackend {
   private LogEntry createCommitEntry(long historyId, List<Write> writes) {
     var requestId = new RequestId(random.nextLong(), random.nextLong());
     return LogEntry.encode(
-        DIRECT_PROPOSAL_ID, historyId, 0, List.of(new Transaction(requestId, writes)));
+        DIRECT_PROPOSAL_ID, historyId, 0, List.of(new TransactionRequest(requestId, writes)));
   }
 
   private void commitEntry(LogEntry entry) {

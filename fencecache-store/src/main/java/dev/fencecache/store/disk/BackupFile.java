@@ -35,7 +35,7 @@ public record BackupFile(Path path) {
       }
       writer.finishFile();
       Files.move(temporaryPath, path);
-      DataDirectory.syncPath(parent);
+      StoreDirectory.syncPath(parent);
     } finally {
       Files.deleteIfExists(temporaryPath);
     }
@@ -48,21 +48,21 @@ public record BackupFile(Path path) {
    * @param previousDataName the name under which each directory keeps its previous data
    */
   public void restoreTo(
-      List<DataDirectory> directories, List<String> memberIds, String previousDataName)
+      List<StoreDirectory> directories, List<String> memberIds, String previousDataName)
       throws IOException, InterruptedException {
     long backupId = 0;
-    for (DataDirectory directory : directories) {
+    for (StoreDirectory directory : directories) {
       try (var reader = new Reader(path)) {
         backupId = reader.readBackupId();
         directory.resolveFirstSnapshot().writeTo(directory.getPartialSnapshotPath(), reader);
       } catch (IOException e) {
-        for (DataDirectory staged : directories) {
+        for (StoreDirectory staged : directories) {
           Files.deleteIfExists(staged.getPartialSnapshotPath());
         }
         throw e;
       }
     }
-    for (DataDirectory directory : directories) {
+    for (StoreDirectory directory : directories) {
       directory.resetData(previousDataName);
       new StartRecordFile(directory).writeStartRecord(StartRecord.ofOrigin(memberIds, backupId));
       directory.publishSnapshot(directory.resolveFirstSnapshot());

@@ -19,7 +19,7 @@ public final class DirectoryDigest {
   private DirectoryDigest() {}
 
   /** Returns the digest of a directory that Ratis does not have open. */
-  public static byte[] computeDigest(DataDirectory directory) throws IOException {
+  public static byte[] computeDigest(StoreDirectory directory) throws IOException {
     long snapshotIndex = directory.findLatestSnapshot().map(SnapshotFile::index).orElse(-1L);
     HashStream64 hash = Hashing.komihash5_0().hashStream().putLong(snapshotIndex);
     hashFile(directory.getGroupDirectory().resolve(StartRecordFile.FILE_NAME), hash);

@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
  */
 public final class LogReader {
   private final RaftLog log;
-  private final DataDirectory directory;
+  private final StoreDirectory directory;
   private final int cachedEntryCount;
   private SegmentReader reader = new SegmentReader();
   private @Nullable LogSegment segment;
   private long nextIndex;
 
   /** Leaves the last {@code cachedEntryCount} committed entries, and all later ones, to Ratis. */
-  public LogReader(RaftLog log, DataDirectory directory, int cachedEntryCount) {
+  public LogReader(RaftLog log, StoreDirectory directory, int cachedEntryCount) {
     this.log = log;
     this.directory = directory;
     this.cachedEntryCount = cachedEntryCount;

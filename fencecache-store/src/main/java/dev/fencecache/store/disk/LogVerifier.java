@@ -53,7 +53,7 @@ final class LogVerifier {
    */
   static List<VerifiedSegment> verifyLog(Path logDirectory, long snapshotIndex, long freeBytes)
       throws IOException {
-    List<LogSegment> segments = DataDirectory.listSegments(logDirectory);
+    List<LogSegment> segments = StoreDirectory.listSegments(logDirectory);
     Path termFile = logDirectory.resolve(TERM_FILE_NAME);
     if (snapshotIndex >= 0 || !segments.isEmpty() || Files.exists(termFile)) {
       verifyTermFile(termFile);
@@ -93,7 +93,7 @@ final class LogVerifier {
   static void deleteConflictingSegments(Path logDirectory, SnapshotFile snapshot)
       throws IOException {
     List<LogSegment> segments =
-        DataDirectory.listSegments(logDirectory).stream()
+        StoreDirectory.listSegments(logDirectory).stream()
             .filter(segment -> segment.endIndex() >= snapshot.index())
             .toList();
     LogSegment first =
@@ -112,7 +112,7 @@ final class LogVerifier {
     for (LogSegment segment : continuesSnapshot ? List.of(first) : segments.reversed()) {
       LOG.warn("Deleting {}, whose entries {} has overwritten", segment.path(), snapshot.path());
       Files.delete(segment.path());
-      DataDirectory.syncPath(logDirectory);
+      StoreDirectory.syncPath(logDirectory);
     }
   }
 

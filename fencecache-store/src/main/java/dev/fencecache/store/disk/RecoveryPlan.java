@@ -58,7 +58,7 @@ public final class RecoveryPlan {
    * {@code directory}.
    */
   public RecoveryPlan recoverShiftedState(
-      DataDirectory directory, RowDigestSource digestSource, LongConsumer memoryListener)
+      StoreDirectory directory, RowDigestSource digestSource, LongConsumer memoryListener)
       throws IOException, InterruptedException {
     if (snapshot == null || committedSegments.isEmpty()) {
       return this;

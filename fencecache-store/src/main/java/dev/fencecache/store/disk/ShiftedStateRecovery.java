@@ -90,7 +90,7 @@ record ShiftedStateRecovery(
   }
 
   /** Replaces the snapshot with the shifted state at the end of the first segment. */
-  void saveShiftedState(DataDirectory directory) throws IOException, InterruptedException {
+  void saveShiftedState(StoreDirectory directory) throws IOException, InterruptedException {
     StoreState state = snapshot.readState(memoryListener);
     repeatSnapshotEntries(state, _ -> {});
     RecoveryPlan.replaySegments(state, segments.subList(0, 1), memoryListener, _ -> {});

@@ -16,10 +16,10 @@ public final class StartRecordFile {
   private static final int VERSION_1_SNAPSHOT_HISTORY_ID_OFFSET = 1;
   private static final int VERSION_1_ENTRY_HISTORY_ID_OFFSET = 9;
 
-  private final DataDirectory directory;
+  private final StoreDirectory directory;
   private final Path path;
 
-  public StartRecordFile(DataDirectory directory) {
+  public StartRecordFile(StoreDirectory directory) {
     this.directory = directory;
     this.path = directory.getGroupDirectory().resolve(FILE_NAME);
   }
@@ -43,7 +43,7 @@ public final class StartRecordFile {
       Files.createDirectories(directory.getGroupDirectory());
       directory.syncParentDirectories();
     }
-    DataDirectory.replaceFile(path, startRecord.encode());
+    StoreDirectory.replaceFile(path, startRecord.encode());
   }
 
   private OptionalLong findVersion1HistoryId() throws IOException {

@@ -11,11 +11,11 @@ import org.jspecify.annotations.Nullable;
  * 3. Thread-safe.
  */
 public final class UpgradeRecordFile {
-  private final DataDirectory directory;
+  private final StoreDirectory directory;
   private final Path path;
   private volatile @Nullable UpgradeRecord upgradeRecord;
 
-  public UpgradeRecordFile(DataDirectory directory) {
+  public UpgradeRecordFile(StoreDirectory directory) {
     this.directory = directory;
     this.path = directory.getGroupDirectory().resolve("upgrade");
   }
@@ -43,7 +43,7 @@ public final class UpgradeRecordFile {
         savedRecord.withVotes(LogVerifier.readVote(directory.getLogDirectory()));
     // A directory without a snapshot can be that of a new store.
     if (snapshot.isPresent() && !loadedRecord.equals(savedRecord)) {
-      DataDirectory.replaceFile(path, loadedRecord.encode());
+      StoreDirectory.replaceFile(path, loadedRecord.encode());
     }
     upgradeRecord = loadedRecord;
   }
@@ -57,6 +57,6 @@ public final class UpgradeRecordFile {
   public synchronized void saveRowDigest(String leaderId, long rowDigest) throws IOException {
     UpgradeRecord changedRecord = findRecord().orElseThrow().withRowDigest(leaderId, rowDigest);
     upgradeRecord = changedRecord;
-    DataDirectory.replaceFile(path, changedRecord.encode());
+    StoreDirectory.replaceFile(path, changedRecord.encode());
   }
 }

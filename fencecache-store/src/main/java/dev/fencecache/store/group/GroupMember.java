@@ -1,7 +1,7 @@
 package dev.fencecache.store.group;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.GatewayRosterRow;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Limits;
@@ -10,7 +10,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.DatabaseState.Mode;
@@ -147,7 +147,7 @@ public final class GroupMember extends StoreInstance {
   }
 
   @Override
-  public void commit(Transaction transaction, Callback<Receipt> callback) {
+  public void commit(TransactionRequest transaction, Callback<Receipt> callback) {
     // The member list and the gateway roster must remain writable in a full store.
     boolean isClusterRow = transaction.writes().stream().allMatch(GroupMember::isClusterRowWrite);
     RequestError refusal = isClusterRow ? null : findRefusal(transaction);
@@ -283,7 +283,7 @@ public final class GroupMember extends StoreInstance {
     return replicationSource.getBacklogBytes();
   }
 
-  private @Nullable RequestError findRefusal(Transaction transaction) {
+  private @Nullable RequestError findRefusal(TransactionRequest transaction) {
     RequestError idRefusal = checkRequestId(transaction);
     if (idRefusal != null) {
       return idRefusal;
@@ -294,7 +294,7 @@ public final class GroupMember extends StoreInstance {
         : spaceRefusal;
   }
 
-  private @Nullable RequestError checkSpace(Transaction transaction) {
+  private @Nullable RequestError checkSpace(TransactionRequest transaction) {
     String detail;
     int retryAfterMillis = COMPACTION_RETRY_AFTER_MILLIS;
     long spareDiskBytes = spareDiskSupplier.getAsLong();
@@ -317,7 +317,7 @@ public final class GroupMember extends StoreInstance {
   }
 
   /** Added data takes space twice: in the log and in the next snapshot. */
-  private long computeRequiredDiskBytes(Transaction transaction) {
+  private long computeRequiredDiskBytes(TransactionRequest transaction) {
     if (transaction.writes().stream().allMatch(write -> write.value() == null)) {
       return 0;
     }
@@ -325,12 +325,12 @@ public final class GroupMember extends StoreInstance {
     return addsData(transaction) ? 2 * logBytes + OVERWRITE_RESERVE_BYTES : logBytes;
   }
 
-  private boolean addsData(Transaction transaction) {
+  private boolean addsData(TransactionRequest transaction) {
     return transaction.writes().stream().anyMatch(getStoreState()::isGrowingWrite);
   }
 
   /** A caller that repeats a commit supplies its generated id like a chosen one. */
-  private @Nullable RequestError checkRequestId(Transaction transaction) {
+  private @Nullable RequestError checkRequestId(TransactionRequest transaction) {
     RequestId id = transaction.requestId();
     if (!transaction.callerChosenId()) {
       return generatedIds.checkCapacity(getStoreState(), id);
@@ -341,7 +341,7 @@ public final class GroupMember extends StoreInstance {
   }
 
   private static boolean isClusterRowWrite(Write write) {
-    return write.key().equals(ClusterView.ROW_KEY) || write.key().equals(GatewayRosterRow.KEY);
+    return write.key().equals(Membership.ROW_KEY) || write.key().equals(GatewayRosterRow.KEY);
   }
 
   /** Returns whether {@code historyId} is the current history or one of its ancestors. */
@@ -410,7 +410,7 @@ public final class GroupMember extends StoreInstance {
   /** Truncates faster than the proposal appends, but never enough at once to stall the loop. */
   private long planTruncation(Proposal proposal) {
     int maxRecordCount = Limits.MAX_TRANSACTION_ROW_COUNT;
-    for (Transaction transaction : proposal.transactions) {
+    for (TransactionRequest transaction : proposal.transactions) {
       maxRecordCount += 2 * transaction.writes().size();
     }
     long expiredPosition = findRetainedPosition(settings.outboxRetention());

@@ -3,7 +3,7 @@ package dev.fencecache.store.group;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.store.state.LogEntry;
 import dev.fencecache.store.state.StoreState.Committed;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class Proposal {
   final long id;
   final long createdAtNanos;
-  final List<Transaction> transactions = new ArrayList<>();
+  final List<TransactionRequest> transactions = new ArrayList<>();
   final List<Callback<Receipt>> commitCallbacks = new ArrayList<>();
   final List<Callback<LogPosition>> probeCallbacks = new ArrayList<>();
   int byteCount;

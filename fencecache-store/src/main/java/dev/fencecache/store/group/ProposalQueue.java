@@ -3,7 +3,7 @@ package dev.fencecache.store.group;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.store.instance.StoreSettings;
@@ -56,7 +56,7 @@ final class ProposalQueue {
   }
 
   /** Queues a commit, unless the queue is full. */
-  boolean offerCommit(Transaction transaction, Callback<Receipt> callback) {
+  boolean offerCommit(TransactionRequest transaction, Callback<Receipt> callback) {
     if (queuedBytes >= settings.maxQueuedBytes() || hasStandingQueue()) {
       return false;
     }

@@ -3,8 +3,8 @@ package dev.fencecache.store.raft;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.NodeContext;
-import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.LogReader;
+import dev.fencecache.store.disk.StoreDirectory;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -72,7 +72,7 @@ final class AppendForwarder {
   }
 
   /** Forwards requests on the current thread until it is interrupted. */
-  void serveRequests(RaftLog log, DataDirectory directory) throws InterruptedException {
+  void serveRequests(RaftLog log, StoreDirectory directory) throws InterruptedException {
     var reader = new LogReader(log, directory, FollowerAppender.MAX_LAG_ENTRY_COUNT);
     while (true) {
       Task task = tasks.take();

@@ -1,8 +1,8 @@
 package dev.fencecache.store.raft;
 
-import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.StartRecord;
 import dev.fencecache.store.disk.StartRecordFile;
+import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.raft.StartReport.Decision;
 import java.io.IOException;
@@ -27,7 +27,7 @@ final class DirectoryGuard {
   private final String nodeId;
   private final List<String> memberIds;
   private final GroupPeers peers;
-  private final DataDirectory directory;
+  private final StoreDirectory directory;
   private final StartRecordFile file;
   private final Consumer<String> peerStartListener;
   private @Nullable StartReport report;
@@ -36,7 +36,7 @@ final class DirectoryGuard {
       String nodeId,
       List<String> memberIds,
       GroupPeers peers,
-      DataDirectory directory,
+      StoreDirectory directory,
       Consumer<String> peerStartListener) {
     this.nodeId = nodeId;
     this.memberIds = memberIds;

@@ -3,9 +3,9 @@ package dev.fencecache.store.raft;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.store.disk.DamagedDataException;
-import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.LogReader;
 import dev.fencecache.store.disk.SnapshotChunkReader;
+import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.raft.ReplicationChain.Route;
 import dev.fencecache.store.replication.TransferTimeout;
@@ -80,7 +80,7 @@ final class FollowerAppender extends LogAppenderBase {
       Clock clock,
       BooleanSupplier isAppending,
       GroupPeers peers,
-      DataDirectory directory,
+      StoreDirectory directory,
       Duration callTimeout,
       CatchUpPacer pacer,
       StallLog stallLog,
@@ -106,7 +106,7 @@ final class FollowerAppender extends LogAppenderBase {
   private final CatchUpPacer pacer;
   private final StallLog stallLog;
   private final Metrics metrics;
-  private final DataDirectory directory;
+  private final StoreDirectory directory;
   private final Consumer<IOException> damageHandler;
   private final Deque<Call> calls = new ArrayDeque<>();
   private final Semaphore signals = new Semaphore(0);

@@ -1,7 +1,7 @@
 package dev.fencecache.store.raft;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.NodeContext;
@@ -36,8 +36,8 @@ record GroupPeers(long processId, List<PeerChannel> channels) {
 
   /** Starts to connect. Must be called on the event loop. */
   static GroupPeers connect(
-      NodeContext context, ClusterView view, long processId, Runnable disconnectListener) {
-    List<Member> members = view.getMembers(Role.PRIMARY_GROUP);
+      NodeContext context, Membership membership, long processId, Runnable disconnectListener) {
+    List<Member> members = membership.getMembers(Role.PRIMARY_GROUP);
     List<Member> peers =
         members.stream().filter(member -> !member.id().equals(context.getNodeId())).toList();
     if (members.size() != GROUP_SIZE || peers.size() != GROUP_SIZE - 1) {

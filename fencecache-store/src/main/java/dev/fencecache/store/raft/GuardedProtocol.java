@@ -2,7 +2,7 @@ package dev.fencecache.store.raft;
 
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.Clock;
-import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.raft.RaftMessage.Request;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,7 +44,7 @@ final class GuardedProtocol {
   private final StartupGate gate;
   private final DelayMonitor delayMonitor;
   private final GroupPeers peers;
-  private final DataDirectory directory;
+  private final StoreDirectory directory;
   private final Clock clock;
   private final Metrics metrics;
   private volatile long appendedAtNanos;
@@ -56,7 +56,7 @@ final class GuardedProtocol {
       StartupGate gate,
       DelayMonitor delayMonitor,
       GroupPeers peers,
-      DataDirectory directory,
+      StoreDirectory directory,
       Clock clock,
       Metrics metrics) {
     this.ratis = ratis;

@@ -2,9 +2,9 @@ package dev.fencecache.store.raft;
 
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.runtime.NodeContext;
-import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.LogSegment;
 import dev.fencecache.store.disk.SnapshotFile;
+import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.group.GroupMember;
 import dev.fencecache.store.state.LogEntry;
 import dev.fencecache.store.state.Snapshot;
@@ -62,7 +62,7 @@ final class LogCompactor {
 
   private final NodeContext context;
   private final RaftSettings settings;
-  private final DataDirectory directory;
+  private final StoreDirectory directory;
   private final DiskBudget diskBudget;
   private final SnapshotStorage storage;
   private final BackgroundTasks tasks;
@@ -89,7 +89,7 @@ final class LogCompactor {
   LogCompactor(
       NodeContext context,
       RaftSettings settings,
-      DataDirectory directory,
+      StoreDirectory directory,
       DiskBudget diskBudget,
       SnapshotStorage storage,
       BackgroundTasks tasks,

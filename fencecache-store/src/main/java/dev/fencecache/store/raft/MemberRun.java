@@ -3,8 +3,8 @@ package dev.fencecache.store.raft;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.store.disk.DamagedDataException;
-import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.RecoveryPlan;
+import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.disk.UpgradeRecordFile;
 import dev.fencecache.store.group.GroupMember;
 import java.io.Closeable;
@@ -42,7 +42,7 @@ final class MemberRun implements Closeable {
       NodeContext context,
       RaftSettings settings,
       List<String> memberIds,
-      DataDirectory directory,
+      StoreDirectory directory,
       DiskBudget diskBudget,
       GroupPeers peers,
       GroupMember member,
@@ -54,7 +54,7 @@ final class MemberRun implements Closeable {
 
   private final Services services;
   private final NodeContext context;
-  private final DataDirectory directory;
+  private final StoreDirectory directory;
   private final GroupPeers peers;
   private final GroupMember member;
   private final BlockingQueue<Throwable> failures = new ArrayBlockingQueue<>(1);

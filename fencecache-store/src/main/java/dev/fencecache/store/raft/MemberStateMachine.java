@@ -2,8 +2,8 @@ package dev.fencecache.store.raft;
 
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.core.runtime.NodeContext;
-import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.SnapshotFile;
+import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.group.GroupMember;
 import dev.fencecache.store.state.LogEntry;
 import dev.fencecache.store.state.StoreState;
@@ -45,7 +45,7 @@ final class MemberStateMachine extends BaseStateMachine {
   private final NodeContext context;
   private final GroupMember member;
   private final StateVerifier verifier;
-  private final DataDirectory directory;
+  private final StoreDirectory directory;
   private final long segmentBytes;
   private final SnapshotStorage storage;
   private final LogCompactor compactor;
@@ -62,7 +62,7 @@ final class MemberStateMachine extends BaseStateMachine {
       RaftSettings settings,
       GroupMember member,
       StateVerifier verifier,
-      DataDirectory directory,
+      StoreDirectory directory,
       DiskBudget diskBudget,
       long replayedBytes,
       BackgroundTasks tasks,

@@ -1,14 +1,14 @@
 package dev.fencecache.store.raft;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.MessageRouter;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
-import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.IoMode;
+import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.group.GroupMember;
 import dev.fencecache.store.instance.StoreSettings;
 import dev.fencecache.store.state.StoreState;
@@ -51,13 +51,13 @@ public final class RaftNode implements AutoCloseable {
    */
   public RaftNode(
       NodeContext context,
-      ClusterView view,
+      Membership membership,
       StoreSettings storeSettings,
       RaftSettings settings,
       Consumer<Throwable> fatalErrorHandler) {
     this(
         context,
-        view,
+        membership,
         storeSettings,
         settings,
         settings.directory().toFile()::getUsableSpace,
@@ -67,16 +67,16 @@ public final class RaftNode implements AutoCloseable {
 
   RaftNode(
       NodeContext context,
-      ClusterView view,
+      Membership membership,
       StoreSettings storeSettings,
       RaftSettings settings,
       LongSupplier freeBytesSupplier,
       long processId,
       Consumer<Throwable> fatalErrorHandler) {
     this.context = context;
-    DataDirectory directory;
+    StoreDirectory directory;
     try {
-      directory = new DataDirectory(settings.directory(), selectSnapshotIoMode(view));
+      directory = new StoreDirectory(settings.directory(), selectSnapshotIoMode(membership));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -87,10 +87,10 @@ public final class RaftNode implements AutoCloseable {
         new MemberRun.Services(
             context,
             settings,
-            view.getMembers(Role.PRIMARY_GROUP).stream().map(Member::id).toList(),
+            membership.getMembers(Role.PRIMARY_GROUP).stream().map(Member::id).toList(),
             directory,
             new DiskBudget(freeBytesSupplier, settings.getLogReserveBytes()),
-            GroupPeers.connect(context, view, processId, this::updateRole),
+            GroupPeers.connect(context, membership, processId, this::updateRole),
             new GroupMember(context, storeSettings, commitLog),
             commitLog,
             pacer,
@@ -134,8 +134,8 @@ public final class RaftNode implements AutoCloseable {
   }
 
   /** Adopts the addresses of the other members. Their ids are fixed. */
-  public void updateView(ClusterView view) {
-    for (Member peer : view.getMembers(Role.PRIMARY_GROUP)) {
+  public void updateMembership(Membership membership) {
+    for (Member peer : membership.getMembers(Role.PRIMARY_GROUP)) {
       services.peers().findChannel(peer.id()).ifPresent(channel -> channel.updateAddress(peer));
     }
   }
@@ -160,9 +160,9 @@ public final class RaftNode implements AutoCloseable {
   }
 
   /** Members that share a host would fill its page cache with three copies of the data. */
-  private static IoMode selectSnapshotIoMode(ClusterView view) {
+  private static IoMode selectSnapshotIoMode(Membership membership) {
     long hostCount =
-        view.getMembers(Role.PRIMARY_GROUP).stream().map(Member::host).distinct().count();
+        membership.getMembers(Role.PRIMARY_GROUP).stream().map(Member::host).distinct().count();
     return hostCount == 1 ? IoMode.DIRECT : IoMode.BUFFERED;
   }
 

@@ -1,6 +1,6 @@
 package dev.fencecache.store.raft;
 
-import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.state.LogEntry;
 import java.io.Closeable;
 import java.io.IOException;
@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The running Ratis server, reduced to the operations that the store uses. Thread-safe. */
 final class RatisMember implements Closeable {
-  private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(DataDirectory.GROUP_ID);
+  private static final RaftGroupId GROUP_ID = RaftGroupId.valueOf(StoreDirectory.GROUP_ID);
 
   private final RaftServer server;
   private final RaftServer.Division division;

@@ -1,7 +1,7 @@
 package dev.fencecache.store.raft;
 
-import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.RecoveryPlan;
+import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.state.LogEntry;
 import java.time.Duration;
 import java.util.List;
@@ -20,7 +20,7 @@ import org.apache.ratis.util.TimeDuration;
 final class RatisProperties {
   private RatisProperties() {}
 
-  static RaftProperties create(RaftSettings settings, DataDirectory directory) {
+  static RaftProperties create(RaftSettings settings, StoreDirectory directory) {
     var properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new TransportRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(directory.getRaftDirectory().toFile()));
@@ -52,7 +52,7 @@ final class RatisProperties {
     Log.setPurgeGap(properties, 1);
     RaftServerConfigKeys.Write.setByteLimit(
         properties, SizeInBytes.valueOf(RecoveryPlan.MAX_UNCOMMITTED_BYTES));
-    // Ratis preallocates by writing zeroes, until DataDirectory has extended the new segment.
+    // Ratis preallocates by writing zeroes, until StoreDirectory has extended the new segment.
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf(64 * 1024));
     // Commit records would double the syncs. The start-up gate replaces the check that needs them.
     Log.setLogMetadataEnabled(properties, false);

@@ -1,7 +1,7 @@
 package dev.fencecache.store.raft;
 
-import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.SnapshotFile;
+import dev.fencecache.store.disk.StoreDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -22,13 +22,13 @@ import org.jspecify.annotations.Nullable;
  * leader installs. Thread-safe.
  */
 final class SnapshotStorage implements StateMachineStorage {
-  private final DataDirectory directory;
+  private final StoreDirectory directory;
   private volatile @Nullable SnapshotInfo latest;
   private volatile @Nullable SnapshotInfo replayedState;
   private volatile long fileBytes;
   private boolean installing;
 
-  SnapshotStorage(DataDirectory directory) throws IOException {
+  SnapshotStorage(StoreDirectory directory) throws IOException {
     this.directory = directory;
     readLatestSnapshot();
   }
@@ -87,7 +87,7 @@ final class SnapshotStorage implements StateMachineStorage {
     return fileBytes;
   }
 
-  // DataDirectory manages the files.
+  // StoreDirectory manages the files.
 
   @Override
   public void init(RaftStorage raftStorage) {}

@@ -1,7 +1,7 @@
 package dev.fencecache.store.raft;
 
-import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.DirectoryDigest;
+import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import java.io.IOException;
 import java.util.Arrays;
@@ -20,10 +20,10 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class StopRecords {
   private final GroupPeers peers;
-  private final DataDirectory directory;
+  private final StoreDirectory directory;
   private final Map<String, byte[]> digestsByPeer = new ConcurrentHashMap<>();
 
-  StopRecords(GroupPeers peers, DataDirectory directory) {
+  StopRecords(GroupPeers peers, StoreDirectory directory) {
     this.peers = peers;
     this.directory = directory;
   }

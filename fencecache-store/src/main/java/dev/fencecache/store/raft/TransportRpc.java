@@ -1,6 +1,6 @@
 package dev.fencecache.store.raft;
 
-import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -37,7 +37,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   private final GroupPeers peers;
   private final StartupGate gate;
   private final StateVerifier verifier;
-  private final DataDirectory directory;
+  private final StoreDirectory directory;
 
   private final FollowerAppender.Services services;
   private final Map<RaftPeerId, LogAppender> appenders = new ConcurrentHashMap<>();
@@ -47,7 +47,7 @@ final class TransportRpc implements RaftServerRpc, ServerFactory {
   TransportRpc(
       StartupGate gate,
       StateVerifier verifier,
-      DataDirectory directory,
+      StoreDirectory directory,
       FollowerAppender.Services services) {
     this.peers = services.peers();
     this.gate = gate;

@@ -1,12 +1,12 @@
 package dev.fencecache.store.replication;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.DatabaseState;
 import dev.fencecache.core.database.DatabaseState.Mode;
@@ -76,12 +76,12 @@ public final class Replica extends StoreInstance {
         new ReplicationSource(context, settings, this, this::getFetchedState, () -> fetchedLineage);
   }
 
-  /** Follows the primary group of {@code view}. The first call starts the replica. */
-  public void updateView(ClusterView view) {
-    ReplicaTree tree = ReplicaTree.locateReplica(view, context.getNodeId());
+  /** Follows the primary group of {@code membership}. The first call starts the replica. */
+  public void updateMembership(Membership membership) {
+    ReplicaTree tree = ReplicaTree.locateReplica(membership, context.getNodeId());
     hasChildren = tree.hasChildren();
     maxParentLagNanos = (tree.depth() + 1L) * MAX_PARENT_LAG_NANOS_PER_LEVEL;
-    source.updateView(view, tree);
+    source.updateMembership(membership, tree);
     sendNextRequest();
   }
 
@@ -96,7 +96,7 @@ public final class Replica extends StoreInstance {
   }
 
   @Override
-  public void commit(Transaction transaction, Callback<Receipt> callback) {
+  public void commit(TransactionRequest transaction, Callback<Receipt> callback) {
     callback.onFailure(createNotPrimaryError());
   }
 

@@ -1,7 +1,7 @@
 package dev.fencecache.store.replication;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 record ReplicaTree(
     @Nullable Member parent, int depth, boolean hasChildren, int firstMemberIndex, int memberStep) {
 
-  static ReplicaTree locateReplica(ClusterView view, String replicaId) {
-    List<Member> replicas = view.getMembers(Role.REPLICA);
+  static ReplicaTree locateReplica(Membership membership, String replicaId) {
+    List<Member> replicas = membership.getMembers(Role.REPLICA);
     int index = replicas.stream().map(Member::id).toList().indexOf(replicaId);
     int step = index % 2 == 0 ? -1 : 1;
     if (index < 0 || replicas.stream().map(Member::host).distinct().count() == 1) {

@@ -1,7 +1,7 @@
 package dev.fencecache.store.replication;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.link.PeerLink;
 import dev.fencecache.core.message.ControlMessage.Failure;
@@ -65,10 +65,10 @@ final class SourceSelector implements ConnectionHandler {
     this.primaryAllowedUntilNanos = context.getClock().readNanos();
   }
 
-  void updateView(ClusterView view, ReplicaTree tree) {
+  void updateMembership(Membership membership, ReplicaTree tree) {
     setParent(tree.parent());
     memberStep = tree.memberStep();
-    List<Member> members = view.getMembers(Role.PRIMARY_GROUP);
+    List<Member> members = membership.getMembers(Role.PRIMARY_GROUP);
     if (members.isEmpty() || members.equals(links.stream().map(PeerLink::getMember).toList())) {
       return;
     }

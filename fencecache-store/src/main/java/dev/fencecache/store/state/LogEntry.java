@@ -5,7 +5,7 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.outbox.Bytes;
 import java.nio.ByteBuffer;
@@ -134,11 +134,11 @@ public record LogEntry(byte[] bytes) {
   }
 
   /** Returns the largest number of bytes that {@code transaction} adds to an entry. */
-  public static int computeSize(Transaction transaction) {
+  public static int computeSize(TransactionRequest transaction) {
     return computeSize(transaction, FORMAT_VERSION);
   }
 
-  private static int computeSize(Transaction transaction, byte formatVersion) {
+  private static int computeSize(TransactionRequest transaction, byte formatVersion) {
     int size =
         TRANSACTION_HEADER_BYTES
             + (formatVersion < 3 || transaction.attempt() == null ? 0 : ATTEMPT_BYTES);
@@ -153,7 +153,10 @@ public record LogEntry(byte[] bytes) {
    * records.
    */
   public static LogEntry encode(
-      long proposalId, long historyId, long truncateThrough, List<Transaction> transactions) {
+      long proposalId,
+      long historyId,
+      long truncateThrough,
+      List<TransactionRequest> transactions) {
     return encode(
         new Header(
             proposalId, historyId, truncateThrough, truncateThrough, 0, 0, LogPosition.NO_HISTORY),
@@ -161,14 +164,14 @@ public record LogEntry(byte[] bytes) {
         (byte) 1);
   }
 
-  public static LogEntry encode(Header header, List<Transaction> transactions) {
+  public static LogEntry encode(Header header, List<TransactionRequest> transactions) {
     return encode(header, transactions, header.time == null ? 2 : FORMAT_VERSION);
   }
 
   private static LogEntry encode(
-      Header header, List<Transaction> transactions, byte formatVersion) {
+      Header header, List<TransactionRequest> transactions, byte formatVersion) {
     int size = getHeaderBytes(formatVersion);
-    for (Transaction transaction : transactions) {
+    for (TransactionRequest transaction : transactions) {
       size += computeSize(transaction, formatVersion);
     }
     ByteBuffer buffer = ByteBuffer.allocate(size);
@@ -188,7 +191,7 @@ public record LogEntry(byte[] bytes) {
       buffer.putLong(header.time.elapsedMillis).putLong(header.time.wallMillis);
     }
     MessageDigest digest = createDigest();
-    for (Transaction transaction : transactions) {
+    for (TransactionRequest transaction : transactions) {
       buffer.putLong(transaction.requestId().high()).putLong(transaction.requestId().low());
       int digestOffset = buffer.position();
       int writesOffset = digestOffset + DIGEST_BYTES;

@@ -174,8 +174,8 @@ final class RequestTable {
     return getRecordCount() * MEMORY_BYTES_PER_RECORD;
   }
 
-  RecordQueue createView() {
-    return records.createView();
+  RecordQueue createSnapshot() {
+    return records.createSnapshot();
   }
 
   private void rebuildShard(int shardIndex) {

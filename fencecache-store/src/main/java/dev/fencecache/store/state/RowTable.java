@@ -25,7 +25,7 @@ final class RowTable {
   private final RowPages pages = new RowPages();
   private final long[][] tables = new long[Key.SLOT_COUNT][2];
   private final int[] tableSizes = new int[Key.SLOT_COUNT];
-  private final List<View> views = new ArrayList<>();
+  private final List<TableSnapshot> snapshots = new ArrayList<>();
 
   /** Keeps the compiler from removing the loads that prefetch. */
   private final int[] prefetchResult = new int[1];
@@ -84,7 +84,7 @@ final class RowTable {
   /**
    * Replaces the row of {@code key} with one of {@code length}.
    *
-   * @param encoder fills the row, with a position above that of every open view
+   * @param encoder fills the row, with a position above that of every open snapshot
    */
   void putRow(Key key, int length, Consumer<Row> encoder) {
     Row row = allocateRow(key, length);
@@ -132,9 +132,9 @@ final class RowTable {
   }
 
   /** Captures the current rows, none of which may have a position above {@code position}. */
-  View openView(long position) {
-    views.add(new View(position));
-    return views.getLast();
+  TableSnapshot openSnapshot(long position) {
+    snapshots.add(new TableSnapshot(position));
+    return snapshots.getLast();
   }
 
   private void prefetchElements(long[] elements) {
@@ -149,8 +149,8 @@ final class RowTable {
   private void retireRow(int slot, long address) {
     Row row = pages.getRow(address);
     rowHashSum -= hashRow(row);
-    for (View view : views) {
-      view.saveRow(slot, row);
+    for (TableSnapshot snapshot : snapshots) {
+      snapshot.saveRow(slot, row);
     }
   }
 
@@ -226,13 +226,13 @@ final class RowTable {
   /**
    * The rows as of one position, read a slot at a time. It copies unread rows before they change.
    */
-  final class View {
+  final class TableSnapshot {
     private final long position;
     private final Map<Integer, List<byte[]>> savedRowsBySlot = new HashMap<>();
     private int nextSlot;
     private long savedBytes;
 
-    private View(long position) {
+    private TableSnapshot(long position) {
       this.position = position;
     }
 
@@ -267,7 +267,7 @@ final class RowTable {
 
     /** Idempotent. */
     void close() {
-      views.remove(this);
+      snapshots.remove(this);
     }
 
     private void saveRow(int slot, Row row) {

@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A point-in-time view of a {@link StoreState}, read once as a sequence of blocks while commits
+ * A point-in-time copy of a {@link StoreState}, read once as a sequence of blocks while commits
  * continue. The same blocks go to snapshot files and to replicas.
  *
  * <p>The first block is a {@link SnapshotHeader}. Each other block is a sequence of {@code
@@ -28,7 +28,7 @@ public final class Snapshot implements AutoCloseable {
   private static final int SMALL_BUFFER_BYTES = LogEntry.TARGET_BYTES + 20_000;
 
   private final SnapshotHeader header;
-  private final RowTable.View rows;
+  private final RowTable.TableSnapshot rows;
 
   /** The rows of the last slot that did not fit in their block. */
   private final Queue<byte[]> overflowRows = new ArrayDeque<>();
@@ -51,7 +51,7 @@ public final class Snapshot implements AutoCloseable {
       RecordQueue chosenRequests,
       Consumer<Snapshot> closeListener) {
     this.header = header;
-    this.rows = rowTable.openView(header.position());
+    this.rows = rowTable.openSnapshot(header.position());
     this.outboxRecords = outboxRecords;
     this.generatedRequests = generatedRequests;
     this.chosenRequests = chosenRequests;

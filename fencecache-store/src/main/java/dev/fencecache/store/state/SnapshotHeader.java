@@ -12,8 +12,8 @@ import java.util.ArrayList;
  * The first block of a snapshot: the state's scalar fields, the write count of each slot and, from
  * format 2 on, the reserved position and the forks of the lineage.
  *
- * @param requestFields those of {@link RequestHistory}. Without any, the header has format 2, which
- *     an earlier release can read
+ * @param requestFields those of {@link RequestDeduplicator}. Without any, the header has format 2,
+ *     which an earlier release can read
  */
 record SnapshotHeader(
     Lineage lineage,

@@ -56,7 +56,7 @@ public final class StoreState {
   private static final long MAX_RANDOM_JUMP_RANGE = 1L << 38;
 
   final RowTable rows = new RowTable();
-  final RequestHistory requests;
+  final RequestDeduplicator requests;
   private final Outbox outbox;
   private final List<Snapshot> openSnapshots = new ArrayList<>();
   private final ConflictLog conflictLog = new ConflictLog();
@@ -93,7 +93,7 @@ public final class StoreState {
 
   StoreState(SnapshotHeader header) {
     lineage = header.lineage();
-    requests = new RequestHistory(header.requestFields());
+    requests = new RequestDeduplicator(header.requestFields());
     position = header.position();
     reservedPosition = header.reservedPosition();
     collectedThrough = header.collectedThrough();
@@ -319,9 +319,9 @@ public final class StoreState {
         new Snapshot(
             header,
             rows,
-            outbox.createView(),
-            includeRequestIds ? requests.generated.createView() : new RecordQueue(),
-            includeRequestIds ? requests.chosen.createView() : new RecordQueue(),
+            outbox.createSnapshot(),
+            includeRequestIds ? requests.generated.createSnapshot() : new RecordQueue(),
+            includeRequestIds ? requests.chosen.createSnapshot() : new RecordQueue(),
             openSnapshots::remove);
     openSnapshots.add(snapshot);
     return snapshot;

@@ -17,7 +17,7 @@ import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.SlotCounts;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.simulatedruntime.SimulatedNetwork;
@@ -293,7 +293,7 @@ class GroupMemberTest {
     long nowMillis = process.getClock().readWallMillis();
     RequestId committedId = RequestId.createTimestamped(1, (byte) 0, nowMillis);
     RequestId undeliveredId = RequestId.createTimestamped(2, (byte) 0, nowMillis);
-    var transaction = new Transaction(committedId, List.of(createPut("key", "chosen")));
+    var transaction = new TransactionRequest(committedId, List.of(createPut("key", "chosen")));
     member.commit(transaction, new RecordingCallback<>());
     commitPeriodically(Duration.ofSeconds(ageSeconds));
 
@@ -343,7 +343,8 @@ class GroupMemberTest {
 
   @Test
   void generatedIdOutlivesOutboxThatReachedItsByteLimit() {
-    var transaction = new Transaction(new RequestId(-1, 1), List.of(createPut("key", "chosen")));
+    var transaction =
+        new TransactionRequest(new RequestId(-1, 1), List.of(createPut("key", "chosen")));
     member.commit(transaction, new RecordingCallback<>());
     for (int i = 0; i < 1000; i++) {
       startCommit();
@@ -380,7 +381,7 @@ class GroupMemberTest {
 
   @Test
   void refusesCommitsBehindStandingQueue() {
-    var submitted = new ArrayList<Transaction>();
+    var submitted = new ArrayList<TransactionRequest>();
     var queue =
         new ProposalQueue(
             process,
@@ -461,7 +462,7 @@ class GroupMemberTest {
 
   private RecordingCallback<Receipt> startChosenCommit(RequestId id) {
     var transaction =
-        new Transaction(id, List.of(createPut("key", "chosen")), /* callerChosenId= */ true);
+        new TransactionRequest(id, List.of(createPut("key", "chosen")), /* callerChosenId= */ true);
     return recordCall(callback -> member.commit(transaction, callback));
   }
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.store.disk.TestFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,7 +47,7 @@ class DiskFormatIT {
     assertThat(deleted.value()).isNull();
     assertThat(deleted.validFrom()).isEqualTo(2);
     var firstTransaction =
-        new Transaction(
+        new TransactionRequest(
             new RequestId(1, 1),
             List.of(createPut("in-snapshot", "first"), createPut("deleted", "first")));
     assertThat(group.commitTransaction(firstTransaction).position()).isEqualTo(1);

@@ -9,12 +9,12 @@ import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Database;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.store.RecordingCallback;
-import dev.fencecache.store.disk.DataDirectory;
+import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.raft.RaftMessage.Procedure;
 import dev.fencecache.store.state.LogEntry;
 import java.io.IOException;
@@ -80,7 +80,7 @@ class FailoverIT {
 
   @Test
   void successorReturnsFirstReceiptForRetriedTransaction() {
-    Transaction transaction = createTransaction(createPut("key", "first"));
+    TransactionRequest transaction = createTransaction(createPut("key", "first"));
     Receipt first = group.commitTransaction(transaction);
     Receipt second = group.commitValue("key", "second");
 
@@ -270,7 +270,7 @@ class FailoverIT {
   private static byte[] encodeVoteRequest(String candidateId, MemberStatus voterStatus) {
     var groupId =
         RaftGroupIdProto.newBuilder()
-            .setId(RaftGroupId.valueOf(DataDirectory.GROUP_ID).toByteString());
+            .setId(RaftGroupId.valueOf(StoreDirectory.GROUP_ID).toByteString());
     return RequestVoteRequestProto.newBuilder()
         .setServerRequest(
             RaftRpcRequestProto.newBuilder()
@@ -283,7 +283,7 @@ class FailoverIT {
   }
 
   private RecordingCallback<Receipt> startCommit(String id, String value) {
-    Transaction transaction = createTransaction(createPut("key", value));
+    TransactionRequest transaction = createTransaction(createPut("key", value));
     return group.startCall(id, (database, callback) -> database.commit(transaction, callback));
   }
 }

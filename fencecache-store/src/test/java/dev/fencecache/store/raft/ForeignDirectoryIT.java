@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.IoMode;
 import dev.fencecache.store.disk.StartRecordFile;
+import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.disk.TestFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -224,7 +224,7 @@ class ForeignDirectoryIT {
   private void addStarts(List<String> recorderIds, String memberId, List<Long> startIds)
       throws IOException {
     for (String id : recorderIds) {
-      try (var data = new DataDirectory(group.getDirectory(id), IoMode.BUFFERED)) {
+      try (var data = new StoreDirectory(group.getDirectory(id), IoMode.BUFFERED)) {
         var file = new StartRecordFile(data);
         file.writeStartRecord(file.readStartRecord(TestGroup.IDS).withStarts(memberId, startIds));
       }

@@ -2,9 +2,9 @@ package dev.fencecache.store.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.IoMode;
 import dev.fencecache.store.disk.LogReader;
+import dev.fencecache.store.disk.StoreDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +27,7 @@ class LogReaderIT {
       RaftLog log = group.getRatis(leaderId).getLog();
       Files.createSymbolicLink(alias.resolve("raft"), group.getDirectory(leaderId).resolve("raft"));
 
-      try (var directory = new DataDirectory(alias, IoMode.BUFFERED)) {
+      try (var directory = new StoreDirectory(alias, IoMode.BUFFERED)) {
         var reader = new LogReader(log, directory, 2);
         LogEntryProto firstEntry = reader.readEntry(3);
         for (long index : new long[] {4, 4, 0, 6, 12, 13, 17, 18, 21, 999, 9}) {

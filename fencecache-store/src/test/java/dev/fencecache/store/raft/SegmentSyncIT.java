@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.store.RecordingCallback;
-import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.IoMode;
+import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.disk.TestFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -90,7 +90,7 @@ class SegmentSyncIT {
     Path segment = TestFiles.findFile(root, "log_inprogress_");
     Path previousFile = Files.createLink(directory.resolve("previous"), segment);
 
-    try (var data = new DataDirectory(root, IoMode.BUFFERED)) {
+    try (var data = new StoreDirectory(root, IoMode.BUFFERED)) {
       data.planRecovery();
     }
 
@@ -100,7 +100,7 @@ class SegmentSyncIT {
 
   /** Commits a burst of entries that each fill a segment, so that whole segments are queued. */
   private static void startAndCommitBurst(TestGroup group) {
-    List<Transaction> transactions =
+    List<TransactionRequest> transactions =
         Stream.generate(
                 () -> createTransaction(createPut("key", "x".repeat(Limits.MAX_VALUE_BYTES))))
             .limit(ENTRY_COUNT)

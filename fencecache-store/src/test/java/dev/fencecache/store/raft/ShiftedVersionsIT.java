@@ -12,9 +12,9 @@ import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.DatabaseState.Mode;
-import dev.fencecache.store.disk.DataDirectory;
 import dev.fencecache.store.disk.IoMode;
 import dev.fencecache.store.disk.SnapshotFile;
+import dev.fencecache.store.disk.StoreDirectory;
 import dev.fencecache.store.state.LogEntry;
 import dev.fencecache.store.state.Snapshot;
 import dev.fencecache.store.state.StoreState;
@@ -358,7 +358,7 @@ class ShiftedVersionsIT {
 
   private void writeSnapshot(String id, int snapshotIndex, boolean shifted)
       throws IOException, InterruptedException {
-    try (var directory = new DataDirectory(group.getDirectory(id), IoMode.BUFFERED);
+    try (var directory = new StoreDirectory(group.getDirectory(id), IoMode.BUFFERED);
         Snapshot snapshot = createState(snapshotIndex, shifted).openSnapshot(true)) {
       SnapshotFile file = directory.resolveSnapshot(log.get(snapshotIndex).term, snapshotIndex);
       file.writeTo(
@@ -374,7 +374,7 @@ class ShiftedVersionsIT {
   }
 
   private Path getGroupDirectory(String id) {
-    return group.getDirectory(id).resolve("raft").resolve(DataDirectory.GROUP_ID.toString());
+    return group.getDirectory(id).resolve("raft").resolve(StoreDirectory.GROUP_ID.toString());
   }
 
   private void writeSegment(Path path, int startIndex, int endIndex) throws IOException {

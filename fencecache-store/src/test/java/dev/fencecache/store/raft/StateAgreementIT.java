@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.store.RecordingCallback;
 import dev.fencecache.store.disk.RecoveryPlan;
 import dev.fencecache.store.disk.TestFiles;
@@ -100,7 +100,8 @@ class StateAgreementIT {
   /** Creates the row, has a second creation rejected, and deletes the row. */
   private static void commitRejectedClaim(TestGroup group, String key) {
     group.commitValue(key, "accepted");
-    Transaction claim = createTransaction(createConditionalPut(key, "rejected", Answer.NO_VERSION));
+    TransactionRequest claim =
+        createTransaction(createConditionalPut(key, "rejected", Answer.NO_VERSION));
     group.waitUntil(
         () -> {
           RecordingCallback<Receipt> call =

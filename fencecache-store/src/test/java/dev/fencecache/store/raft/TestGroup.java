@@ -6,14 +6,14 @@ import static dev.fencecache.store.Transactions.createTransaction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.Database;
 import dev.fencecache.core.database.DatabaseState;
@@ -157,7 +157,7 @@ final class TestGroup implements AutoCloseable {
             () ->
                 new RaftNode(
                     runtime,
-                    createView(),
+                    createMembership(),
                     StoreSettings.withReadCapacity(1e9),
                     settings,
                     () -> computeFreeBytes(id),
@@ -299,7 +299,7 @@ final class TestGroup implements AutoCloseable {
 
   /** Makes the running members call those of {@code other} instead of each other. */
   void adoptAddresses(TestGroup other) {
-    publishView(other.createView());
+    publishMembership(other.createMembership());
   }
 
   Receipt commitValue(String key, String value) {
@@ -307,7 +307,7 @@ final class TestGroup implements AutoCloseable {
   }
 
   /** Retries on whichever member leads until the transaction is acknowledged. */
-  Receipt commitTransaction(Transaction transaction) {
+  Receipt commitTransaction(TransactionRequest transaction) {
     var receipt = new AtomicReference<Receipt>();
     waitUntil(
         () -> {
@@ -408,15 +408,16 @@ final class TestGroup implements AutoCloseable {
         id,
         new Member(
             id, Role.PRIMARY_GROUP, address.getAddress().getHostAddress(), address.getPort()));
-    publishView(createView());
+    publishMembership(createMembership());
   }
 
-  private void publishView(ClusterView view) {
-    nodes.forEach((nodeId, node) -> runtimes.get(nodeId).execute(() -> node.updateView(view)));
+  private void publishMembership(Membership membership) {
+    nodes.forEach(
+        (nodeId, node) -> runtimes.get(nodeId).execute(() -> node.updateMembership(membership)));
   }
 
-  private ClusterView createView() {
-    return new ClusterView(0, List.copyOf(members.values()), 1, List.of());
+  private Membership createMembership() {
+    return new Membership(0, List.copyOf(members.values()), 1, List.of());
   }
 
   /** With different addresses, the members replicate as they do on separate hosts. */

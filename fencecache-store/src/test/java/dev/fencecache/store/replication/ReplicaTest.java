@@ -5,8 +5,8 @@ import static dev.fencecache.store.Transactions.createPut;
 import static dev.fencecache.store.Transactions.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
@@ -75,17 +75,17 @@ class ReplicaTest {
         network
             .startProcess("writer")
             .scheduleRepeating(WRITE_INTERVAL.toNanos(), this::commitWrite);
-    replica.updateView(createView("replica-1"));
+    replica.updateMembership(createMembership("replica-1"));
   }
 
   @Test
   void childFollowsLaggingParentAndFallsBackToMembers() {
-    ClusterView view = createView("replica-0", "replica-1");
+    Membership membership = createMembership("replica-0", "replica-1");
     SimulatedProcess parentProcess = network.startProcess("replica-0");
     var parent = new Replica(parentProcess, SETTINGS);
     parentProcess.listen(parent.wrapHandler((connection, message) -> {}));
-    parent.updateView(view);
-    replica.updateView(view);
+    parent.updateMembership(membership);
+    replica.updateMembership(membership);
     network.runFor(Duration.ofSeconds(5));
 
     parentProcess.setFaults(new InjectedFaults(Set.of(), 0, 0, 8000, InjectedFaults.UNTHROTTLED));
@@ -102,14 +102,14 @@ class ReplicaTest {
 
   @Test
   void onlyChildrenOfPausedRootTurnToMembers() {
-    ClusterView view = createView("root", "left", "right", "replica-1");
+    Membership membership = createMembership("root", "left", "right", "replica-1");
     for (String id : List.of("root", "left", "right")) {
       SimulatedProcess otherProcess = network.startProcess(id);
       var other = new Replica(otherProcess, SETTINGS);
       otherProcess.listen(other.wrapHandler((connection, message) -> {}));
-      other.updateView(view);
+      other.updateMembership(membership);
     }
-    replica.updateView(view);
+    replica.updateMembership(membership);
     network.runFor(Duration.ofSeconds(5));
 
     process.setFaults(
@@ -259,11 +259,11 @@ class ReplicaTest {
     assertConverges(2);
   }
 
-  private static ClusterView createView(String... replicaIds) {
+  private static Membership createMembership(String... replicaIds) {
     var nodes = new ArrayList<Member>();
     MEMBER_IDS.forEach(id -> nodes.add(new Member(id, Role.PRIMARY_GROUP, id, 1)));
     List.of(replicaIds).forEach(id -> nodes.add(new Member(id, Role.REPLICA, id, 1)));
-    return new ClusterView(0, nodes, 1, List.of());
+    return new Membership(0, nodes, 1, List.of());
   }
 
   private void delayLinks() {

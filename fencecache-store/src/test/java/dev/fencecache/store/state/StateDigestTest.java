@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.fencecache.core.data.CommitAttempt;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import java.util.List;
 import java.util.stream.Stream;
@@ -137,7 +137,7 @@ class StateDigestTest {
   }
 
   private static void applyFormat3Entry(
-      StoreState state, long expiredThroughMillis, List<Transaction> transactions) {
+      StoreState state, long expiredThroughMillis, List<TransactionRequest> transactions) {
     var time = new LogEntry.Time(expiredThroughMillis + 1000, 1_800_000_000_000L);
     var header =
         new LogEntry.Header(

@@ -7,7 +7,7 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.outbox.Outbox;
 import dev.fencecache.store.state.StoreState.Committed;
@@ -32,7 +32,7 @@ class StoreStateModelTest {
   private final Map<Key, Long> lastWritePositions = new HashMap<>();
   private final List<OutboxRecord> expectedRecords = new ArrayList<>();
   private final long[] expectedSlotCounts = new long[Key.SLOT_COUNT];
-  private final List<Transaction> transactions = new ArrayList<>();
+  private final List<TransactionRequest> transactions = new ArrayList<>();
   private final List<Receipt> receipts = new ArrayList<>();
   private final StoreState replica = new StoreState();
   private StoreState member = new StoreState();
@@ -69,7 +69,7 @@ class StoreStateModelTest {
   private List<AppliedEntry> applyRandomEntries(SplittableRandom random) {
     var entries = new ArrayList<AppliedEntry>();
     for (int i = 0; i < TRANSACTIONS_PER_ROUND; i++) {
-      Transaction transaction = createRandomTransaction(random);
+      TransactionRequest transaction = createRandomTransaction(random);
       addToModel(transaction);
       int retriedIndex = random.nextInt(truncatedThrough, transactions.size());
       LogEntry entry =
@@ -86,7 +86,7 @@ class StoreStateModelTest {
     return entries;
   }
 
-  private static Transaction createRandomTransaction(SplittableRandom random) {
+  private static TransactionRequest createRandomTransaction(SplittableRandom random) {
     var writes = new ArrayList<Write>();
     for (int id : random.ints(random.nextInt(1, 4), 0, KEY_COUNT).distinct().toArray()) {
       byte[] value = new byte[random.nextInt(1 << random.nextInt(12))];
@@ -97,7 +97,7 @@ class StoreStateModelTest {
     return createTransaction(writes.toArray(Write[]::new));
   }
 
-  private void addToModel(Transaction transaction) {
+  private void addToModel(TransactionRequest transaction) {
     transactions.add(transaction);
     long position = transactions.size();
     for (Write write : transaction.writes()) {

@@ -12,7 +12,7 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.OutboxRecord;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.store.state.StoreState.Committed;
 import dev.fencecache.store.state.StoreState.Outcome;
@@ -64,11 +64,11 @@ class StoreStateTest {
 
   @Test
   void rejectsRequestIdReusedWithOtherWrites() {
-    Transaction first = createTransaction(createPut("a", "1"));
+    TransactionRequest first = createTransaction(createPut("a", "1"));
     applyTransaction(first);
 
     Outcome outcome =
-        applyTransaction(new Transaction(first.requestId(), List.of(createPut("a", "2"))));
+        applyTransaction(new TransactionRequest(first.requestId(), List.of(createPut("a", "2"))));
 
     assertThat(((Rejected) outcome).error().code()).isEqualTo(ErrorCode.INVALID_REQUEST);
     assertThat(state.readRow(KEY).value()).asString(UTF_8).isEqualTo("1");
@@ -109,7 +109,7 @@ class StoreStateTest {
     return applyTransaction(createTransaction(writes));
   }
 
-  private Outcome applyTransaction(Transaction transaction) {
+  private Outcome applyTransaction(TransactionRequest transaction) {
     var outcomes = new ArrayList<Outcome>();
     state.applyEntry(LogEntry.encode(0, HISTORY_ID, 0, List.of(transaction)), outcomes::add);
     return outcomes.getFirst();

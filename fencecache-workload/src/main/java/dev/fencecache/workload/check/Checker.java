@@ -17,11 +17,11 @@ import java.util.stream.Stream;
 
 /**
  * Checks one machine's logs in two parallel passes: the first finds each write's order and commit
- * time, and the second judges and scores every request.
+ * time, and the second readCheckers and scores every request.
  */
 public final class Checker {
   /** The checker's output for one machine. */
-  public record Result(Verdict verdict, RunStatistics statistics, AuditTimeline timeline) {}
+  public record Result(CheckResult verdict, RunStatistics statistics, AuditTimeline timeline) {}
 
   private Checker() {}
 
@@ -65,7 +65,7 @@ public final class Checker {
     // All machines audit the same outbox, so one timeline serves the whole run.
     AuditTimeline timeline =
         settings.clientIndexes().contains(0) ? history.getTimeline() : new AuditTimeline(List.of());
-    return new Result(findings.toVerdict(settings.clockErrorMicros()), statistics, timeline);
+    return new Result(findings.toCheckResult(settings.clockErrorMicros()), statistics, timeline);
   }
 
   /** The database's own answer after the run must include every acknowledged write. */

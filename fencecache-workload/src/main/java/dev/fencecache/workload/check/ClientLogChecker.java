@@ -24,7 +24,7 @@ final class ClientLogChecker {
   private final Findings findings;
   private final RunStatistics statistics;
   private final long[] scoredCountByStream;
-  private ReadJudge judge;
+  private ReadChecker readChecker;
 
   ClientLogChecker(
       Workload workload,
@@ -44,7 +44,7 @@ final class ClientLogChecker {
     this.findings = findings;
     this.statistics = RunStatistics.createEmpty(workload);
     this.scoredCountByStream = new long[streams.size()];
-    this.judge = createJudge();
+    this.readChecker = createReadChecker();
   }
 
   RunStatistics checkLog(Path file) {
@@ -54,7 +54,7 @@ final class ClientLogChecker {
           if (record instanceof Operation operation) {
             checkOperation(operation);
           } else {
-            judge = createJudge();
+            readChecker = createReadChecker();
           }
         });
     if (!outages.isEmpty()) {
@@ -63,8 +63,8 @@ final class ClientLogChecker {
     return statistics;
   }
 
-  private ReadJudge createJudge() {
-    return new ReadJudge(
+  private ReadChecker createReadChecker() {
+    return new ReadChecker(
         clientIndex, history, workload.timeoutMicros(), clockErrorMicros, findings);
   }
 
@@ -73,11 +73,11 @@ final class ClientLogChecker {
     long stalenessMicros = 0;
     for (Row row : operation.rows()) {
       if (operation.write()) {
-        judge.recordWrite(operation, row);
+        readChecker.recordWrite(operation, row);
       } else {
-        ReadJudge.Judgement judgement = judge.judgeAnswer(operation, row);
-        violationCount += judgement.violation() ? 1 : 0;
-        stalenessMicros = Math.max(stalenessMicros, judgement.stalenessMicros());
+        ReadChecker.ReadCheckResult checkResult = readChecker.checkAnswer(operation, row);
+        violationCount += checkResult.violation() ? 1 : 0;
+        stalenessMicros = Math.max(stalenessMicros, checkResult.stalenessMicros());
       }
     }
     (operation.write() ? findings.acknowledgedWriteCount : findings.checkedReadCount)

@@ -30,13 +30,13 @@ final class Findings {
   final LongAdder finalRowCount = new LongAdder();
 
   synchronized void addViolation(Promise promise, Supplier<String> description) {
-    if (violationCounts.merge(promise, 1L, Long::sum) <= Verdict.MAX_EXAMPLES_PER_KIND) {
+    if (violationCounts.merge(promise, 1L, Long::sum) <= CheckResult.MAX_EXAMPLES_PER_KIND) {
       examples.add(promise + ": " + description.get());
     }
   }
 
   synchronized void addLostWrite(int id, WriteRecord write, String evidence) {
-    if (lostWrites.add(write) && lostWrites.size() <= Verdict.MAX_EXAMPLES_PER_KIND) {
+    if (lostWrites.add(write) && lostWrites.size() <= CheckResult.MAX_EXAMPLES_PER_KIND) {
       examples.add(
           String.format(
               Locale.ROOT,
@@ -52,8 +52,8 @@ final class Findings {
     auditDelays.recordValue(Math.clamp(delayMicros, 0, MAX_DELAY_MICROS));
   }
 
-  synchronized Verdict toVerdict(long clockErrorMicros) {
-    return new Verdict(
+  synchronized CheckResult toCheckResult(long clockErrorMicros) {
+    return new CheckResult(
         new TreeMap<>(violationCounts),
         checkedReadCount.sum(),
         lostWrites.size(),

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The writes of one row. It is built in steps that do not overlap, each of which may use many
  * threads: add attempts and outbox records, {@link #indexAttempts}, record receipts and
- * observations, {@link #orderCommits}, and then judge reads.
+ * observations, {@link #orderCommits}, and then readChecker reads.
  */
 final class RowHistory {
   private static final Comparator<WriteRecord> FINGERPRINT_ORDER =

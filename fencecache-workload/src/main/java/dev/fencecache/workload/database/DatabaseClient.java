@@ -1,7 +1,7 @@
 package dev.fencecache.workload.database;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
@@ -9,7 +9,7 @@ import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.link.PrimaryLocator;
@@ -42,20 +42,20 @@ public final class DatabaseClient {
           ErrorCode.INDETERMINATE);
 
   private final NettyRuntime runtime;
-  private final ClusterView view;
+  private final Membership membership;
   private final OriginCalls calls;
   private final PrimaryLocator locator;
 
-  public DatabaseClient(NettyRuntime runtime, ClusterView view) {
+  public DatabaseClient(NettyRuntime runtime, Membership membership) {
     this.runtime = runtime;
-    this.view = view;
+    this.membership = membership;
     this.calls = new OriginCalls(runtime);
-    this.locator = runtime.call(() -> new PrimaryLocator(runtime, view, primary -> {}));
+    this.locator = runtime.call(() -> new PrimaryLocator(runtime, membership, primary -> {}));
     runtime.execute(locator::searchPrimary);
   }
 
   public List<Member> getReplicas() {
-    return view.getMembers(Role.REPLICA);
+    return membership.getMembers(Role.REPLICA);
   }
 
   /** Returns the origin that last proved to be the primary. */
@@ -80,7 +80,8 @@ public final class DatabaseClient {
   /** Commits {@code writes}, retrying with one request id until {@code timeout}. */
   public CompletableFuture<Receipt> commitWrites(List<Write> writes, Duration timeout) {
     var random = ThreadLocalRandom.current();
-    var transaction = new Transaction(new RequestId(random.nextLong(), random.nextLong()), writes);
+    var transaction =
+        new TransactionRequest(new RequestId(random.nextLong(), random.nextLong()), writes);
     Duration attemptTimeout = Collections.min(List.of(timeout.dividedBy(2), MAX_ATTEMPT_TIMEOUT));
     return retryOnPrimary(
             timeout,

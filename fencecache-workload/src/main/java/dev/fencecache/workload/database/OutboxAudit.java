@@ -1,7 +1,7 @@
 package dev.fencecache.workload.database;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
@@ -61,7 +61,7 @@ public final class OutboxAudit {
    */
   public OutboxAudit(
       NettyRuntime runtime,
-      ClusterView view,
+      Membership membership,
       List<Member> preferredSources,
       Table table,
       RunClock clock,
@@ -81,7 +81,7 @@ public final class OutboxAudit {
             position.position(),
             new int[0],
             new long[0]));
-    this.locator = runtime.call(() -> new PrimaryLocator(runtime, view, this::selectSource));
+    this.locator = runtime.call(() -> new PrimaryLocator(runtime, membership, this::selectSource));
     runtime.execute(this::checkSubscription);
   }
 

@@ -2,7 +2,7 @@ package dev.fencecache.workload.format;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.server.admin.Json;
 import dev.fencecache.workload.format.TrafficStream.Distribution;
@@ -147,9 +147,9 @@ public final class WorkloadParser {
         "key_format",
         "must give keys of at most " + Limits.MAX_KEY_BYTES + " bytes");
     fields.requireField(
-        !keyFormat.startsWith(ClusterView.RESERVED_PREFIX),
+        !keyFormat.startsWith(Membership.RESERVED_PREFIX),
         "key_format",
-        "must not start with " + ClusterView.RESERVED_PREFIX);
+        "must not start with " + Membership.RESERVED_PREFIX);
     return new Keyspace(rowCount, keyFormat, parseValueSize(fields), false);
   }
 

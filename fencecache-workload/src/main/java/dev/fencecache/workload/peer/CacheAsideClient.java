@@ -1,7 +1,7 @@
 package dev.fencecache.workload.peer;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
@@ -71,7 +71,7 @@ final class CacheAsideClient implements SystemClient {
     this.servers = servers;
     this.keyFormat = new KeyFormat(workload.keyspace().keyFormat());
     this.timeout = workload.getTimeout();
-    this.assignment = new SlotAssignment(new ClusterView(0, cacheServers, 1, List.of()));
+    this.assignment = new SlotAssignment(new Membership(0, cacheServers, 1, List.of()));
     localHitCounter = runtime.getMetrics().getCounter("reads_total", "result", "near_hit");
     hitCounter = runtime.getMetrics().getCounter("reads_total", "result", "hit");
     missCounter = runtime.getMetrics().getCounter("reads_total", "result", "miss");

@@ -172,7 +172,7 @@ public final class CacheAsideSystem implements SystemUnderTest {
         };
     return new CacheAsideClient(
         runtime,
-        new DatabaseClient(runtime, deployment.config().toView()),
+        new DatabaseClient(runtime, deployment.config().toMembership()),
         connections,
         members,
         environment.workload());

@@ -46,7 +46,7 @@ final class HtmlReport {
         "<p class=\"%s\">%s</p>\n"
             .formatted(
                 report.isPassed() ? "passed" : "failed",
-                Markup.escapeText(TextReport.formatVerdict(report))));
+                Markup.escapeText(TextReport.formatCheckResult(report))));
     page.append(formatElement("p", TextReport.formatScore(report)));
     page.append(formatElement("p", describeRun(report)));
     TextReport.listDetails(report).forEach(detail -> page.append(formatElement("p", detail)));

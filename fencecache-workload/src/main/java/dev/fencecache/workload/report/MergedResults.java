@@ -1,8 +1,8 @@
 package dev.fencecache.workload.report;
 
 import dev.fencecache.workload.check.AuditTimeline;
+import dev.fencecache.workload.check.CheckResult;
 import dev.fencecache.workload.check.Checker;
-import dev.fencecache.workload.check.Verdict;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.monitor.ResourceStatistics;
 import dev.fencecache.workload.statistics.RunStatistics;
@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 record MergedResults(
     List<MachineSummary> summaries,
     Workload workload,
-    Verdict verdict,
+    CheckResult verdict,
     RunStatistics statistics,
     ResourceStatistics resources,
     AuditTimeline timeline,
@@ -57,8 +57,11 @@ record MergedResults(
     if (!uncheckedClients.isEmpty()) {
       problems.add("no summary has the checked requests of clients " + uncheckedClients);
     }
-    Verdict verdict =
-        checkResults.stream().map(Checker.Result::verdict).reduce(Verdict::mergeWith).orElseThrow();
+    CheckResult verdict =
+        checkResults.stream()
+            .map(Checker.Result::verdict)
+            .reduce(CheckResult::mergeWith)
+            .orElseThrow();
     AuditTimeline timeline =
         new AuditTimeline(
             checkResults.stream().flatMap(result -> result.timeline().points().stream()).toList());

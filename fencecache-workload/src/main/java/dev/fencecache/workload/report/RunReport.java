@@ -5,7 +5,7 @@ import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.FileOperations;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.server.admin.Json;
-import dev.fencecache.workload.check.Verdict;
+import dev.fencecache.workload.check.CheckResult;
 import dev.fencecache.workload.format.Fault;
 import dev.fencecache.workload.format.Overrides;
 import dev.fencecache.workload.format.Workload;
@@ -42,7 +42,7 @@ public record RunReport(
     long tableBytes,
     MemoryBudget cacheMemory,
     long violationCount,
-    @JsonUnwrapped Verdict verdict,
+    @JsonUnwrapped CheckResult verdict,
     double score,
     @Nullable Double lowStealScore,
     boolean scoreCounts,
@@ -62,7 +62,7 @@ public record RunReport(
     MergedResults results = MergedResults.mergeSummaries(summaries);
     RunPlan plan = summaries.getFirst().plan();
     Workload workload = results.workload();
-    Verdict verdict = results.verdict();
+    CheckResult verdict = results.verdict();
     List<PhaseReport> phases =
         IntStream.range(0, workload.phases().size())
             .mapToObj(index -> PhaseReport.fromResults(results, index))

@@ -58,7 +58,7 @@ public final class TextReport {
     output.println();
     listDetails(report).forEach(output::println);
     output.println(formatScore(report));
-    output.println(formatVerdict(report));
+    output.println(formatCheckResult(report));
     output.println("Report: " + outputDirectory.resolve(RunReport.HTML_FILE_NAME));
     output.flush();
   }
@@ -83,7 +83,7 @@ public final class TextReport {
     return rows;
   }
 
-  static String formatVerdict(RunReport report) {
+  static String formatCheckResult(RunReport report) {
     return (report.isPassed() ? "PASSED: " : "FAILED: ") + report.verdict().formatSummary();
   }
 

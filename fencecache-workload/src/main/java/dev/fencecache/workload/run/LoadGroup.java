@@ -1,6 +1,6 @@
 package dev.fencecache.workload.run;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.runtime.Permission;
@@ -40,7 +40,7 @@ final class LoadGroup implements AutoCloseable {
 
   private final RunPlan plan;
   private final Workload workload;
-  private final ClusterView view;
+  private final Membership membership;
   private final List<Integer> clientIndexes;
   private final RunLogs logs;
   private final NettyRuntime runtime;
@@ -53,13 +53,13 @@ final class LoadGroup implements AutoCloseable {
       throws IOException {
     this.plan = plan;
     this.workload = plan.options().parseWorkload();
-    this.view = deployment.config().toView();
+    this.membership = deployment.config().toMembership();
     this.clientIndexes = clientIndexes;
     this.logs = logs;
     Files.createDirectories(logs.directory());
     this.auditLog = new LogFileWriter(logs.getAuditLog());
     this.runtime = new NettyRuntime("audit", deployment.createTransportSettings(Permission.ADMIN));
-    this.database = new DatabaseClient(runtime, view);
+    this.database = new DatabaseClient(runtime, membership);
   }
 
   /** Starts the client processes, and returns them once all are connected. */
@@ -78,8 +78,8 @@ final class LoadGroup implements AutoCloseable {
     audit =
         new OutboxAudit(
             runtime,
-            view,
-            usesFollowers ? view.getMembers(Role.PRIMARY_GROUP) : List.of(),
+            membership,
+            usesFollowers ? membership.getMembers(Role.PRIMARY_GROUP) : List.of(),
             new Table(workload),
             clock,
             auditLog,

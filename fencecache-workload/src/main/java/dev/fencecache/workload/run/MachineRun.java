@@ -88,7 +88,7 @@ public final class MachineRun implements AutoCloseable {
         .flush();
     try (var runtime =
         new NettyRuntime("loader", deployment.createTransportSettings(Permission.ADMIN))) {
-      var database = new DatabaseClient(runtime, deployment.config().toView());
+      var database = new DatabaseClient(runtime, deployment.config().toMembership());
       database.probePrimary(CATCH_UP_TIMEOUT).join();
       loader.accept(new Table(workload), database);
       long position = database.probePrimary(CATCH_UP_TIMEOUT).join().position();

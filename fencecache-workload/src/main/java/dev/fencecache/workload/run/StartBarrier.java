@@ -76,7 +76,7 @@ final class StartBarrier implements AutoCloseable {
         System.nanoTime() + TIMEOUT.toNanos() + Math.max(0, computeStartDelay().toNanos());
     this.runtime =
         new NettyRuntime("barrier", deployment.createTransportSettings(Permission.COMMIT));
-    this.database = new DatabaseClient(runtime, deployment.config().toView());
+    this.database = new DatabaseClient(runtime, deployment.config().toMembership());
   }
 
   /** Waits for the server machines, since a client treats a node that starts late as restarted. */

@@ -6,7 +6,7 @@ import dev.fencecache.workload.traffic.KeyFormat;
 import dev.fencecache.workload.traffic.Values;
 import java.util.List;
 
-/** Converts ids to keys, and answers to the rows that the checker judges. Thread-safe. */
+/** Converts ids to keys, and answers to the rows that the checker readCheckers. Thread-safe. */
 interface AnswerDecoder {
   String formatKey(int id);
 

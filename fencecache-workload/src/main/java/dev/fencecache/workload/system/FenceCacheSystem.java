@@ -30,7 +30,7 @@ final class FenceCacheSystem implements SystemUnderTest {
     Workload workload = environment.workload();
     FenceCacheClient client =
         FenceCacheClient.builder()
-            .seeds(environment.deployment().config().toView())
+            .seeds(environment.deployment().config().toMembership())
             .runtime(environment.runtime())
             .nearCacheBytes(environment.memory().clientBytes())
             .timeout(workload.getTimeout())

@@ -45,7 +45,7 @@ class CheckerTest {
     history.setFinalState(FIRST);
 
     assertClean();
-    assertThat(history.computeVerdict().checkedReadCount()).isEqualTo(3);
+    assertThat(history.computeCheckResult().checkedReadCount()).isEqualTo(3);
   }
 
   @Test
@@ -110,7 +110,7 @@ class CheckerTest {
   void countsAnAcknowledgedWriteThatTheOutboxLacksAsLost() {
     history.addUnauditedWrite(WRITER, 1000, FIRST);
 
-    assertThat(history.computeVerdict().lostWriteCount()).isEqualTo(1);
+    assertThat(history.computeCheckResult().lostWriteCount()).isEqualTo(1);
   }
 
   @Test
@@ -120,7 +120,7 @@ class CheckerTest {
     history.addWrite(WRITER, 3000, createDelete(30));
     history.setFinalState(FIRST);
 
-    assertThat(history.computeVerdict().lostWriteCount()).isEqualTo(2);
+    assertThat(history.computeCheckResult().lostWriteCount()).isEqualTo(2);
   }
 
   @Test
@@ -176,8 +176,8 @@ class CheckerTest {
     history.addRead(READER, 8000, moveToSecondHistory(INITIAL));
     history.setFinalState(moveToSecondHistory(INITIAL));
 
-    assertThat(history.computeVerdict().violationCounts()).containsKey(Promise.P2);
-    assertThat(history.computeVerdict().lostWriteCount()).isOne();
+    assertThat(history.computeCheckResult().violationCounts()).containsKey(Promise.P2);
+    assertThat(history.computeCheckResult().lostWriteCount()).isOne();
   }
 
   @Test
@@ -258,7 +258,7 @@ class CheckerTest {
     history.addRead(READER, 6003, FIRST);
     history.addRead(READER, 6010, FIRST);
 
-    Verdict verdict = history.checkHistory(false, FaultLog.EMPTY).verdict();
+    CheckResult verdict = history.checkHistory(false, FaultLog.EMPTY).verdict();
     assertThat(verdict.violationCounts()).isEqualTo(Map.of(Promise.P2, 1L));
     assertThat(verdict.lostWriteCount()).isZero();
   }
@@ -271,7 +271,7 @@ class CheckerTest {
     history.addRead(READER, 12_000, moveToSecondHistory(FIRST));
     history.setFinalState(moveToSecondHistory(FIRST));
 
-    Verdict verdict = checkPromotion(ConstructedHistory.FIRST_HISTORY, lossStartMicros);
+    CheckResult verdict = checkPromotion(ConstructedHistory.FIRST_HISTORY, lossStartMicros);
     assertThat(verdict.violationCounts()).isEqualTo(Map.of(Promise.P2, 1L));
     assertThat(verdict.lostWriteCount()).isEqualTo(1);
     assertThat(verdict.databaseLostWriteCount()).isZero();
@@ -287,7 +287,7 @@ class CheckerTest {
     history.addRead(READER, 12_000, moveToSecondHistory(INITIAL));
     history.setFinalState(moveToSecondHistory(FIRST));
 
-    Verdict verdict = checkPromotion(ConstructedHistory.FIRST_HISTORY, 3_000_000);
+    CheckResult verdict = checkPromotion(ConstructedHistory.FIRST_HISTORY, 3_000_000);
     assertThat(verdict.violationCounts()).isEqualTo(Map.of(Promise.P2, 1L));
     assertThat(verdict.lostWriteCount()).isZero();
     assertThat(verdict.databaseLostWriteCount()).isEqualTo(1);
@@ -301,11 +301,11 @@ class CheckerTest {
     history.addRead(READER, 12_000, moveToSecondHistory(FIRST));
     history.setFinalState(moveToSecondHistory(FIRST));
 
-    Verdict excused = checkPromotion(ConstructedHistory.FIRST_HISTORY, 4_900_000);
+    CheckResult excused = checkPromotion(ConstructedHistory.FIRST_HISTORY, 4_900_000);
     assertThat(excused.violationExamples()).isEmpty();
     assertThat(excused.databaseLostWriteCount()).isEqualTo(1);
 
-    Verdict replayed = checkPromotion(ConstructedHistory.FIRST_HISTORY, 5_100_000);
+    CheckResult replayed = checkPromotion(ConstructedHistory.FIRST_HISTORY, 5_100_000);
     assertThat(replayed.violationCounts()).isEqualTo(Map.of(Promise.P2, 1L));
     assertThat(replayed.lostWriteCount()).isEqualTo(1);
   }
@@ -347,7 +347,7 @@ class CheckerTest {
     history.addRead(READER, 12_000, moveToSecondHistory(SECOND));
     history.setFinalState(moveToSecondHistory(SECOND));
 
-    Verdict verdict = checkPromotion(crashHistoryId, Long.MIN_VALUE);
+    CheckResult verdict = checkPromotion(crashHistoryId, Long.MIN_VALUE);
     assertThat(verdict.violationExamples()).isEmpty();
     assertThat(verdict.databaseLostWriteCount()).isEqualTo(1);
 
@@ -398,7 +398,7 @@ class CheckerTest {
     assertThat(phase.visibility().getMaxMillis()).isEqualTo(100);
   }
 
-  private Verdict checkPromotion(long endedHistoryId, long lossStartMicros) {
+  private CheckResult checkPromotion(long endedHistoryId, long lossStartMicros) {
     var ended = new EndedHistory(endedHistoryId, lossStartMicros);
     return history
         .checkHistory(false, new FaultLog(List.of(), List.of(), List.of(ended)))
@@ -406,11 +406,11 @@ class CheckerTest {
   }
 
   private void assertClean() {
-    assertThat(history.computeVerdict().violationExamples()).isEmpty();
+    assertThat(history.computeCheckResult().violationExamples()).isEmpty();
   }
 
   private void assertOnlyViolation(Promise promise) {
-    Verdict verdict = history.computeVerdict();
+    CheckResult verdict = history.computeCheckResult();
     assertThat(verdict.violationCounts())
         .as("%s", verdict.violationExamples())
         .isEqualTo(Map.of(promise, 1L));

@@ -126,7 +126,7 @@ final class ConstructedHistory {
         new CheckSettings(List.of(0), faultLog, exactPositions, true, 0));
   }
 
-  Verdict computeVerdict() {
+  CheckResult computeCheckResult() {
     return checkHistory(true, FaultLog.EMPTY).verdict();
   }
 

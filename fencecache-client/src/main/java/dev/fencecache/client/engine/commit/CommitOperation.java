@@ -25,7 +25,7 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
@@ -71,7 +71,7 @@ public final class CommitOperation extends Operation {
   private final BackgroundQueue backgroundQueue;
   private final ClientCounters counters;
   private final CommitOrder order;
-  private final Transaction transaction;
+  private final TransactionRequest transaction;
   private final CommitOptions options;
   private final ResultCallback<Receipt> callback;
   private final int byteCount;
@@ -100,7 +100,7 @@ public final class CommitOperation extends Operation {
       ClientCounters counters,
       CommitOrder order,
       SessionState session,
-      Transaction transaction,
+      TransactionRequest transaction,
       CommitOptions options,
       ResultCallback<Receipt> callback) {
     super(scheduler, session, context.getClock().readNanos(), /* timeoutNanos= */ 0);

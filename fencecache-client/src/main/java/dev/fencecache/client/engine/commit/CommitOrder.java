@@ -5,7 +5,7 @@ import dev.fencecache.core.data.CommitAttempt;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.runtime.NodeContext;
 import java.util.ArrayDeque;
@@ -43,7 +43,7 @@ public final class CommitOrder {
   /** A commit, until it and all its predecessors have finished. */
   static final class Entry {
     private final SessionState session;
-    private final Transaction transaction;
+    private final TransactionRequest transaction;
     private final CommitOptions options;
     private final Set<Entry> predecessors = new LinkedHashSet<>();
     private final List<Entry> successors = new ArrayList<>();
@@ -52,7 +52,7 @@ public final class CommitOrder {
     private boolean inFlight;
     private boolean finished;
 
-    private Entry(SessionState session, Transaction transaction, CommitOptions options) {
+    private Entry(SessionState session, TransactionRequest transaction, CommitOptions options) {
       this.session = session;
       this.transaction = transaction;
       this.options = options;
@@ -72,7 +72,7 @@ public final class CommitOrder {
     this.createdAtNanos = context.getClock().readNanos();
   }
 
-  Entry addCommit(SessionState session, Transaction transaction, CommitOptions options) {
+  Entry addCommit(SessionState session, TransactionRequest transaction, CommitOptions options) {
     var entry = new Entry(session, transaction, options);
     Entry named = entriesById.get(options.predecessorId());
     if (named != null) {

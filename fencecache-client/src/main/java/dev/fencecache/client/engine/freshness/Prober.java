@@ -1,7 +1,7 @@
 package dev.fencecache.client.engine.freshness;
 
-import dev.fencecache.core.cluster.ClusterView;
-import dev.fencecache.core.cluster.HashedView;
+import dev.fencecache.core.cluster.HashedMembership;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.database.Callback;
@@ -57,7 +57,7 @@ public final class Prober {
   public Prober(NodeContext context, Duration interval) {
     this.context = context;
     this.intervalNanos = interval.toNanos();
-    this.source = new FailoverProber(context, ClusterView.EMPTY, SOURCE_ROLES);
+    this.source = new FailoverProber(context, Membership.EMPTY, SOURCE_ROLES);
     this.historyTracker = new HistoryTracker(context, this::probeUnlessClosed, this::adoptHistory);
     source.setOutageListener(historyTracker::verifyHistory);
   }
@@ -66,19 +66,21 @@ public final class Prober {
     return window;
   }
 
-  /** Registers the listener that gets the primary's view before any sample that follows it. */
-  public void setViewListener(Consumer<ClusterView> listener) {
-    source.setViewListener(listener);
+  /**
+   * Registers the listener that gets the primary's membership before any sample that follows it.
+   */
+  public void setMembershipListener(Consumer<Membership> listener) {
+    source.setMembershipListener(listener);
   }
 
-  /** Returns the primary's view in the latest probe. */
-  public ClusterView getPrimaryView() {
-    return source.getPrimaryView().view();
+  /** Returns the primary's membership in the latest probe. */
+  public Membership getPrimaryMembership() {
+    return source.getPrimaryMembership().membership();
   }
 
-  /** Sets the nodes to probe. The first view starts the probes. */
-  public void updateView(ClusterView view) {
-    source.updateView(view);
+  /** Sets the nodes to probe. The first membership starts the probes. */
+  public void updateMembership(Membership membership) {
+    source.updateMembership(membership);
     if (timer == null) {
       timer = context.scheduleRepeating(intervalNanos, this::sendPeriodicProbe);
       historyTracker.verifyHistory();
@@ -127,9 +129,10 @@ public final class Prober {
         nextSequence++, context.getClock().readNanos(), context.getClock().readWallMillis());
   }
 
-  /** Records the probe of a read, unless the primary had a view that this client lacks. */
-  public void recordReadProbe(Ticket ticket, LogPosition result, long viewHash) {
-    if (viewHash == HashedView.NO_HASH || viewHash == source.getPrimaryView().hash()) {
+  /** Records the probe of a read, unless the primary had a membership that this client lacks. */
+  public void recordReadProbe(Ticket ticket, LogPosition result, long membershipHash) {
+    if (membershipHash == HashedMembership.NO_HASH
+        || membershipHash == source.getPrimaryMembership().hash()) {
       recordProbe(ticket, result);
     } else {
       requestProbe();

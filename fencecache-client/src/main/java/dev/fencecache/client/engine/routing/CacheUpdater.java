@@ -3,7 +3,7 @@ package dev.fencecache.client.engine.routing;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.SignedAnswer;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.flow.TokenBucket;
 import dev.fencecache.core.message.CacheMessage;
@@ -45,7 +45,7 @@ public final class CacheUpdater {
    * serves it. Only the latter is urgent. The copies get the new value too, which saves a refill.
    * The stream covers a delete that is lost.
    */
-  public void sendInvalidations(Transaction transaction, OriginMessage.CommitReply reply) {
+  public void sendInvalidations(TransactionRequest transaction, OriginMessage.CommitReply reply) {
     for (int index = 0; index < transaction.writes().size(); index++) {
       sendInvalidation(transaction.writes().get(index), index, reply);
     }
@@ -61,7 +61,7 @@ public final class CacheUpdater {
       filledNode.sendMessage(leaseFill);
     }
     var fill = new CacheMessage.Fill(key, CacheMessage.NO_LEASE, answer);
-    int remainingCopyCount = router.getView().copyCount();
+    int remainingCopyCount = router.getMembership().copyCount();
     for (Peer node : router.getPreferenceList(key)) {
       // An earlier rank that has restarted still needs the answer, for when the key returns to it.
       if (grant.deferrable() && node.equals(filledNode)) {
@@ -91,7 +91,7 @@ public final class CacheUpdater {
                 new SignedAnswer(
                     receipt.toAnswer(index, write), reply.answerSignatures().get(index)))
             : null;
-    int remainingCopyCount = router.getView().copyCount();
+    int remainingCopyCount = router.getMembership().copyCount();
     Peer[] nodes = router.getPreferenceList(write.key());
     int servingRank = router.selectRank(write.key(), 0);
     for (int rank = 0; rank < nodes.length; rank++) {
@@ -108,7 +108,7 @@ public final class CacheUpdater {
         node.deferMessage(message);
       } else if (keepsValue) {
         node.deferMessage(message, OTHER_COPY_DELAY_NANOS);
-      } else if (rank < router.getView().getTrackingCount()) {
+      } else if (rank < router.getMembership().getTrackingCount()) {
         node.deferMessage(message, FENCES_ONLY_DELAY_NANOS);
       }
     }

@@ -1,7 +1,7 @@
 package dev.fencecache.client.engine.routing;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.link.PeerLink;
 import dev.fencecache.core.message.ControlMessage;
@@ -45,11 +45,11 @@ final class Reconnector implements ConnectionHandler {
     this.context = context;
   }
 
-  /** An empty view closes all connections. */
-  void updateView(ClusterView view) {
-    downLinks.values().removeIf(link -> !view.members().contains(link.getMember()));
-    openNodeIds.removeIf(id -> view.findMember(id).isEmpty());
-    List<Member> relays = view.getMembers(Role.RELAY);
+  /** An empty membership closes all connections. */
+  void updateMembership(Membership membership) {
+    downLinks.values().removeIf(link -> !membership.members().contains(link.getMember()));
+    openNodeIds.removeIf(id -> membership.findMember(id).isEmpty());
+    List<Member> relays = membership.getMembers(Role.RELAY);
     relayLinks.values().stream()
         .filter(link -> !relays.contains(link.getMember()))
         .forEach(PeerLink::close);

@@ -1,8 +1,8 @@
 package dev.fencecache.client.engine.routing;
 
 import dev.fencecache.client.engine.loop.DeadlineQueue;
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Key;
@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Maps keys and roles to peers, following the view. Confined to the event loop. */
+/** Maps keys and roles to peers, following the membership. Confined to the event loop. */
 public final class Router {
 
   public static final int NO_RANK = -1;
@@ -44,8 +44,8 @@ public final class Router {
   private final HedgeBudget hedgeBudget;
   private final ReadBatcher batcher;
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
-  private ClusterView view = ClusterView.EMPTY;
-  private SlotAssignment assignment = new SlotAssignment(ClusterView.EMPTY);
+  private Membership membership = Membership.EMPTY;
+  private SlotAssignment assignment = new SlotAssignment(Membership.EMPTY);
   private Peer[][] preferenceLists = new Peer[Key.SLOT_COUNT][];
 
   private Peer[] cacheNodes = {};
@@ -62,13 +62,13 @@ public final class Router {
 
     this.batcher = new ReadBatcher(context, deadlines);
     this.reconnector = new Reconnector(context);
-    this.locator = new PrimaryLocator(context, ClusterView.EMPTY, this::changePrimary);
+    this.locator = new PrimaryLocator(context, Membership.EMPTY, this::changePrimary);
     this.clockSampleTimer =
         context.scheduleRepeating(PeerClock.SAMPLE_INTERVAL.toNanos(), this::samplePrimaryClock);
   }
 
-  public ClusterView getView() {
-    return view;
+  public Membership getMembership() {
+    return membership;
   }
 
   public HedgeBudget getHedgeBudget() {
@@ -79,21 +79,21 @@ public final class Router {
     return batcher;
   }
 
-  public void updateView(ClusterView newView) {
-    view = newView;
-    assignment = new SlotAssignment(newView);
+  public void updateMembership(Membership newMembership) {
+    membership = newMembership;
+    assignment = new SlotAssignment(newMembership);
     preferenceLists = new Peer[Key.SLOT_COUNT][];
 
     cacheNodes = assignment.getCacheNodes().stream().map(this::connectPeer).toArray(Peer[]::new);
     batcher.setNodes(cacheNodes);
     replicas =
-        newView.getMembers(Role.REPLICA).stream()
+        newMembership.getMembers(Role.REPLICA).stream()
             .map(member -> new ReplicaState(connectPeer(member)))
             .toList();
-    locator.updateView(newView);
-    reconnector.updateView(newView);
+    locator.updateMembership(newMembership);
+    reconnector.updateMembership(newMembership);
 
-    var members = new HashSet<>(newView.members());
+    var members = new HashSet<>(newMembership.members());
     if (primary == null || !members.contains(primary.member)) {
       replacePrimary(null);
       locator.searchPrimary();
@@ -107,7 +107,7 @@ public final class Router {
   public void close() {
     clockSampleTimer.cancel();
     locator.close();
-    updateView(ClusterView.EMPTY);
+    updateMembership(Membership.EMPTY);
   }
 
   /** Returns whether {@code prefixes} differs from the previous ones. */
@@ -180,7 +180,7 @@ public final class Router {
    * {@link #NO_RANK}.
    */
   public int findResponsiveCopy(Peer[] nodes, int excludedRanks) {
-    for (int rank = 0; rank < Math.min(view.copyCount(), nodes.length); rank++) {
+    for (int rank = 0; rank < Math.min(membership.copyCount(), nodes.length); rank++) {
       if ((excludedRanks & (1 << rank)) == 0
           && nodes[rank].isResponsive()
           && !nodes[rank].mayLackDeletes()) {
@@ -232,11 +232,11 @@ public final class Router {
   }
 
   private double computeRankCost(int rank) {
-    int copyCount = view.copyCount();
+    int copyCount = membership.copyCount();
     if (rank < copyCount) {
       return Math.min(rank, 1) * OTHER_COPY_COST;
     }
-    return (rank < view.getTrackingCount() ? FENCES_ONLY_COST : UNTRACKED_COST)
+    return (rank < membership.getTrackingCount() ? FENCES_ONLY_COST : UNTRACKED_COST)
         + (rank - copyCount) * OTHER_COPY_COST / 2;
   }
 

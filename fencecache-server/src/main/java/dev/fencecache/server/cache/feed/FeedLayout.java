@@ -1,7 +1,7 @@
 package dev.fencecache.server.cache.feed;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Key;
 import java.util.Arrays;
@@ -15,10 +15,10 @@ import java.util.List;
  */
 record FeedLayout(List<Member> nodes, int[] ranks, int copyCount, int storedSlotCount) {
 
-  static FeedLayout of(ClusterView view, SlotAssignment assignment, String nodeId) {
+  static FeedLayout of(Membership membership, SlotAssignment assignment, String nodeId) {
     int[] ranks = new int[Key.SLOT_COUNT];
     Arrays.fill(ranks, -1);
-    for (int rank = view.getTrackingCount() - 1; rank >= 0; rank--) {
+    for (int rank = membership.getTrackingCount() - 1; rank >= 0; rank--) {
       for (int slot : assignment.findSlots(nodeId, rank + 1).toArray()) {
         ranks[slot] = rank;
       }
@@ -26,7 +26,7 @@ record FeedLayout(List<Member> nodes, int[] ranks, int copyCount, int storedSlot
     return new FeedLayout(
         assignment.getCacheNodes(),
         ranks,
-        view.copyCount(),
-        assignment.findSlots(nodeId, view.copyCount()).size());
+        membership.copyCount(),
+        assignment.findSlots(nodeId, membership.copyCount()).size());
   }
 }

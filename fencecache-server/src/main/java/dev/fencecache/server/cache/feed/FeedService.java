@@ -1,6 +1,6 @@
 package dev.fencecache.server.cache.feed;
 
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
@@ -41,8 +41,8 @@ public final class FeedService {
     this.readListener = readListener;
   }
 
-  public void applyView(ClusterView view, SlotAssignment assignment) {
-    layout = () -> FeedLayout.of(view, assignment, context.getNodeId());
+  public void applyMembership(Membership membership, SlotAssignment assignment) {
+    layout = () -> FeedLayout.of(membership, assignment, context.getNodeId());
     if (feed != null) {
       feed.setLayout(layout.get());
     }

@@ -8,12 +8,12 @@ import java.util.List;
  * The floors that every holder of a lease has acknowledged. Forgetting one only causes another
  * update. Confined to the event loop.
  */
-final class SettledFloors {
+final class AcknowledgedFloors {
   private static final int MAX_KEY_COUNT = 4 * GatewayMessage.MAX_KEY_FLOOR_COUNT;
 
   // By key hash, in the order of acknowledgement.
   private final LinkedHashMap<Long, Long> keyFloors = new LinkedHashMap<>();
-  private final AgedPosition agedPosition = new AgedPosition();
+  private final ExpiredPosition expiredPosition = new ExpiredPosition();
   private long baseFloor;
 
   long getBaseFloor() {
@@ -39,14 +39,14 @@ final class SettledFloors {
 
   /** Records that {@code position} exists at {@code nowNanos}. */
   void addSample(long nowNanos, long position) {
-    agedPosition.addSample(nowNanos, position);
+    expiredPosition.addSample(nowNanos, position);
   }
 
   /**
    * Returns a position that every staleness floor has passed, so that it costs no holder a read as
    * the floor of all keys.
    */
-  long getAgedPosition() {
-    return agedPosition.getPosition();
+  long getExpiredPosition() {
+    return expiredPosition.getPosition();
   }
 }

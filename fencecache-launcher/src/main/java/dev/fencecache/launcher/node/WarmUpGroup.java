@@ -1,7 +1,7 @@
 package dev.fencecache.launcher.node;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.database.DatabaseState;
 import dev.fencecache.core.message.Message;
@@ -37,8 +37,8 @@ import org.slf4j.LoggerFactory;
  * its own event loops, metrics and files, and its loopback ports accept only a random credential
  * that never leaves the process. Confined to one thread, which must not be an event loop.
  */
-final class DisposableGroup implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(DisposableGroup.class);
+final class WarmUpGroup implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUpGroup.class);
   private static final List<String> MEMBER_IDS = List.of("warm-up-1", "warm-up-2", "warm-up-3");
   private static final Duration FAILURE_TIMEOUT = Duration.ofMillis(300);
   private static final StoreSettings STORE_SETTINGS = StoreSettings.withReadCapacity(1000);
@@ -50,8 +50,8 @@ final class DisposableGroup implements AutoCloseable {
   void startMembers(Path directory) {
     MEMBER_IDS.forEach(id -> servers.add(new MemberServer(new NettyRuntime(id, transport))));
     List<Member> members = servers.stream().map(MemberServer::startListener).toList();
-    var view = new ClusterView(0, members, 1, List.of());
-    servers.forEach(server -> server.runtime.call(() -> server.startNode(view, directory)));
+    var membership = new Membership(0, members, 1, List.of());
+    servers.forEach(server -> server.runtime.call(() -> server.startNode(membership, directory)));
   }
 
   /** Returns a runtime whose connections the members accept. */
@@ -116,12 +116,13 @@ final class DisposableGroup implements AutoCloseable {
       return member;
     }
 
-    RaftNode startNode(ClusterView view, Path directory) {
+    RaftNode startNode(Membership membership, Path directory) {
       var settings =
           RaftSettings.inDirectory(directory.resolve(runtime.getNodeId()), FAILURE_TIMEOUT, null);
-      node = new RaftNode(runtime, view, STORE_SETTINGS, settings, this::logFailure);
+      node = new RaftNode(runtime, membership, STORE_SETTINGS, settings, this::logFailure);
       var signer = new Signer(new byte[Signer.SECRET_BYTES]);
-      var origin = new Origin(runtime, view, node.getMember(), signer, OriginSettings.DEFAULTS);
+      var origin =
+          new Origin(runtime, membership, node.getMember(), signer, OriginSettings.DEFAULTS);
       origin.start();
       handler = node.wrapHandler(origin);
       return node;

@@ -14,12 +14,12 @@ import org.HdrHistogram.Histogram;
  * @param inFlightCount the limit on calls in progress; 1 for a blocking call
  * @param call starts one call, which verifies its answers
  */
-record Operation(
+record BenchmarkOperation(
     String name, int keyCount, int inFlightCount, Supplier<CompletableFuture<?>> call) {
   private static final CompletableFuture<?> COMPLETED = CompletableFuture.completedFuture(true);
 
-  static Operation ofBlocking(String name, int keyCount, Runnable call) {
-    return new Operation(
+  static BenchmarkOperation ofBlocking(String name, int keyCount, Runnable call) {
+    return new BenchmarkOperation(
         name,
         keyCount,
         1,

@@ -1,11 +1,11 @@
 package dev.fencecache.server.origin;
 
-import dev.fencecache.core.cluster.ClusterView;
-import dev.fencecache.core.cluster.HashedView;
+import dev.fencecache.core.cluster.HashedMembership;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
-import dev.fencecache.core.codec.ClusterViewCodec;
 import dev.fencecache.core.codec.MalformedMessageException;
+import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.LogPosition;
@@ -32,11 +32,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an origin's view current. The primary loads the member list row whenever it may have
+ * Keeps an origin's membership current. The primary loads the member list row whenever it may have
  * changed, and the other origins learn it from the primary group, since a replica need not know the
  * primary. Confined to the event loop.
  */
-final class ViewPublisher implements ConnectionHandler {
+final class MembershipPublisher implements ConnectionHandler {
   private static final long RELOAD_DELAY_NANOS = Duration.ofMillis(100).toNanos();
 
   // A watch has no other traffic, so only a renewal reveals that its peer's host has restarted.
@@ -51,10 +51,11 @@ final class ViewPublisher implements ConnectionHandler {
   private final ControlService control;
   private final List<String> configuredPrefixes;
   private final List<Member> configuredOrigins;
-  private final long clusterFingerprint;
-  // The latest version of the view that is known to have had each configured prefix.
+  private final long clusterHash;
+  // The latest version of the membership that is known to have had each configured prefix.
   private final Map<String, Long> retainedVersions = new HashMap<>();
-  // By node id, the prefixes in views of version 0: each peer's initial one, and a restored row.
+  // By node id, the prefixes in memberships of version 0: each peer's initial one, and a restored
+  // row.
   private final Map<String, List<String>> unversionedPrefixes = new TreeMap<>();
   private List<PeerLink> links = List.of();
   // Every write to the member list at or before this position has caused a load.
@@ -70,39 +71,39 @@ final class ViewPublisher implements ConnectionHandler {
   private long commitCount;
   private long loadedCommitCount;
   // The row as first read after the latest commit of it through this origin.
-  private @Nullable ClusterView committedView;
+  private @Nullable Membership committedMembership;
   // Counts changes of history and mode, after each of which the row may have changed unnoticed.
   private long epoch;
   private long loadedEpoch = -1;
-  private HashedView hashedView;
+  private HashedMembership hashedMembership;
   private List<String> removedPrefixes = List.of();
 
-  ViewPublisher(
+  MembershipPublisher(
       NodeContext context,
       Database database,
       RequestGate gate,
       AdmissionController admission,
       ControlService control,
-      long clusterFingerprint) {
+      long clusterHash) {
     this.context = context;
     this.database = database;
     this.gate = gate;
     this.admission = admission;
     this.control = control;
-    this.configuredPrefixes = control.getView().uncachedPrefixes();
+    this.configuredPrefixes = control.getMembership().uncachedPrefixes();
     this.configuredOrigins =
-        control.getView().members().stream()
+        control.getMembership().members().stream()
             .filter(member -> member.role() == Role.PRIMARY_GROUP || member.role() == Role.REPLICA)
             .toList();
-    this.clusterFingerprint = clusterFingerprint;
-    this.hashedView = HashedView.of(control.getView());
+    this.clusterHash = clusterHash;
+    this.hashedMembership = HashedMembership.of(control.getMembership());
   }
 
   void retainPrefixes(RetainedPrefixes retained) {
     retained
         .prefixes()
         .forEach(prefix -> retainedVersions.merge(prefix, retained.version(), Math::max));
-    updateHashedView();
+    updateHashedMembership();
   }
 
   void setConfiguredVersion(long version) {
@@ -114,7 +115,7 @@ final class ViewPublisher implements ConnectionHandler {
   }
 
   void requireSharedMajority() {
-    minSharedMemberCount = control.getView().getMembers(Role.PRIMARY_GROUP).size() / 2 + 1;
+    minSharedMemberCount = control.getMembership().getMembers(Role.PRIMARY_GROUP).size() / 2 + 1;
   }
 
   void start() {
@@ -123,9 +124,9 @@ final class ViewPublisher implements ConnectionHandler {
     context.scheduleRepeating(WATCH_INTERVAL_NANOS, this::checkOverdueRecords);
   }
 
-  void loadViewIfWritten(OutboxBatch batch) {
-    if (batch.records().stream().anyMatch(record -> record.coversKey(ClusterView.ROW_KEY))) {
-      loadView();
+  void loadMembershipIfWritten(OutboxBatch batch) {
+    if (batch.records().stream().anyMatch(record -> record.coversKey(Membership.ROW_KEY))) {
+      loadMembership();
     }
     if (batch.after() <= checkedPosition) {
       checkedPosition = Math.max(checkedPosition, batch.completeThrough());
@@ -142,12 +143,12 @@ final class ViewPublisher implements ConnectionHandler {
         MAX_CHECKED_RECORD_COUNT,
         Callback.of(
             batch -> {
-              loadViewIfWritten(batch);
+              loadMembershipIfWritten(batch);
               if (batch.completeThrough() > batch.after()) {
                 context.schedule(0, () -> checkOutboxThrough(position));
               }
             },
-            _ -> loadView()));
+            _ -> loadMembership()));
   }
 
   private void checkOverdueRecords() {
@@ -156,16 +157,16 @@ final class ViewPublisher implements ConnectionHandler {
   }
 
   /** Loads a member list that was committed through this origin. */
-  void loadCommittedView() {
+  void loadCommittedMembership() {
     commitCount++;
-    loadView();
+    loadMembership();
   }
 
   /** Loads the member list after a change of history or mode. */
   void startEpoch() {
     epoch++;
     loadedCommitCount = commitCount;
-    loadView();
+    loadMembership();
   }
 
   /** Probes the database. It succeeds only once the row has been read in this epoch. */
@@ -182,25 +183,29 @@ final class ViewPublisher implements ConnectionHandler {
             callback::onFailure));
   }
 
-  HashedView getHashedView() {
-    return hashedView;
+  HashedMembership getHashedMembership() {
+    return hashedMembership;
   }
 
-  /** Configured prefixes apply even if a peer's view without them has been adopted. */
-  private void updateHashedView() {
-    ClusterView view = control.getView();
+  /** Configured prefixes apply even if a peer's membership without them has been adopted. */
+  private void updateHashedMembership() {
+    Membership membership = control.getMembership();
     var prefixes = new ArrayList<>(configuredPrefixes);
     unversionedPrefixes.values().forEach(prefixes::addAll);
     prefixes.removeAll(removedPrefixes);
     // After a restore, only this version shows that a file without a retained prefix is outdated.
-    long version = retainedVersions.values().stream().reduce(view.version(), Math::max);
-    hashedView =
-        HashedView.of(
-            new ClusterView(version, view.members(), view.copyCount(), view.uncachedPrefixes())
+    long version = retainedVersions.values().stream().reduce(membership.version(), Math::max);
+    hashedMembership =
+        HashedMembership.of(
+            new Membership(
+                    version,
+                    membership.members(),
+                    membership.copyCount(),
+                    membership.uncachedPrefixes())
                 .addUncachedPrefixes(prefixes));
   }
 
-  private void loadView() {
+  private void loadMembership() {
     loadRequired = true;
     if (!loading) {
       startLoadIfRequired();
@@ -209,12 +214,13 @@ final class ViewPublisher implements ConnectionHandler {
 
   /** A primary also watches the replicas, whose files may have prefixes that its own have lost. */
   void updateWatchedMembers() {
-    boolean watchesReplicas = isViewSource(context.getNodeId());
+    boolean watchesReplicas = isMembershipSource(context.getNodeId());
     List<Member> members =
-        control.getView().members().stream()
+        control.getMembership().members().stream()
             .filter(
                 member ->
-                    isViewSource(member) || (watchesReplicas && member.role() == Role.REPLICA))
+                    isMembershipSource(member)
+                        || (watchesReplicas && member.role() == Role.REPLICA))
             .filter(member -> !member.id().equals(context.getNodeId()))
             .toList();
     if (!members.equals(links.stream().map(PeerLink::getMember).toList())) {
@@ -223,12 +229,12 @@ final class ViewPublisher implements ConnectionHandler {
     }
   }
 
-  private boolean isViewSource(String nodeId) {
-    return control.getView().findMember(nodeId).filter(this::isViewSource).isPresent();
+  private boolean isMembershipSource(String nodeId) {
+    return control.getMembership().findMember(nodeId).filter(this::isMembershipSource).isPresent();
   }
 
   /** Returns whether {@code member} is in the primary group, or is a promoted replica. */
-  private boolean isViewSource(Member member) {
+  private boolean isMembershipSource(Member member) {
     return member.role() == Role.PRIMARY_GROUP
         || member.id().equals(database.getState().primaryId());
   }
@@ -236,54 +242,54 @@ final class ViewPublisher implements ConnectionHandler {
   private void renewWatches() {
     for (PeerLink link : links) {
       if (link.isWritable()) {
-        link.send(new ControlMessage.WatchView(control.getView().version()));
+        link.send(new ControlMessage.WatchMembership(control.getMembership().version()));
       }
     }
   }
 
-  private void adoptView(ClusterView view) {
-    if (control.updateView(applyConfiguredOrigins(view))) {
-      updateHashedView();
+  private void adoptMembership(Membership membership) {
+    if (control.updateMembership(applyConfiguredOrigins(membership))) {
+      updateHashedMembership();
       updateWatchedMembers();
     }
   }
 
   /**
-   * Gives {@code view} the origins that were moved or added in the file after its publication.
-   * Publishing that change needs a primary, which can depend on those origins.
+   * Gives {@code membership} the origins that were moved or added in the file after its
+   * publication. Publishing that change needs a primary, which can depend on those origins.
    */
-  private ClusterView applyConfiguredOrigins(ClusterView view) {
-    if (view.version() > configuredVersion) {
-      return view;
+  private Membership applyConfiguredOrigins(Membership membership) {
+    if (membership.version() > configuredVersion) {
+      return membership;
     }
     var membersById = new LinkedHashMap<String, Member>();
-    view.members().forEach(member -> membersById.put(member.id(), member));
+    membership.members().forEach(member -> membersById.put(member.id(), member));
     for (Member origin : configuredOrigins) {
       membersById.merge(
           origin.id(),
           origin,
           (listed, _) -> new Member(origin.id(), listed.role(), origin.host(), origin.port()));
     }
-    return new ClusterView(
-        view.version(),
+    return new Membership(
+        membership.version(),
         List.copyOf(membersById.values()),
-        view.copyCount(),
-        view.uncachedPrefixes());
+        membership.copyCount(),
+        membership.uncachedPrefixes());
   }
 
   @Override
   public void onOpen(Connection connection) {
-    connection.send(new ControlMessage.WatchView(ClusterView.EMPTY.version()));
+    connection.send(new ControlMessage.WatchMembership(Membership.EMPTY.version()));
   }
 
   @Override
   public void onMessage(Connection connection, Message message) {
-    if (message instanceof ControlMessage.ViewUpdate(ClusterView view)) {
-      if (view.version() == 0) {
-        unversionedPrefixes.put(connection.getPeerId(), view.uncachedPrefixes());
-        updateHashedView();
-      } else if (isViewSource(connection.getPeerId())) {
-        adoptView(view);
+    if (message instanceof ControlMessage.MembershipUpdate(Membership membership)) {
+      if (membership.version() == 0) {
+        unversionedPrefixes.put(connection.getPeerId(), membership.uncachedPrefixes());
+        updateHashedMembership();
+      } else if (isMembershipSource(connection.getPeerId())) {
+        adoptMembership(membership);
       }
     }
   }
@@ -313,34 +319,34 @@ final class ViewPublisher implements ConnectionHandler {
         Long.MAX_VALUE);
   }
 
-  private void publishView(byte[] row, boolean followsCommit) {
+  private void publishMembership(byte[] row, boolean followsCommit) {
     try {
-      ClusterView stored = ClusterViewCodec.decodeView(row);
+      Membership stored = MembershipCodec.decodeMembership(row);
       if (followsCommit) {
-        committedView = stored;
+        committedMembership = stored;
       }
       if (stored.version() == 0) {
         unversionedPrefixes.put(context.getNodeId(), stored.uncachedPrefixes());
       }
       boolean hasOtherId =
-          ClusterViewCodec.decodeClusterId(row) != clusterId && !stored.equals(committedView);
+          MembershipCodec.decodeClusterId(row) != clusterId && !stored.equals(committedMembership);
       // The row can be that of an earlier cluster or time, which never had the configured prefixes.
       removedPrefixes =
-          ClusterViewCodec.decodeRemovedPrefixes(row, clusterFingerprint).stream()
+          MembershipCodec.decodeRemovedPrefixes(row, clusterHash).stream()
               .filter(
                   prefix ->
                       !hasOtherId && retainedVersions.getOrDefault(prefix, 0L) < stored.version())
               .toList();
       var prefixes = new ArrayList<>(configuredPrefixes);
       prefixes.removeAll(removedPrefixes);
-      boolean isForeign = ClusterViewCodec.isForeignRow(row, clusterFingerprint);
-      if (hasOtherId || (isForeign && !stored.equals(committedView))) {
-        prefixes.addAll(control.getView().uncachedPrefixes());
+      boolean isForeign = MembershipCodec.isForeignRow(row, clusterHash);
+      if (hasOtherId || (isForeign && !stored.equals(committedMembership))) {
+        prefixes.addAll(control.getMembership().uncachedPrefixes());
       }
-      adoptView(replaceForeignMembers(stored, isForeign).addUncachedPrefixes(prefixes));
-      updateHashedView();
+      adoptMembership(replaceForeignMembers(stored, isForeign).addUncachedPrefixes(prefixes));
+      updateHashedMembership();
     } catch (MalformedMessageException | IllegalArgumentException e) {
-      // Commits are validated, so the row was edited directly. The current view stays in use.
+      // Commits are validated, so the row was edited directly. The current membership stays in use.
       context.getMetrics().getCounter("invalid_views_total").increment();
     }
   }
@@ -349,19 +355,19 @@ final class ViewPublisher implements ConnectionHandler {
    * Copied or moved data comes with a row that has too few of this primary group's addresses. Its
    * members would lead this cluster's clients to another cluster. The row of an earlier cluster at
    * the same addresses, or one that is older than the file, can lack the primary's origin. The
-   * uncached prefixes of both views apply.
+   * uncached prefixes of both memberships apply.
    */
-  private ClusterView replaceForeignMembers(ClusterView stored, boolean isForeign) {
-    ClusterView current = control.getView();
+  private Membership replaceForeignMembers(Membership stored, boolean isForeign) {
+    Membership current = control.getMembership();
     long sharedMemberCount =
         current.getMembers(Role.PRIMARY_GROUP).stream().filter(stored.members()::contains).count();
-    if ((stored.equals(committedView) && !stored.members().isEmpty())
+    if ((stored.equals(committedMembership) && !stored.members().isEmpty())
         || (!isForeign
             && stored.version() >= configuredVersion
             && sharedMemberCount >= minSharedMemberCount)) {
       return stored;
     }
-    return new ClusterView(
+    return new Membership(
             stored.version(), current.members(), current.copyCount(), stored.uncachedPrefixes())
         .addUncachedPrefixes(current.uncachedPrefixes());
   }
@@ -381,7 +387,7 @@ final class ViewPublisher implements ConnectionHandler {
     public void onAdmitted(int readCount) {
       checkedPosition = database.getState().position();
       database.read(
-          List.of(ClusterView.ROW_KEY),
+          List.of(Membership.ROW_KEY),
           Callback.of(answers -> handleAnswer(answers.getFirst()), failureHandler));
     }
 
@@ -393,12 +399,11 @@ final class ViewPublisher implements ConnectionHandler {
     private void handleAnswer(@Nullable Answer answer) {
       if (answer == null) {
         onRefused(
-            RequestError.of(
-                ErrorCode.UNAVAILABLE, "key=" + ClusterView.ROW_KEY + " has no answer"));
+            RequestError.of(ErrorCode.UNAVAILABLE, "key=" + Membership.ROW_KEY + " has no answer"));
         return;
       }
       if (answer.value() != null) {
-        publishView(answer.value(), startCommitCount > loadedCommitCount);
+        publishMembership(answer.value(), startCommitCount > loadedCommitCount);
       }
       loadedCommitCount = Math.max(loadedCommitCount, startCommitCount);
       loadedEpoch = Math.max(loadedEpoch, startEpoch);

@@ -2,14 +2,14 @@ package dev.fencecache.server.origin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.core.cluster.ClusterView;
-import dev.fencecache.core.cluster.HashedView;
+import dev.fencecache.core.cluster.HashedMembership;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
-import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.message.ControlMessage.ProbeReply;
 import dev.fencecache.core.message.ControlMessage.ProbeRequest;
@@ -21,156 +21,160 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class ViewPublisherTest {
+class MembershipPublisherTest {
   private final OriginCluster cluster = new OriginCluster(PositionModel.EXACT);
-  private final ClusterView published =
-      new ClusterView(1, cluster.view.members(), 1, List.of("price:"));
+  private final Membership published =
+      new Membership(1, cluster.membership.members(), 1, List.of("price:"));
 
   @Test
-  void answersNoProbeBeforeLoadingPublishedView() {
-    restartPrimary(ClusterViewCodec.encodeView(published), List.of());
+  void answersNoProbeBeforeLoadingPublishedMembership() {
+    restartPrimary(MembershipCodec.encodeMembership(published), List.of());
     cluster.databases.get("primary-1").setFailingReads(true);
-    assertThat(probeViews()).isEmpty();
+    assertThat(probeMemberships()).isEmpty();
 
     cluster.databases.get("primary-1").setFailingReads(false);
-    assertThat(probeViews()).containsExactly(published);
+    assertThat(probeMemberships()).containsExactly(published);
   }
 
   @Test
   void addsConfiguredPrefixesThatNoPublicationRemoved() {
     restartPrimary(
-        ClusterViewCodec.encodeRow(
+        MembershipCodec.encodeRow(
             published, List.of("title:"), cluster.signer.computeFingerprint()),
         List.of("stock:", "title:"));
 
-    assertThat(probeViews().getFirst().uncachedPrefixes()).containsExactly("price:", "stock:");
+    assertThat(probeMemberships().getFirst().uncachedPrefixes())
+        .containsExactly("price:", "stock:");
   }
 
   @Test
   void combinesPrefixesOfBackupWithConfiguredMembers() {
     restartPrimary(
-        ClusterViewCodec.encodeView(new ClusterView(1, List.of(), 1, List.of("price:"))),
+        MembershipCodec.encodeMembership(new Membership(1, List.of(), 1, List.of("price:"))),
         List.of());
 
-    assertThat(probeViews()).containsExactly(published);
+    assertThat(probeMemberships()).containsExactly(published);
   }
 
   @Test
   void ignoresForeignMembersThatReplaceOwnPublication() {
     var write =
-        new Write(ClusterView.ROW_KEY, ClusterViewCodec.encodeView(published), Write.ANY_VERSION);
+        new Write(
+            Membership.ROW_KEY, MembershipCodec.encodeMembership(published), Write.ANY_VERSION);
     cluster
         .connectPeer("primary-1")
-        .send(new CommitRequest(1, new Transaction(new RequestId(0, 1), List.of(write))));
+        .send(new CommitRequest(1, new TransactionRequest(new RequestId(0, 1), List.of(write))));
     cluster.runMillis(1000);
-    assertThat(probeViews()).containsExactly(published);
+    assertThat(probeMemberships()).containsExactly(published);
     var foreign =
-        new ClusterView(
+        new Membership(
             2, List.of(new Member("primary-1", Role.PRIMARY_GROUP, "other", 1)), 1, List.of());
 
     cluster.group.commitWrites(
         List.of(
             new Write(
-                ClusterView.ROW_KEY, ClusterViewCodec.encodeView(foreign), Write.ANY_VERSION)));
+                Membership.ROW_KEY, MembershipCodec.encodeMembership(foreign), Write.ANY_VERSION)));
     cluster.runMillis(5000);
 
-    assertThat(probeViews())
-        .containsExactly(new ClusterView(2, published.members(), 1, published.uncachedPrefixes()));
+    assertThat(probeMemberships())
+        .containsExactly(new Membership(2, published.members(), 1, published.uncachedPrefixes()));
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void keepsPublishedPrefixOnlyIfLaterRowIsOfAnotherCluster(boolean isForeign) {
-    restartPrimary(ClusterViewCodec.encodeView(published), List.of());
-    assertThat(probeViews()).containsExactly(published);
+    restartPrimary(MembershipCodec.encodeMembership(published), List.of());
+    assertThat(probeMemberships()).containsExactly(published);
     byte[] row =
-        ClusterViewCodec.encodeRow(
-            new ClusterView(2, published.members(), 1, List.of()),
+        MembershipCodec.encodeRow(
+            new Membership(2, published.members(), 1, List.of()),
             List.of("price:"),
             cluster.signer.computeFingerprint() + (isForeign ? 2 : 0));
 
-    cluster.group.commitWrites(List.of(new Write(ClusterView.ROW_KEY, row, Write.ANY_VERSION)));
+    cluster.group.commitWrites(List.of(new Write(Membership.ROW_KEY, row, Write.ANY_VERSION)));
     cluster.runMillis(5000);
 
-    assertThat(probeViews())
+    assertThat(probeMemberships())
         .containsExactly(
-            new ClusterView(2, published.members(), 1, isForeign ? List.of("price:") : List.of()));
+            new Membership(2, published.members(), 1, isForeign ? List.of("price:") : List.of()));
   }
 
   @Test
   void keepsConfiguredMembersIfMajorityOfGroupHasMoved() {
     List<Member> earlierMembers =
         List.of(
-            cluster.view.members().getFirst(),
+            cluster.membership.members().getFirst(),
             new Member("primary-2", Role.PRIMARY_GROUP, "lost", 1),
             new Member("primary-3", Role.PRIMARY_GROUP, "lost", 2));
     restartPrimary(
-        ClusterViewCodec.encodeView(new ClusterView(1, earlierMembers, 1, List.of("price:"))),
+        MembershipCodec.encodeMembership(new Membership(1, earlierMembers, 1, List.of("price:"))),
         List.of());
     cluster.origins.get("primary-1").requireSharedMajority();
 
-    assertThat(probeViews()).containsExactly(published);
+    assertThat(probeMemberships()).containsExactly(published);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {0, 1, 2})
   void keepsConfiguredOriginUnlessRowIsNewerThanFile(long configuredVersion) {
-    ClusterView stored = createViewWithout("replica-1");
-    restartPrimary(ClusterViewCodec.encodeView(stored), List.of());
+    Membership stored = createMembershipWithout("replica-1");
+    restartPrimary(MembershipCodec.encodeMembership(stored), List.of());
     cluster.origins.get("primary-1").setConfiguredVersion(configuredVersion);
 
-    ClusterView expected = configuredVersion == 0 ? stored : published;
-    assertThat(probeViews().getFirst().members())
+    Membership expected = configuredVersion == 0 ? stored : published;
+    assertThat(probeMemberships().getFirst().members())
         .containsExactlyInAnyOrderElementsOf(expected.members());
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
   void keepsConfiguredRelayOnlyIfRowIsOlderThanFile(long configuredVersion) {
-    ClusterView stored = createViewWithout("relay-2");
-    restartPrimary(ClusterViewCodec.encodeView(stored), List.of());
+    Membership stored = createMembershipWithout("relay-2");
+    restartPrimary(MembershipCodec.encodeMembership(stored), List.of());
     cluster.origins.get("primary-1").setConfiguredVersion(configuredVersion);
 
-    assertThat(probeViews()).containsExactly(configuredVersion == 1 ? stored : published);
+    assertThat(probeMemberships()).containsExactly(configuredVersion == 1 ? stored : published);
   }
 
   @Test
   void ignoresMembersOfAnotherClusterAtSameAddresses() {
     restartPrimary(
-        ClusterViewCodec.encodeRow(
-            createViewWithout("replica-1"), List.of(), cluster.signer.computeFingerprint() + 2),
+        MembershipCodec.encodeRow(
+            createMembershipWithout("replica-1"),
+            List.of(),
+            cluster.signer.computeFingerprint() + 2),
         List.of());
 
-    assertThat(probeViews()).containsExactly(published);
+    assertThat(probeMemberships()).containsExactly(published);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {0, 1})
-  void keepsConfiguredAddressUnlessPeerViewIsNewerThanFile(long configuredVersion) {
-    restartPrimary(ClusterViewCodec.encodeView(published), List.of());
-    assertThat(probeViews()).containsExactly(published);
+  void keepsConfiguredAddressUnlessPeerMembershipIsNewerThanFile(long configuredVersion) {
+    restartPrimary(MembershipCodec.encodeMembership(published), List.of());
+    assertThat(probeMemberships()).containsExactly(published);
     var members = new ArrayList<>(published.members());
     members.set(1, new Member("primary-2", Role.PRIMARY_GROUP, "moved", 1));
 
     cluster.network.findProcess("primary-3").kill();
-    cluster.startOrigin(members.get(2), new ClusterView(0, members, 1, List.of()));
+    cluster.startOrigin(members.get(2), new Membership(0, members, 1, List.of()));
     cluster.origins.get("primary-3").setConfiguredVersion(configuredVersion);
     cluster.runMillis(5000);
 
-    assertThat(cluster.origins.get("primary-3").getView())
+    assertThat(cluster.origins.get("primary-3").getMembership())
         .isEqualTo(
             configuredVersion == 0
                 ? published
-                : new ClusterView(1, members, 1, published.uncachedPrefixes()));
+                : new Membership(1, members, 1, published.uncachedPrefixes()));
   }
 
   @Test
   void appliesPrefixesOfBackupFromEarlierRelease() {
     restartPrimary(
-        ClusterViewCodec.encodeView(new ClusterView(0, List.of(), 1, List.of("price:"))),
+        MembershipCodec.encodeMembership(new Membership(0, List.of(), 1, List.of("price:"))),
         List.of());
 
-    assertThat(probeViews().getFirst().uncachedPrefixes()).containsExactly("price:");
+    assertThat(probeMemberships().getFirst().uncachedPrefixes()).containsExactly("price:");
   }
 
   @ParameterizedTest
@@ -179,33 +183,34 @@ class ViewPublisherTest {
     for (List<String> prefixes : List.of(List.of("stock:"), List.<String>of())) {
       cluster.network.findProcess(nodeId).kill();
       cluster.startOrigin(
-          cluster.view.findMember(nodeId).orElseThrow(),
-          cluster.view.addUncachedPrefixes(prefixes));
+          cluster.membership.findMember(nodeId).orElseThrow(),
+          cluster.membership.addUncachedPrefixes(prefixes));
       cluster.runMillis(5000);
 
-      assertThat(probeViews().getFirst().uncachedPrefixes()).isEqualTo(prefixes);
+      assertThat(probeMemberships().getFirst().uncachedPrefixes()).isEqualTo(prefixes);
     }
   }
 
-  private ClusterView createViewWithout(String nodeId) {
+  private Membership createMembershipWithout(String nodeId) {
     List<Member> members =
         published.members().stream().filter(member -> !member.id().equals(nodeId)).toList();
-    return new ClusterView(1, members, 1, published.uncachedPrefixes());
+    return new Membership(1, members, 1, published.uncachedPrefixes());
   }
 
   private void restartPrimary(byte[] row, List<String> configuredPrefixes) {
     cluster.group.setPrimaryId(null);
     cluster.network.findProcess("primary-1").kill();
-    cluster.group.commitWrites(List.of(new Write(ClusterView.ROW_KEY, row, Write.ANY_VERSION)));
+    cluster.group.commitWrites(List.of(new Write(Membership.ROW_KEY, row, Write.ANY_VERSION)));
     cluster.startOrigin(
-        cluster.view.members().getFirst(), cluster.view.addUncachedPrefixes(configuredPrefixes));
+        cluster.membership.members().getFirst(),
+        cluster.membership.addUncachedPrefixes(configuredPrefixes));
   }
 
-  private List<ClusterView> probeViews() {
+  private List<Membership> probeMemberships() {
     cluster.group.setPrimaryId("primary-1");
     RecordingPeer primary = cluster.connectPeer("primary-1");
-    primary.send(new ProbeRequest(1, LogPosition.NO_HISTORY, HashedView.EMPTY.hash()));
+    primary.send(new ProbeRequest(1, LogPosition.NO_HISTORY, HashedMembership.EMPTY.hash()));
     cluster.runMillis(20);
-    return primary.getMessages(ProbeReply.class).stream().map(ProbeReply::view).toList();
+    return primary.getMessages(ProbeReply.class).stream().map(ProbeReply::membership).toList();
   }
 }

@@ -10,7 +10,7 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.gateway.command.Callbacks;
 import dev.fencecache.gateway.command.ClusterClient;
@@ -22,7 +22,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the {@link Roster}, keeps this gateway in it, and evicts gateways that are gone.
+ * Follows the {@link GatewayMembership}, keeps this gateway in it, and evicts gateways that are
+ * gone.
  *
  * <p>A gateway is a member while it has an answer that lists it without a suspicion, and that is
  * proven less than 0.9 s old, or less than 4.5 s old if it holds a lease from every other listed
@@ -30,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * member. A gateway that can reach the database clears the suspicion sooner. Confined to the event
  * loop.
  */
-final class RosterMembership {
+final class GatewayMembershipManager {
   /** Longer than any membership that rests on a roster version which has been replaced by now. */
   static final long EXPIRY_WAIT_NANOS = ReadRequirement.MAX_STALENESS_NANOS;
 
@@ -52,7 +53,7 @@ final class RosterMembership {
    */
   interface Listener {
     /** {@code position} is a recent one of the roster's history. */
-    void onTermStart(Roster previousRoster, Roster roster, long position);
+    void onTermStart(GatewayMembership previousRoster, GatewayMembership roster, long position);
 
     /**
      * Receives each version that a term adopts, including its first.
@@ -60,7 +61,7 @@ final class RosterMembership {
      * @param position at or after the version's write
      * @param previousExpiry the end of the membership that earlier versions of this term prove
      */
-    void onRoster(Roster roster, long position, Deadline previousExpiry);
+    void onRoster(GatewayMembership roster, long position, Deadline previousExpiry);
 
     void onTermEnd();
 
@@ -81,9 +82,9 @@ final class RosterMembership {
   private final Member self;
   private final Listener listener;
   private final Map<Long, Long> suspicionSeenAtNanos = new HashMap<>();
-  private Roster roster = Roster.UNKNOWN;
-  private Roster lastTermRoster = Roster.UNKNOWN;
-  private AgedPosition agedPosition = new AgedPosition();
+  private GatewayMembership roster = GatewayMembership.UNKNOWN;
+  private GatewayMembership lastTermRoster = GatewayMembership.UNKNOWN;
+  private ExpiredPosition expiredPosition = new ExpiredPosition();
   private Deadline expiry;
   private long committedHistoryId = LogPosition.NO_HISTORY;
   private @Nullable LogPosition lastTermStart;
@@ -93,7 +94,8 @@ final class RosterMembership {
   private boolean readPending;
   private boolean commitPending;
 
-  RosterMembership(NodeContext context, ClusterClient client, Member self, Listener listener) {
+  GatewayMembershipManager(
+      NodeContext context, ClusterClient client, Member self, Listener listener) {
     this.context = context;
     this.client = client;
     this.self = self;
@@ -110,8 +112,8 @@ final class RosterMembership {
   }
 
   /** Returns whether an answer for the roster had reached {@code position} over 5 s ago. */
-  boolean hasAgedPosition(long historyId, long position) {
-    return historyId == roster.historyId() && position <= agedPosition.getPosition();
+  boolean hasExpiredPosition(long historyId, long position) {
+    return historyId == roster.historyId() && position <= expiredPosition.getPosition();
   }
 
   /** Returns why the latest read or commit of the roster failed. */
@@ -159,19 +161,19 @@ final class RosterMembership {
 
   private void handleAnswer(FreshAnswer fresh, Deadline startedAt) {
     Answer answer = fresh.getAnswer();
-    Roster previous = roster;
+    GatewayMembership previous = roster;
     boolean changed =
         answer.historyId() != previous.historyId() || answer.version() != previous.version();
     try {
-      roster = changed ? Roster.decodeAnswer(answer) : previous;
+      roster = changed ? GatewayMembership.decodeAnswer(answer) : previous;
     } catch (MalformedMessageException e) {
       lastError = "key=" + GatewayRosterRow.KEY + " is malformed: " + e.getMessage();
       return;
     }
     if (roster.historyId() != previous.historyId()) {
-      agedPosition = new AgedPosition();
+      expiredPosition = new ExpiredPosition();
     }
-    agedPosition.addSample(context.getClock().readNanos(), answer.validThrough());
+    expiredPosition.addSample(context.getClock().readNanos(), answer.validThrough());
     if (inTerm && (roster.historyId() != previous.historyId() || !roster.hasGateway(self))) {
       inTerm = false;
       // A gateway that replies no more can keep granting leases until the others see that it left.
@@ -217,10 +219,10 @@ final class RosterMembership {
   private void commitChanges() {
     var entries = new LinkedHashMap<>(roster.entries());
     if (!leaving) {
-      entries.put(self, Roster.NOT_SUSPECTED);
+      entries.put(self, GatewayMembership.NOT_SUSPECTED);
       evictSuspects(entries);
       for (Member gateway : listener.takeSilentGateways()) {
-        entries.replace(gateway, Roster.NOT_SUSPECTED, roster.version());
+        entries.replace(gateway, GatewayMembership.NOT_SUSPECTED, roster.version());
       }
     } else if (isListedWithOthers()) {
       entries.remove(self);
@@ -231,7 +233,7 @@ final class RosterMembership {
     commitPending = true;
     var requestId = new RequestId(context.getRandom().nextLong(), context.getRandom().nextLong());
     client.commit(
-        new Transaction(requestId, List.of(roster.createReplacement(entries))),
+        new TransactionRequest(requestId, List.of(roster.createReplacement(entries))),
         Callbacks.of(this::handleReceipt, this::handleCommitFailure));
   }
 
@@ -239,7 +241,8 @@ final class RosterMembership {
     long nowNanos = context.getClock().readNanos();
     suspicionSeenAtNanos.keySet().retainAll(entries.values());
     for (Map.Entry<Member, Long> entry : roster.entries().entrySet()) {
-      if (!entry.getValue().equals(Roster.NOT_SUSPECTED) && !entry.getKey().equals(self)) {
+      if (!entry.getValue().equals(GatewayMembership.NOT_SUSPECTED)
+          && !entry.getKey().equals(self)) {
         long seenAtNanos = suspicionSeenAtNanos.computeIfAbsent(entry.getValue(), _ -> nowNanos);
         if (nowNanos - seenAtNanos >= EVICTION_WAIT_NANOS
             && listener.tryExcludeHolder(entry.getKey())) {

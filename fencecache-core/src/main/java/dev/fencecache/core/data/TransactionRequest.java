@@ -12,12 +12,12 @@ import org.jspecify.annotations.Nullable;
  *     repeated id
  * @param attempt set by the client for each attempt; null if the sender supplied none
  */
-public record Transaction(
+public record TransactionRequest(
     RequestId requestId,
     List<Write> writes,
     boolean callerChosenId,
     @Nullable CommitAttempt attempt) {
-  public Transaction {
+  public TransactionRequest {
     writes = List.copyOf(writes);
     Limits.checkRange("transaction_row_count", writes.size(), 1, Limits.MAX_TRANSACTION_ROW_COUNT);
     if (writes.size() > 1) {
@@ -34,16 +34,16 @@ public record Transaction(
     }
   }
 
-  public Transaction(RequestId requestId, List<Write> writes, boolean callerChosenId) {
+  public TransactionRequest(RequestId requestId, List<Write> writes, boolean callerChosenId) {
     this(requestId, writes, callerChosenId, null);
   }
 
   /** Creates a transaction with a generated request id. */
-  public Transaction(RequestId requestId, List<Write> writes) {
+  public TransactionRequest(RequestId requestId, List<Write> writes) {
     this(requestId, writes, /* callerChosenId= */ false);
   }
 
-  public Transaction withAttempt(@Nullable CommitAttempt newAttempt) {
-    return new Transaction(requestId, writes, callerChosenId, newAttempt);
+  public TransactionRequest withAttempt(@Nullable CommitAttempt newAttempt) {
+    return new TransactionRequest(requestId, writes, callerChosenId, newAttempt);
   }
 }

@@ -7,8 +7,8 @@ import static dev.fencecache.store.Transactions.createPut;
 import static dev.fencecache.store.Transactions.createTransaction;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.GatewayRosterRow;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.CommitAttempt;
 import dev.fencecache.core.data.ErrorCode;
@@ -16,7 +16,7 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.simulatedruntime.SimulatedNetwork;
 import dev.fencecache.simulatedruntime.SimulatedProcess;
@@ -31,7 +31,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Each decision is taken by a state that was loaded from a snapshot, as after a restart. */
-class RequestHistoryTest {
+class RequestDeduplicatorTest {
   private static final Duration RETENTION = Limits.CHOSEN_REQUEST_ID_RETENTION;
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
@@ -53,7 +53,7 @@ class RequestHistoryTest {
 
   @Test
   void refusesAttemptThatArrivesAfterItsIdWasDropped() {
-    Transaction delayed = createAttempt(0, null);
+    TransactionRequest delayed = createAttempt(0, null);
     commitTransaction(delayed);
     advanceTime(RETENTION.plusSeconds(2));
     reloadSnapshot();
@@ -72,8 +72,8 @@ class RequestHistoryTest {
 
   @Test
   void refusesLowerEpochWithoutUsingUpItsId() {
-    Transaction abandoned = createAttempt(0, null);
-    Transaction later = createAttempt(1, null);
+    TransactionRequest abandoned = createAttempt(0, null);
+    TransactionRequest later = createAttempt(1, null);
     commitTransaction(later);
     reloadSnapshot();
 
@@ -83,8 +83,8 @@ class RequestHistoryTest {
 
   @Test
   void appliesAttemptOnlyAfterItsPredecessor() {
-    Transaction first = createAttempt(0, null);
-    Transaction second = createAttempt(0, first.requestId());
+    TransactionRequest first = createAttempt(0, null);
+    TransactionRequest second = createAttempt(0, first.requestId());
 
     assertThat(commitTransaction(second).getErrorCode()).isEqualTo(ErrorCode.BEHIND);
     commitTransaction(first);
@@ -94,13 +94,13 @@ class RequestHistoryTest {
   @Test
   void refusesRepeatOfDroppedGeneratedIdWithAnyClientClock() {
     long nowMillis = process.getClock().readWallMillis();
-    var repeats = new ArrayList<Transaction>();
+    var repeats = new ArrayList<TransactionRequest>();
     for (int day = 0; day < 40; day++) {
       repeats.add(createRepeat(nowMillis + (100 + day) * DAY_MILLIS));
       repeats.add(createRepeat(nowMillis - (100 + day) * DAY_MILLIS));
     }
     repeats.forEach(
-        repeat -> commitTransaction(new Transaction(repeat.requestId(), repeat.writes())));
+        repeat -> commitTransaction(new TransactionRequest(repeat.requestId(), repeat.writes())));
     advanceTime(RETENTION.plusSeconds(2));
     reloadSnapshot();
 
@@ -114,10 +114,11 @@ class RequestHistoryTest {
   void restartDoesNotPostponeExpiry() {
     member.setMaxRequestBytes(Long.MAX_VALUE, StoreState.REQUEST_MEMORY_BYTES);
     List<Write> writes = List.of(createPut("key", "value"));
-    commitTransaction(new Transaction(new RequestId(-1, 1), writes, /* callerChosenId= */ true));
+    commitTransaction(
+        new TransactionRequest(new RequestId(-1, 1), writes, /* callerChosenId= */ true));
     advanceTime(RETENTION.minusSeconds(2));
     reloadSnapshot();
-    var next = new Transaction(new RequestId(-1, 2), writes, /* callerChosenId= */ true);
+    var next = new TransactionRequest(new RequestId(-1, 2), writes, /* callerChosenId= */ true);
 
     assertThat(commitTransaction(next).getErrorCode()).isEqualTo(ErrorCode.OVERLOADED);
     advanceTime(Duration.ofSeconds(4));
@@ -127,7 +128,7 @@ class RequestHistoryTest {
   @Test
   void writesFormat2UntilAllMembersReadFormat3AndKeepsItsIds() {
     member.setFormat3Check(() -> false);
-    Transaction transaction = createAttempt(0, null);
+    TransactionRequest transaction = createAttempt(0, null);
     long position = commitTransaction(transaction).getResult().position();
     assertThat(reloadSnapshot()).isEqualTo(2);
 
@@ -145,19 +146,19 @@ class RequestHistoryTest {
     member.setMaxRequestBytes(StoreState.REQUEST_MEMORY_BYTES, 0);
     commitWrite(createPut("key", "value"));
 
-    assertThat(List.of(ClusterView.ROW_KEY, GatewayRosterRow.KEY))
+    assertThat(List.of(Membership.ROW_KEY, GatewayRosterRow.KEY))
         .allMatch(
             key -> commitWrite(new Write(key, new byte[1], Write.ANY_VERSION)).hasSucceeded());
   }
 
-  private static Transaction createRepeat(long wallMillis) {
-    return new Transaction(
+  private static TransactionRequest createRepeat(long wallMillis) {
+    return new TransactionRequest(
         RequestId.createTimestamped(1, (byte) 0, wallMillis),
         List.of(createPut("key", "value")),
         /* callerChosenId= */ true);
   }
 
-  private Transaction createAttempt(long epoch, RequestId predecessorId) {
+  private TransactionRequest createAttempt(long epoch, RequestId predecessorId) {
     var start = new LogPosition(member.getState().historyId(), member.getState().position());
     return createTransaction(createPut("key", "value"))
         .withAttempt(new CommitAttempt(1, epoch, start, predecessorId));
@@ -167,7 +168,7 @@ class RequestHistoryTest {
     return commitTransaction(createTransaction(write));
   }
 
-  private RecordingCallback<Receipt> commitTransaction(Transaction transaction) {
+  private RecordingCallback<Receipt> commitTransaction(TransactionRequest transaction) {
     RecordingCallback<Receipt> call = recordCall(callback -> member.commit(transaction, callback));
     network.runFor(Duration.ofMillis(20));
     return call;

@@ -13,7 +13,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class MembershipIT {
+class MembershipAdminIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @Test
@@ -42,9 +42,10 @@ class MembershipIT {
                           .listLabelValues("raft_peer_disconnected", "peer")
                           .contains("primary-3")))
           .isTrue();
-      assertThatThrownBy(() -> Membership.checkQuorumWithout(cluster.getDeployment(), "primary-2"))
+      assertThatThrownBy(
+              () -> MembershipAdmin.checkQuorumWithout(cluster.getDeployment(), "primary-2"))
           .hasMessageContainingAll("primary-3", "no majority without primary-2");
-      Membership.checkQuorumWithout(cluster.getDeployment(), "primary-3");
+      MembershipAdmin.checkQuorumWithout(cluster.getDeployment(), "primary-3");
     }
   }
 }

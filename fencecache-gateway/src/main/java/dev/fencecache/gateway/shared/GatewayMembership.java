@@ -23,21 +23,22 @@ import java.util.Map;
  * @param entries for each gateway, {@link #NOT_SUSPECTED} or else the roster version that its
  *     suspicion replaced, which identifies that suspicion
  */
-record Roster(long historyId, long version, Map<Member, Long> entries) {
+record GatewayMembership(long historyId, long version, Map<Member, Long> entries) {
   static final Long NOT_SUSPECTED = Answer.NO_VERSION;
-  static final Roster UNKNOWN = new Roster(LogPosition.NO_HISTORY, Answer.NO_VERSION, Map.of());
+  static final GatewayMembership UNKNOWN =
+      new GatewayMembership(LogPosition.NO_HISTORY, Answer.NO_VERSION, Map.of());
 
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_ENTRY_COUNT = 16_384;
 
   /** Decodes the row, or throws {@link MalformedMessageException}. */
-  static Roster decodeAnswer(Answer answer) {
+  static GatewayMembership decodeAnswer(Answer answer) {
     var entries = new LinkedHashMap<Member, Long>();
     if (answer.value() != null) {
-      WireReader.decodeFully(Unpooled.wrappedBuffer(answer.value()), Roster::readEntries)
+      WireReader.decodeFully(Unpooled.wrappedBuffer(answer.value()), GatewayMembership::readEntries)
           .forEach(entry -> entries.put(entry.getKey(), entry.getValue()));
     }
-    return new Roster(answer.historyId(), answer.version(), entries);
+    return new GatewayMembership(answer.historyId(), answer.version(), entries);
   }
 
   boolean hasGateway(Member gateway) {

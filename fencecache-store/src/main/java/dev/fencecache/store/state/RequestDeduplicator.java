@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * a summary of the dropped ones, and the writers' epochs. Until the first entry of format 3 it has
  * only the ids, exactly as on a member of an earlier release.
  */
-final class RequestHistory {
+final class RequestDeduplicator {
   /** Formats 1 and 2 kept ids for at least 35 s, and allowed a client's clock to be 4 s ahead. */
   private static final long FORMAT_2_MIN_FORGOTTEN_AGE_SECONDS = 31;
 
@@ -29,7 +29,7 @@ final class RequestHistory {
 
   final RequestTable generated = new RequestTable();
   final RequestTable chosen = new RequestTable();
-  private final ForgottenSeconds forgottenSeconds = new ForgottenSeconds();
+  private final ExpiredIdRanges expiredIdRanges = new ExpiredIdRanges();
 
   // By writer id, in ascending order of position. Epoch 0 is not stored.
   private final SequencedMap<Long, WriterEpoch> epochs = new LinkedHashMap<>();
@@ -43,7 +43,7 @@ final class RequestHistory {
   private long forgottenThrough;
 
   /** Restores the result of {@link #encodeFields}. */
-  RequestHistory(long[] fields) {
+  RequestDeduplicator(long[] fields) {
     if (fields.length == 0) {
       return;
     }
@@ -51,7 +51,7 @@ final class RequestHistory {
     format3 = true;
     elapsedMillis = in.get();
     forgottenThrough = in.get();
-    forgottenSeconds.decodeRanges(in);
+    expiredIdRanges.decodeRanges(in);
     generated.decodePeriods(in);
     chosen.decodePeriods(in);
     while (in.hasRemaining()) {
@@ -64,7 +64,7 @@ final class RequestHistory {
     LongStream.Builder out = LongStream.builder();
     if (format3) {
       out.add(elapsedMillis).add(forgottenThrough);
-      forgottenSeconds.encodeRanges(out);
+      expiredIdRanges.encodeRanges(out);
       generated.encodePeriods(out);
       chosen.encodePeriods(out);
       epochs.forEach((writerId, last) -> out.add(writerId).add(last.epoch).add(last.position));
@@ -75,7 +75,7 @@ final class RequestHistory {
   /** Returns a hash of the id counts and of all other fields that {@link #findRefusal} reads. */
   long computeDigest() {
     HashStream64 hash = Hashing.komihash5_0().hashStream();
-    forgottenSeconds.encodeRanges(hash::putLong);
+    expiredIdRanges.encodeRanges(hash::putLong);
     return hash.putBoolean(format3)
         .putLong(elapsedMillis)
         .putLong(forgottenThrough)
@@ -131,7 +131,7 @@ final class RequestHistory {
       // The earlier formats have no record of what they dropped.
       long wallSecond = time.wallMillis() / 1000;
       forgottenThrough = position;
-      forgottenSeconds.addRange(
+      expiredIdRanges.addRange(
           wallSecond - FORMAT_2_MAX_FORGOTTEN_AGE_SECONDS,
           wallSecond - FORMAT_2_MIN_FORGOTTEN_AGE_SECONDS);
     }
@@ -152,7 +152,7 @@ final class RequestHistory {
       byte[] source, EncodedTransaction transaction, Lineage lineage, long position) {
     if (transaction.callerChosenId()) {
       long second = RequestTable.readId(source, transaction.requestOffset()).getGeneratedSecond();
-      if (second != RequestId.NO_TIME && forgottenSeconds.containsSecond(second)) {
+      if (second != RequestId.NO_TIME && expiredIdRanges.containsSecond(second)) {
         return CommitRefusals.FORGOTTEN_ID;
       }
     }
@@ -213,7 +213,7 @@ final class RequestHistory {
   private void recordDroppedId(RequestId id, long position) {
     forgottenThrough = Math.max(forgottenThrough, position);
     if (id.getGeneratedSecond() != RequestId.NO_TIME) {
-      forgottenSeconds.addSecond(id.getGeneratedSecond());
+      expiredIdRanges.addSecond(id.getGeneratedSecond());
     }
   }
 }

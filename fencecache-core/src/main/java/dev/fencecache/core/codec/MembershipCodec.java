@@ -1,7 +1,7 @@
 package dev.fencecache.core.codec;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Limits;
 import io.netty.buffer.ByteBuf;
@@ -10,44 +10,45 @@ import io.netty.buffer.Unpooled;
 import java.util.List;
 
 /**
- * The versioned encoding of a view, on the wire and as the value of {@link ClusterView#ROW_KEY}.
+ * The versioned encoding of a membership, on the wire and as the value of {@link
+ * Membership#ROW_KEY}.
  */
-public final class ClusterViewCodec {
+public final class MembershipCodec {
   /** The fingerprint of an unknown cluster. It matches every other. */
   public static final long ANY_CLUSTER = 0;
 
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_LIST_SIZE = 16_384;
 
-  private ClusterViewCodec() {}
+  private MembershipCodec() {}
 
-  public static byte[] encodeView(ClusterView view) {
+  public static byte[] encodeMembership(Membership membership) {
     ByteBuf buffer = Unpooled.buffer();
     new WireWriter(buffer)
         .writeInt(FORMAT_VERSION)
-        .writeLong(view.version())
+        .writeLong(membership.version())
         .writeList(
-            view.members(),
+            membership.members(),
             (out, member) ->
                 out.writeString(member.id())
                     .writeEnum(member.role())
                     .writeString(member.host())
                     .writeInt(member.port()))
-        .writeInt(view.copyCount())
-        .writeList(view.uncachedPrefixes(), WireWriter::writeString);
+        .writeInt(membership.copyCount())
+        .writeList(membership.uncachedPrefixes(), WireWriter::writeString);
     return ByteBufUtil.getBytes(buffer);
   }
 
   /**
    * Encodes the row. An uncached prefix in the primary's configuration file applies too, unless it
-   * is among {@code removedPrefixes} and the primary has {@code clusterFingerprint}.
+   * is among {@code removedPrefixes} and the primary has {@code clusterHash}.
    */
   public static byte[] encodeRow(
-      ClusterView view, List<String> removedPrefixes, long clusterFingerprint) {
-    ByteBuf buffer = Unpooled.buffer().writeBytes(encodeView(view));
+      Membership membership, List<String> removedPrefixes, long clusterHash) {
+    ByteBuf buffer = Unpooled.buffer().writeBytes(encodeMembership(membership));
     new WireWriter(buffer)
         .writeList(removedPrefixes, WireWriter::writeString)
-        .writeLong(clusterFingerprint);
+        .writeLong(clusterHash);
     return ByteBufUtil.getBytes(buffer);
   }
 
@@ -63,52 +64,51 @@ public final class ClusterViewCodec {
     return WireReader.decodeKnownFields(
         Unpooled.wrappedBuffer(row),
         in -> {
-          readView(in);
-          in.readAppended(ClusterViewCodec::readPrefixes, List.of());
+          readMembership(in);
+          in.readAppended(MembershipCodec::readPrefixes, List.of());
           in.readAppended(WireReader::readLong, ANY_CLUSTER);
           return in.readAppended(WireReader::readInt, 0);
         });
   }
 
   /** Decodes the {@code removedPrefixes} of {@link #encodeRow}, or none for another cluster. */
-  public static List<String> decodeRemovedPrefixes(byte[] row, long clusterFingerprint) {
+  public static List<String> decodeRemovedPrefixes(byte[] row, long clusterHash) {
     return WireReader.decodeKnownFields(
         Unpooled.wrappedBuffer(row),
         in -> {
-          readView(in);
-          List<String> prefixes = in.readAppended(ClusterViewCodec::readPrefixes, List.of());
-          return readClusterMatch(in, clusterFingerprint) ? prefixes : List.of();
+          readMembership(in);
+          List<String> prefixes = in.readAppended(MembershipCodec::readPrefixes, List.of());
+          return readClusterMatch(in, clusterHash) ? prefixes : List.of();
         });
   }
 
-  /** Returns whether a cluster without {@code clusterFingerprint} published {@code row}. */
-  public static boolean isForeignRow(byte[] row, long clusterFingerprint) {
+  /** Returns whether a cluster without {@code clusterHash} published {@code row}. */
+  public static boolean isForeignRow(byte[] row, long clusterHash) {
     return WireReader.decodeKnownFields(
         Unpooled.wrappedBuffer(row),
         in -> {
-          readView(in);
-          in.readAppended(ClusterViewCodec::readPrefixes, List.of());
-          return !readClusterMatch(in, clusterFingerprint);
+          readMembership(in);
+          in.readAppended(MembershipCodec::readPrefixes, List.of());
+          return !readClusterMatch(in, clusterHash);
         });
   }
 
-  private static boolean readClusterMatch(WireReader in, long clusterFingerprint) {
+  private static boolean readClusterMatch(WireReader in, long clusterHash) {
     long publisher = in.readAppended(WireReader::readLong, ANY_CLUSTER);
-    return publisher == clusterFingerprint
-        || publisher == ANY_CLUSTER
-        || clusterFingerprint == ANY_CLUSTER;
+    return publisher == clusterHash || publisher == ANY_CLUSTER || clusterHash == ANY_CLUSTER;
   }
 
-  /** Decodes a view, or throws {@link MalformedMessageException}. */
-  public static ClusterView decodeView(byte[] bytes) {
-    return WireReader.decodeKnownFields(Unpooled.wrappedBuffer(bytes), ClusterViewCodec::readView);
+  /** Decodes a membership, or throws {@link MalformedMessageException}. */
+  public static Membership decodeMembership(byte[] bytes) {
+    return WireReader.decodeKnownFields(
+        Unpooled.wrappedBuffer(bytes), MembershipCodec::readMembership);
   }
 
-  private static ClusterView readView(WireReader in) {
-    Limits.checkRange("view_format_version", in.readInt(), 1, FORMAT_VERSION);
-    return new ClusterView(
+  private static Membership readMembership(WireReader in) {
+    Limits.checkRange("membership_format_version", in.readInt(), 1, FORMAT_VERSION);
+    return new Membership(
         in.readLong(),
-        in.readList(MAX_LIST_SIZE, ClusterViewCodec::readMember),
+        in.readList(MAX_LIST_SIZE, MembershipCodec::readMember),
         in.readInt(),
         readPrefixes(in));
   }

@@ -15,14 +15,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a valid RESP command asks for. It runs at once, or at {@code EXEC} after {@code MULTI}. */
-sealed interface Operation {
+sealed interface RespOperation {
   Reply OK = Reply.of(RespWriter::writeOk);
 
   /** Returns the approximate heap size of the operation's arguments. */
   long countBytes();
 
   /** A reply that needs no other node. */
-  record Reply(int byteCount, Consumer<RespWriter> encoder) implements Operation {
+  record Reply(int byteCount, Consumer<RespWriter> encoder) implements RespOperation {
     static Reply of(Consumer<RespWriter> encoder) {
       return new Reply(0, encoder);
     }
@@ -38,7 +38,7 @@ sealed interface Operation {
   }
 
   /** An error reply whose first word is its prefix. It also aborts an open {@code MULTI}. */
-  record Refusal(String message) implements Operation {
+  record Refusal(String message) implements RespOperation {
     @Override
     public long countBytes() {
       return message.length();
@@ -48,7 +48,7 @@ sealed interface Operation {
   /** A read. {@code encoder} runs only if every key has an answer. */
   record Read(
       List<Key> keys, ReadParameters parameters, BiConsumer<RespWriter, ReadCommand> encoder)
-      implements Operation {
+      implements RespOperation {
     public Read {
       Limits.checkRange("read_key_count", keys.size(), 0, Limits.MAX_READ_KEY_COUNT);
     }
@@ -60,10 +60,10 @@ sealed interface Operation {
   }
 
   /** Reads and replies whose output is one reply. */
-  record Composite(List<Operation> elements) implements Operation {
+  record Composite(List<RespOperation> elements) implements RespOperation {
     @Override
     public long countBytes() {
-      return elements.stream().mapToLong(Operation::countBytes).sum();
+      return elements.stream().mapToLong(RespOperation::countBytes).sum();
     }
   }
 
@@ -74,7 +74,7 @@ sealed interface Operation {
       @Nullable RequestId requestId,
       @Nullable String token,
       BiConsumer<RespWriter, List<WriteResult>> encoder)
-      implements Operation {
+      implements RespOperation {
     @Override
     public long countBytes() {
       return CommitCommand.countRequestBytes(writes, token);

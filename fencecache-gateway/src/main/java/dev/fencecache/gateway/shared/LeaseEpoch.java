@@ -12,21 +12,21 @@ import java.util.Map;
  * The leases that a gateway grants and holds while it is continuously listed in one history.
  * Confined to the event loop.
  */
-final class Term {
+final class LeaseEpoch {
   final FloorPublisher publisher;
   private final NodeContext context;
   private final SessionFloors floors;
   private final Member self;
   private final Map<Member, FloorSubscription> subscriptions = new LinkedHashMap<>();
-  private Roster roster;
+  private GatewayMembership roster;
 
-  Term(
+  LeaseEpoch(
       NodeContext context,
       SessionFloors floors,
       Member self,
       FloorPublisher publisher,
-      Roster previousRoster,
-      Roster roster) {
+      GatewayMembership previousRoster,
+      GatewayMembership roster) {
     this.context = context;
     this.floors = floors;
     this.self = self;
@@ -39,7 +39,7 @@ final class Term {
     listPeers(roster).forEach(peer -> publisher.addImplicitLease(peer, roster.version()));
   }
 
-  Roster getRoster() {
+  GatewayMembership getRoster() {
     return roster;
   }
 
@@ -52,7 +52,7 @@ final class Term {
     return missingCount;
   }
 
-  void adoptRoster(Roster newRoster, long position, Deadline previousExpiry) {
+  void adoptRoster(GatewayMembership newRoster, long position, Deadline previousExpiry) {
     roster = newRoster;
     // A gateway that is not listed replied only with states from before this version.
     floors.raiseBaseFloor(new LogPosition(roster.historyId(), position));
@@ -96,7 +96,7 @@ final class Term {
     publisher.close();
   }
 
-  private List<Member> listPeers(Roster source) {
+  private List<Member> listPeers(GatewayMembership source) {
     return source.entries().keySet().stream().filter(gateway -> !gateway.equals(self)).toList();
   }
 }

@@ -10,7 +10,7 @@ import dev.fencecache.core.data.OutboxRecord;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotCounts;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.database.DatabaseState;
 import dev.fencecache.core.database.DatabaseState.Mode;
@@ -29,13 +29,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The database of the backup origin, which has no instance of its own. It serves whichever instance
- * is the primary while that instance's own origin answers no probe, and is a {@code FOLLOWER}
- * otherwise. This needs no election: rounds are serialized in PostgreSQL, so two origins that serve
- * at once give consistent answers. Confined to the event loop, except for {@link #close}.
+ * The database of the fallback origin, which has no instance of its own. It serves whichever
+ * instance is the primary while that instance's own origin answers no probe, and is a {@code
+ * FOLLOWER} otherwise. This needs no election: rounds are serialized in PostgreSQL, so two origins
+ * that serve at once give consistent answers. Confined to the event loop, except for {@link
+ * #close}.
  */
-final class BackupDatabase implements ManagedDatabase, ConnectionHandler {
-  private static final Logger LOGGER = LoggerFactory.getLogger(BackupDatabase.class);
+final class FallbackDatabase implements ManagedDatabase, ConnectionHandler {
+  private static final Logger LOGGER = LoggerFactory.getLogger(FallbackDatabase.class);
   private static final Duration PROBE_INTERVAL = Duration.ofMillis(100);
   private static final Duration TAKEOVER_DELAY = Duration.ofSeconds(1);
 
@@ -63,7 +64,7 @@ final class BackupDatabase implements ManagedDatabase, ConnectionHandler {
   /** A sum of intervals, so that a pause of this process does not count. */
   private Duration unansweredTime = Duration.ZERO;
 
-  BackupDatabase(
+  FallbackDatabase(
       NodeContext context,
       PostgresSettings settings,
       PromotionGuard guard,
@@ -134,7 +135,7 @@ final class BackupDatabase implements ManagedDatabase, ConnectionHandler {
   }
 
   @Override
-  public void commit(Transaction transaction, Callback<Receipt> callback) {
+  public void commit(TransactionRequest transaction, Callback<Receipt> callback) {
     database.commit(transaction, callback);
   }
 

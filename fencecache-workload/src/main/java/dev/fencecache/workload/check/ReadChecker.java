@@ -10,17 +10,17 @@ import java.util.Objects;
 import java.util.function.Supplier;
 
 /**
- * Judges the answers of one client process, from its start until it is killed, against P1 to P4. An
+ * Checks the answers of one client process, from its start until it is killed, against P1 to P4. An
  * answer is identified by its bytes, and counts as one violation at most. Not thread-safe.
  */
-final class ReadJudge {
+final class ReadChecker {
   private final int clientIndex;
   private final WriteHistory history;
   private final long clockErrorMicros;
   private final Findings findings;
   private final SessionObservations sessions;
 
-  ReadJudge(
+  ReadChecker(
       int clientIndex,
       WriteHistory history,
       long maxRequestMicros,
@@ -45,15 +45,15 @@ final class ReadJudge {
   }
 
   /** The result for one answer. */
-  record Judgement(boolean violation, long stalenessMicros) {
-    static final Judgement CURRENT = new Judgement(false, 0);
+  record ReadCheckResult(boolean violation, long stalenessMicros) {
+    static final ReadCheckResult CURRENT = new ReadCheckResult(false, 0);
   }
 
-  Judgement judgeAnswer(Operation read, Row answer) {
+  ReadCheckResult checkAnswer(Operation read, Row answer) {
     RowHistory row = history.findRow(answer.id());
     if (row == null) {
       return answer.fingerprint() == history.getTable().computeInitialFingerprint(answer.id())
-          ? Judgement.CURRENT
+          ? ReadCheckResult.CURRENT
           : reportUncommitted(read, answer);
     }
     int historyIndex = history.findHistoryIndex(answer.historyId());
@@ -64,11 +64,11 @@ final class ReadJudge {
       WriteRecord absence = commits.findNewestAbsence(latestScheduledMicros);
       if (commits.hasUnorderedDelete(latestScheduledMicros)) {
         findings.unorderedReadCount.increment();
-        return Judgement.CURRENT;
+        return ReadCheckResult.CURRENT;
       }
       return absence == null
           ? reportUncommitted(read, answer)
-          : judgeCommit(read, answer, historyIndex, commits, absence);
+          : checkCommit(read, answer, historyIndex, commits, absence);
     }
     WriteRecord commit =
         row.findCommitOfValue(answer.fingerprint(), historyIndex, answer.version());
@@ -83,10 +83,10 @@ final class ReadJudge {
       return reportViolation(
           Promise.P1, read, answer, 0, () -> "its bytes are those of another version");
     }
-    return judgeCommit(read, answer, historyIndex, commits, commit);
+    return checkCommit(read, answer, historyIndex, commits, commit);
   }
 
-  private Judgement judgeCommit(
+  private ReadCheckResult checkCommit(
       Operation read, Row answer, int historyIndex, CommitSequence commits, WriteRecord commit) {
     WriteRecord successor = commits.findSuccessor(commit, historyIndex);
     long stalenessMicros =
@@ -123,7 +123,7 @@ final class ReadJudge {
         answer.fingerprint() == Values.ABSENT
             ? findOldestValidAbsence(read, answer, commits, commit)
             : commit);
-    return new Judgement(false, stalenessMicros);
+    return new ReadCheckResult(false, stalenessMicros);
   }
 
   /** Returns the oldest delete that a correct "not found" can reflect. It binds later reads. */
@@ -137,7 +137,7 @@ final class ReadJudge {
     return commits.findOldestAbsence(Math.min(minIndex, newestAbsence.index));
   }
 
-  private Judgement reportUncommitted(Operation read, Row answer) {
+  private ReadCheckResult reportUncommitted(Operation read, Row answer) {
     String reason =
         answer.fingerprint() == Values.CORRUPT
             ? "its bytes are corrupt or another row's"
@@ -145,7 +145,7 @@ final class ReadJudge {
     return reportViolation(Promise.P1, read, answer, 0, () -> reason);
   }
 
-  private Judgement reportViolation(
+  private ReadCheckResult reportViolation(
       Promise promise, Operation read, Row answer, long stalenessMicros, Supplier<String> reason) {
     findings.addViolation(
         promise,
@@ -162,7 +162,7 @@ final class ReadJudge {
                         : "version " + answer.version(),
                     history.findHistoryIndex(answer.historyId()),
                     reason.get()));
-    return new Judgement(true, stalenessMicros);
+    return new ReadCheckResult(true, stalenessMicros);
   }
 
   private static String describeMiss(WriteRecord missed) {

@@ -1,7 +1,7 @@
 package dev.fencecache.client.engine.routing;
 
-import dev.fencecache.core.cluster.ClusterView;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
@@ -19,10 +19,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Learns the view from a seed and follows its changes. It watches two nodes, and replaces a node
- * that goes silent by another seed or member. Confined to the event loop.
+ * Learns the membership from a seed and follows its changes. It watches two nodes, and replaces a
+ * node that goes silent by another seed or member. Confined to the event loop.
  */
-public final class ViewWatcher implements ConnectionHandler {
+public final class MembershipWatcher implements ConnectionHandler {
   private static final long CONNECT_INTERVAL_NANOS = Duration.ofMillis(100).toNanos();
   private static final long CHECK_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
   private static final long SILENCE_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
@@ -31,15 +31,15 @@ public final class ViewWatcher implements ConnectionHandler {
 
   private final NodeContext context;
   private final List<Member> seeds;
-  private final Consumer<ClusterView> listener;
+  private final Consumer<Membership> listener;
   private final Map<Connection, Long> repliedAtNanos = new LinkedHashMap<>();
   private List<Member> candidates;
   private int candidateIndex;
   private long lastCallId;
-  private long knownVersion = ClusterView.EMPTY.version();
+  private long knownVersion = Membership.EMPTY.version();
   private @Nullable Timer timer;
 
-  public ViewWatcher(NodeContext context, List<Member> seeds, Consumer<ClusterView> listener) {
+  public MembershipWatcher(NodeContext context, List<Member> seeds, Consumer<Membership> listener) {
     this.context = context;
     this.seeds = seeds.stream().filter(member -> member.role() != Role.GATEWAY).toList();
     this.listener = listener;
@@ -65,21 +65,21 @@ public final class ViewWatcher implements ConnectionHandler {
   @Override
   public void onMessage(Connection connection, Message message) {
     repliedAtNanos.replace(connection, context.getClock().readNanos());
-    if (message instanceof ControlMessage.ViewUpdate update) {
-      offerView(update.view());
+    if (message instanceof ControlMessage.MembershipUpdate update) {
+      offerMembership(update.membership());
     }
   }
 
-  /** Passes {@code view} to the listener if it is newer than the known one. */
-  public void offerView(ClusterView view) {
-    if (view.version() > knownVersion) {
-      knownVersion = view.version();
+  /** Passes {@code membership} to the listener if it is newer than the known one. */
+  public void offerMembership(Membership membership) {
+    if (membership.version() > knownVersion) {
+      knownVersion = membership.version();
       candidates =
-          Stream.concat(seeds.stream(), view.members().stream())
+          Stream.concat(seeds.stream(), membership.members().stream())
               .filter(member -> member.role() != Role.GATEWAY)
               .toList();
       candidateIndex = context.getRandom().nextInt(candidates.size());
-      listener.accept(view);
+      listener.accept(membership);
     }
   }
 
@@ -90,26 +90,28 @@ public final class ViewWatcher implements ConnectionHandler {
 
   private void checkConnections() {
     long nowNanos = context.getClock().readNanos();
-    boolean hasView = knownVersion > ClusterView.EMPTY.version();
+    boolean hasMembership = knownVersion > Membership.EMPTY.version();
     timer =
         context.schedule(
-            hasView ? CHECK_INTERVAL_NANOS : CONNECT_INTERVAL_NANOS, this::checkConnections);
+            hasMembership ? CHECK_INTERVAL_NANOS : CONNECT_INTERVAL_NANOS, this::checkConnections);
     for (Map.Entry<Connection, Long> entry : new ArrayList<>(repliedAtNanos.entrySet())) {
       Connection connection = entry.getKey();
       if (nowNanos - entry.getValue() > SILENCE_TIMEOUT_NANOS
-          || (hasView && repliedAtNanos.size() > WATCH_COUNT)) {
+          || (hasMembership && repliedAtNanos.size() > WATCH_COUNT)) {
         connection.close();
         repliedAtNanos.remove(connection);
       }
     }
     int requiredCount =
-        hasView ? WATCH_COUNT : Math.min(MAX_SEED_CONNECTION_COUNT, repliedAtNanos.size() + 1);
+        hasMembership
+            ? WATCH_COUNT
+            : Math.min(MAX_SEED_CONNECTION_COUNT, repliedAtNanos.size() + 1);
     while (repliedAtNanos.size() < requiredCount) {
       candidateIndex = (candidateIndex + 1) % candidates.size();
       repliedAtNanos.put(context.connect(candidates.get(candidateIndex), this), nowNanos);
     }
     for (Connection connection : repliedAtNanos.keySet()) {
-      connection.send(new ControlMessage.WatchView(knownVersion));
+      connection.send(new ControlMessage.WatchMembership(knownVersion));
       connection.send(new ControlMessage.Ping(++lastCallId));
     }
   }

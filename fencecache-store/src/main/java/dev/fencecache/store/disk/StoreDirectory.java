@@ -32,7 +32,7 @@ import org.apache.ratis.util.FileUtils;
  * diverged-N/                 data whose state differed from the leader's
  * </pre>
  */
-public final class DataDirectory implements Closeable {
+public final class StoreDirectory implements Closeable {
   /** The id of the Raft group, after which Ratis names its directory. */
   public static final UUID GROUP_ID = new UUID(0, 1);
 
@@ -42,7 +42,7 @@ public final class DataDirectory implements Closeable {
   private final FileChannel lockFile;
 
   /** Creates the directory if needed, closes it to other users, and locks it. */
-  public DataDirectory(Path path, IoMode snapshotIoMode) throws IOException {
+  public StoreDirectory(Path path, IoMode snapshotIoMode) throws IOException {
     this.snapshotIoMode = snapshotIoMode;
     root = path.toAbsolutePath().normalize();
     groupDirectory = Files.createDirectories(getRaftDirectory()).resolve(GROUP_ID.toString());

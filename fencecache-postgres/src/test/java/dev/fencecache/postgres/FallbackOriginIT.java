@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
-import dev.fencecache.core.data.Transaction;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.database.DatabaseState.Mode;
 import dev.fencecache.postgres.failover.Instance;
 import dev.fencecache.postgres.local.LocalServer;
@@ -14,8 +14,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** The backup origin serves the primary while the primary's own origin does not. */
-class BackupOriginIT extends PostgresFixture {
+/** The fallback origin serves the primary while the primary's own origin does not. */
+class FallbackOriginIT extends PostgresFixture {
   private List<Instance> instances;
   private TestOrigin origin;
   private TestOrigin backup;
@@ -30,7 +30,7 @@ class BackupOriginIT extends PostgresFixture {
   @Test
   void continuesHistoryWhileOriginRestarts() throws Exception {
     startOrigins();
-    Transaction transaction =
+    TransactionRequest transaction =
         TestOrigin.createTransaction(TestOrigin.createWrite("product:1", "{}"));
     Receipt receipt = origin.startCommit(transaction).join();
 

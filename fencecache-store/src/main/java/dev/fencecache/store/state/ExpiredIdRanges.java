@@ -10,7 +10,7 @@ import java.util.function.LongConsumer;
  * A superset of the seconds in which the dropped request ids were generated. It has several ranges,
  * so that a client with a wrong clock does not make the ids of other clients count as forgotten.
  */
-final class ForgottenSeconds {
+final class ExpiredIdRanges {
   private static final int MAX_RANGE_COUNT = 32;
 
   // The first and last second of each range. The ranges are disjoint.

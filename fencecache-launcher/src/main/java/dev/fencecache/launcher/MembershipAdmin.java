@@ -5,9 +5,9 @@ import dev.fencecache.client.ReadOptions;
 import dev.fencecache.client.ReadResult;
 import dev.fencecache.client.Transaction;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
-import dev.fencecache.core.cluster.ClusterView;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
-import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.core.signing.Signer;
 import dev.fencecache.launcher.config.ClusterConfig;
@@ -26,20 +26,20 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Publishes the member list through its database row, and checks that a change to it is safe. */
-public final class Membership {
+public final class MembershipAdmin {
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  private Membership() {}
+  private MembershipAdmin() {}
 
   /**
-   * Publishes the view of {@code requestedConfig} unless it is the current one, and then saves it.
-   * Fails if the row was last published from another copy of the configuration file, whose changes
-   * this call would undo. Returns once its uncached prefixes apply to every client.
+   * Publishes the membership of {@code requestedConfig} unless it is the current one, and then
+   * saves it. Fails if the row was last published from another copy of the configuration file,
+   * whose changes this call would undo. Returns once its uncached prefixes apply to every client.
    *
    * <p>The prefixes in the row of a backup or of another cluster are added to the configuration.
    */
   public static Deployment publishConfig(Deployment deployment, ClusterConfig requestedConfig) {
-    return publishView(deployment, requestedConfig, /* waitsForStoredPrefixes= */ false);
+    return publishMembership(deployment, requestedConfig, /* waitsForStoredPrefixes= */ false);
   }
 
   /**
@@ -47,12 +47,12 @@ public final class Membership {
    * row already has, because an interrupted call may just have committed them.
    */
   public static Deployment publishFile(Deployment deployment) {
-    return publishView(deployment, deployment.config(), /* waitsForStoredPrefixes= */ true);
+    return publishMembership(deployment, deployment.config(), /* waitsForStoredPrefixes= */ true);
   }
 
-  private static Deployment publishView(
+  private static Deployment publishMembership(
       Deployment deployment, ClusterConfig requestedConfig, boolean waitsForStoredPrefixes) {
-    byte[] rowKey = ClusterView.ROW_KEY.getBytes();
+    byte[] rowKey = Membership.ROW_KEY.getBytes();
     try (FenceCacheClient client =
         deployment
             .createClientBuilder(Permission.ADMIN)
@@ -61,11 +61,12 @@ public final class Membership {
             .build()) {
       ReadResult row = client.get(rowKey, ReadOptions.primary());
       byte[] value = row.getValue();
-      ClusterView stored = value == null ? ClusterView.EMPTY : ClusterViewCodec.decodeView(value);
+      Membership stored =
+          value == null ? Membership.EMPTY : MembershipCodec.decodeMembership(value);
       long version = stored.version();
       ClusterConfig config = addRestoredPrefixes(requestedConfig, value, deployment.secrets());
       boolean isStored =
-          config.equals(requestedConfig) && stored.equals(createView(config, version));
+          config.equals(requestedConfig) && stored.equals(createMembership(config, version));
       // The row of a backup has only prefixes.
       boolean keepsRestoredRow =
           stored.members().isEmpty()
@@ -77,36 +78,39 @@ public final class Membership {
         throw createOutdatedFileError(deployment, config, version);
       }
       // After a restore, the file and the running nodes can be ahead of the row.
-      var running = new ArrayList<>(ViewCheck.fetchRunningViews(deployment));
+      var running = new ArrayList<>(MembershipCheck.fetchRunningMemberships(deployment));
       if (isStored) {
         // Only a probe reveals every prefix that the primary takes from its own files.
-        running.add(ViewCheck.awaitPrimaryView(deployment, config, /* minVersion= */ 0));
+        running.add(
+            MembershipCheck.awaitPrimaryMembership(deployment, config, /* minVersion= */ 0));
       }
       boolean addsPrefix =
           waitsForStoredPrefixes && isStored && !config.uncachedPrefixes().isEmpty();
       if (!isStored
           || version < config.publishedVersion()
           || running.stream()
-              .anyMatch(view -> view.version() >= stored.version() && !view.equals(stored))) {
-        ViewCheck.checkOrigins(deployment, config);
-        ClusterView primaryView =
-            ViewCheck.awaitPrimaryView(deployment, config, /* minVersion= */ 0);
-        if (primaryView.version() > config.publishedVersion()
-            && primaryView.version() > version
-            && !config.uncachedPrefixes().containsAll(primaryView.uncachedPrefixes())) {
-          throw createOutdatedFileError(deployment, config, primaryView.version());
+              .anyMatch(
+                  membership ->
+                      membership.version() >= stored.version() && !membership.equals(stored))) {
+        MembershipCheck.checkOrigins(deployment, config);
+        Membership primaryMembership =
+            MembershipCheck.awaitPrimaryMembership(deployment, config, /* minVersion= */ 0);
+        if (primaryMembership.version() > config.publishedVersion()
+            && primaryMembership.version() > version
+            && !config.uncachedPrefixes().containsAll(primaryMembership.uncachedPrefixes())) {
+          throw createOutdatedFileError(deployment, config, primaryMembership.version());
         }
-        addsPrefix |= !primaryView.uncachedPrefixes().containsAll(config.uncachedPrefixes());
-        running.add(primaryView);
+        addsPrefix |= !primaryMembership.uncachedPrefixes().containsAll(config.uncachedPrefixes());
+        running.add(primaryMembership);
         version =
             running.stream()
-                    .mapToLong(ClusterView::version)
+                    .mapToLong(Membership::version)
                     .reduce(Math.max(version, config.publishedVersion()), Math::max)
                 + 1;
         byte[] newValue =
-            ClusterViewCodec.appendClusterId(
-                ClusterViewCodec.encodeRow(
-                    createView(config, version),
+            MembershipCodec.appendClusterId(
+                MembershipCodec.encodeRow(
+                    createMembership(config, version),
                     listRemovedPrefixes(config, value, running),
                     computeFingerprint(deployment.secrets())),
                 config.clusterId());
@@ -116,7 +120,7 @@ public final class Membership {
       ClusterConfig published = config.toBuilder().publishedVersion(version).build();
       Deployment updated =
           published.equals(deployment.config()) ? deployment : deployment.updateConfig(published);
-      ViewCheck.awaitPrimaryView(deployment, config, version);
+      MembershipCheck.awaitPrimaryMembership(deployment, config, version);
       if (addsPrefix) {
         // A client can use a probe sample from before the change for this long.
         Polling.sleep(Duration.ofNanos(ReadRequirement.MAX_STALENESS_NANOS));
@@ -205,10 +209,10 @@ public final class Membership {
     if (row == null) {
       return config;
     }
-    ClusterView stored = ClusterViewCodec.decodeView(row);
+    Membership stored = MembershipCodec.decodeMembership(row);
     boolean isRestored =
         stored.members().isEmpty()
-            || ClusterViewCodec.isForeignRow(row, computeFingerprint(secrets));
+            || MembershipCodec.isForeignRow(row, computeFingerprint(secrets));
     if (!isRestored
         || stored.version() > config.publishedVersion()
         || config.uncachedPrefixes().containsAll(stored.uncachedPrefixes())) {
@@ -216,44 +220,47 @@ public final class Membership {
     }
     return config.toBuilder()
         .uncachedPrefixes(
-            config.toView().addUncachedPrefixes(stored.uncachedPrefixes()).uncachedPrefixes())
+            config.toMembership().addUncachedPrefixes(stored.uncachedPrefixes()).uncachedPrefixes())
         .build();
   }
 
-  /** Returns whether {@code row} is another cluster's, and the primary uses the file's view. */
+  /**
+   * Returns whether {@code row} is another cluster's, and the primary uses the file's membership.
+   */
   private static boolean isUnusedForeignRow(
       Deployment deployment, ClusterConfig config, byte @Nullable [] row) {
     if (row == null
-        || !ClusterViewCodec.isForeignRow(row, computeFingerprint(deployment.secrets()))) {
+        || !MembershipCodec.isForeignRow(row, computeFingerprint(deployment.secrets()))) {
       return false;
     }
-    ClusterView fileView = deployment.config().toView();
-    ClusterView primaryView = ViewCheck.awaitPrimaryView(deployment, config, /* minVersion= */ 0);
-    return primaryView.members().equals(fileView.members())
-        && primaryView.copyCount() == fileView.copyCount()
-        && config.uncachedPrefixes().containsAll(primaryView.uncachedPrefixes());
+    Membership fileMembership = deployment.config().toMembership();
+    Membership primaryMembership =
+        MembershipCheck.awaitPrimaryMembership(deployment, config, /* minVersion= */ 0);
+    return primaryMembership.members().equals(fileMembership.members())
+        && primaryMembership.copyCount() == fileMembership.copyCount()
+        && config.uncachedPrefixes().containsAll(primaryMembership.uncachedPrefixes());
   }
 
   /** A publication needs only the admin credential. */
   private static long computeFingerprint(Secrets secrets) {
     return secrets.hasSigningSecret()
         ? new Signer(secrets.readSigningSecret()).computeFingerprint()
-        : ClusterViewCodec.ANY_CLUSTER;
+        : MembershipCodec.ANY_CLUSTER;
   }
 
-  private static ClusterView createView(ClusterConfig config, long version) {
-    ClusterView view = config.toView();
-    return new ClusterView(version, view.members(), view.copyCount(), view.uncachedPrefixes());
+  private static Membership createMembership(ClusterConfig config, long version) {
+    Membership membership = config.toMembership();
+    return new Membership(
+        version, membership.members(), membership.copyCount(), membership.uncachedPrefixes());
   }
 
   private static List<String> listRemovedPrefixes(
-      ClusterConfig config, byte @Nullable [] row, List<ClusterView> running) {
+      ClusterConfig config, byte @Nullable [] row, List<Membership> running) {
     return Stream.concat(
             row == null
                 ? Stream.empty()
-                : ClusterViewCodec.decodeRemovedPrefixes(row, ClusterViewCodec.ANY_CLUSTER)
-                    .stream(),
-            running.stream().flatMap(view -> view.uncachedPrefixes().stream()))
+                : MembershipCodec.decodeRemovedPrefixes(row, MembershipCodec.ANY_CLUSTER).stream(),
+            running.stream().flatMap(membership -> membership.uncachedPrefixes().stream()))
         .filter(prefix -> !config.uncachedPrefixes().contains(prefix))
         .distinct()
         .toList();

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param auditDelayP99Ms how much later than its acknowledgement the audit saw a write. The commit
  *     times of other machines' writes are late by about this much
  */
-public record Verdict(
+public record CheckResult(
     Map<Promise, Long> violationCounts,
     long checkedReadCount,
     long lostWriteCount,
@@ -54,10 +54,10 @@ public record Verdict(
   }
 
   /** Returns the combined results of this machine and another. */
-  public Verdict mergeWith(Verdict other) {
+  public CheckResult mergeWith(CheckResult other) {
     var counts = new TreeMap<>(violationCounts);
     other.violationCounts.forEach((promise, count) -> counts.merge(promise, count, Long::sum));
-    return new Verdict(
+    return new CheckResult(
         counts,
         checkedReadCount + other.checkedReadCount,
         lostWriteCount + other.lostWriteCount,

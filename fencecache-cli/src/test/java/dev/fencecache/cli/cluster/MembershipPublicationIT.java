@@ -5,10 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.ReadOptions;
-import dev.fencecache.core.cluster.ClusterView;
-import dev.fencecache.core.codec.ClusterViewCodec;
+import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.runtime.Permission;
-import dev.fencecache.launcher.Membership;
+import dev.fencecache.launcher.MembershipAdmin;
 import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.process.Polling;
@@ -18,8 +18,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class ViewPublicationIT {
-  private static final byte[] ROW_KEY = ClusterView.ROW_KEY.getBytes();
+class MembershipPublicationIT {
+  private static final byte[] ROW_KEY = Membership.ROW_KEY.getBytes();
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final String[] SMALL_CLUSTER = {"--replicas=0", "--relays=1", "--caches=1"};
 
@@ -32,7 +32,7 @@ class ViewPublicationIT {
       Deployment first = publishPrefixes(cluster.loadDeployment());
       assertThat(Polling.waitUntil(TIMEOUT, () -> isCached(client, "title:1"))).isTrue();
       byte[] firstRow = client.get(ROW_KEY, ReadOptions.primary()).getValue();
-      Membership.publishConfig(first, first.config().toBuilder().copyCount(3).build());
+      MembershipAdmin.publishConfig(first, first.config().toBuilder().copyCount(3).build());
       client.commitValue(ROW_KEY, firstRow);
 
       publishPrefixes(first, "stock:");
@@ -118,7 +118,7 @@ class ViewPublicationIT {
         FenceCacheClient client = connectClient(cluster)) {
       client.commitValue(
           ROW_KEY,
-          ClusterViewCodec.encodeView(new ClusterView(1, List.of(), 2, List.of("stock:"))));
+          MembershipCodec.encodeMembership(new Membership(1, List.of(), 2, List.of("stock:"))));
       cluster.runCommand("stop", "primary-1", "primary-2", "primary-3").assertSuccess();
 
       cluster.runCommand("up").assertSuccess();
@@ -132,7 +132,7 @@ class ViewPublicationIT {
       publishPrefixes(cluster.loadDeployment());
       client.commitValue(
           ROW_KEY,
-          ClusterViewCodec.encodeView(new ClusterView(1, List.of(), 2, List.of("stock:"))));
+          MembershipCodec.encodeMembership(new Membership(1, List.of(), 2, List.of("stock:"))));
 
       cluster.runCommand("up").assertSuccess();
 
@@ -167,7 +167,7 @@ class ViewPublicationIT {
   void publishesOverUnusedMembersOfEarlierCluster(@TempDir Path directory) {
     try (var cluster = TestCluster.start(directory, SMALL_CLUSTER)) {
       Deployment original = cluster.loadDeployment();
-      Membership.publishConfig(original, original.config().toBuilder().copyCount(3).build());
+      MembershipAdmin.publishConfig(original, original.config().toBuilder().copyCount(3).build());
       ConfigFile.write(original.configFile(), original.config());
       original.secrets().writeSecret("signing.secret", "0".repeat(64));
       cluster.runCommand("config", "publish").assertError(1, "published_version=1 to overwrite");
@@ -186,15 +186,15 @@ class ViewPublicationIT {
         FenceCacheClient client = connectClient(cluster)) {
       Deployment deployment = cluster.loadDeployment();
       List<String> prefixes = List.of("stock:");
-      ClusterView view = deployment.config().toView();
+      Membership membership = deployment.config().toMembership();
       ConfigFile.write(
           deployment.configFile(),
           deployment.config().toBuilder().uncachedPrefixes(prefixes).publishedVersion(1).build());
       long startNanos = System.nanoTime();
       client.commitValue(
           ROW_KEY,
-          ClusterViewCodec.encodeView(
-              new ClusterView(1, view.members(), view.copyCount(), prefixes)));
+          MembershipCodec.encodeMembership(
+              new Membership(1, membership.members(), membership.copyCount(), prefixes)));
 
       cluster.runCommand("config", "publish").assertSuccess();
 
@@ -227,7 +227,7 @@ class ViewPublicationIT {
   }
 
   private static Deployment publishPrefixes(Deployment deployment, String... prefixes) {
-    return Membership.publishConfig(
+    return MembershipAdmin.publishConfig(
         deployment, deployment.config().toBuilder().uncachedPrefixes(List.of(prefixes)).build());
   }
 }

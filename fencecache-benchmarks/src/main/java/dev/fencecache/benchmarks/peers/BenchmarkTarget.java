@@ -5,7 +5,7 @@ import java.util.Map;
 import java.util.function.Function;
 
 /** A system in a comparison. {@code runner} measures it once, for about the given time. */
-record Contender(String name, Function<Duration, Run> runner) {
+record BenchmarkTarget(String name, Function<Duration, Run> runner) {
   /** One measurement in the comparison's unit, with further figures by name. */
   record Run(double value, Map<String, Double> details) {}
 

@@ -18,7 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class DataDirectoryTest {
+class StoreDirectoryTest {
   private Path root;
 
   @BeforeEach
@@ -81,7 +81,7 @@ class DataDirectoryTest {
     Path segment = TestFiles.findFile(root, "log_inprogress_");
     byte[] original = Files.readAllBytes(segment);
 
-    try (var directory = new DataDirectory(root, IoMode.BUFFERED)) {
+    try (var directory = new StoreDirectory(root, IoMode.BUFFERED)) {
       // The sync of the copy is the first interruptible call.
       Thread.currentThread().interrupt();
       assertThatThrownBy(directory::planRecovery)
@@ -102,7 +102,7 @@ class DataDirectoryTest {
     Path previousFile = Files.createLink(root.resolve("previous"), segment);
     Files.setLastModifiedTime(segment, FileTime.fromMillis(0));
 
-    try (var directory = new DataDirectory(root, IoMode.BUFFERED)) {
+    try (var directory = new StoreDirectory(root, IoMode.BUFFERED)) {
       directory.planRecovery(/* freeBytes= */ 0);
     }
 
@@ -137,7 +137,7 @@ class DataDirectoryTest {
     Path snapshot = TestFiles.findFile(root, "snapshot-1-5");
     Files.move(snapshot, snapshot.resolveSibling("snapshot-2-5"));
 
-    try (var directory = new DataDirectory(root, IoMode.BUFFERED)) {
+    try (var directory = new StoreDirectory(root, IoMode.BUFFERED)) {
       directory.planRecovery();
 
       assertThat(directory.listSegments()).isEmpty();
@@ -164,7 +164,7 @@ class DataDirectoryTest {
     Path segment = TestFiles.findFile(root, "log_inprogress_6");
     byte[] original = Files.readAllBytes(segment);
 
-    try (var directory = new DataDirectory(root, IoMode.BUFFERED)) {
+    try (var directory = new StoreDirectory(root, IoMode.BUFFERED)) {
       directory.prepareNewSegment(6, segmentBytes);
     }
 
@@ -174,7 +174,7 @@ class DataDirectoryTest {
   }
 
   private StoreState recoverState() throws IOException {
-    try (var directory = new DataDirectory(root, IoMode.DIRECT)) {
+    try (var directory = new StoreDirectory(root, IoMode.DIRECT)) {
       StoreState state = directory.planRecovery().loadState(byteCount -> {});
       directory.deleteTemporaryFiles();
       return state;

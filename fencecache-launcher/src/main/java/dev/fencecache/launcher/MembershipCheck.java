@@ -1,8 +1,8 @@
 package dev.fencecache.launcher;
 
-import dev.fencecache.core.cluster.ClusterView;
-import dev.fencecache.core.cluster.HashedView;
+import dev.fencecache.core.cluster.HashedMembership;
 import dev.fencecache.core.cluster.Member;
+import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.message.ControlMessage;
@@ -20,17 +20,17 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Compares the view of a configuration with the running nodes. */
-public final class ViewCheck {
+/** Compares the membership of a configuration with the running nodes. */
+public final class MembershipCheck {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(4);
-  private static final ControlMessage VIEW_REQUEST = new ControlMessage.WatchView(-1);
+  private static final ControlMessage MEMBERSHIP_REQUEST = new ControlMessage.WatchMembership(-1);
   private static final int MAX_ATTEMPT_COUNT = 10;
 
   private final Set<String> answeredIds = ConcurrentHashMap.newKeySet();
   private volatile boolean hasPrimaryAnswered;
 
-  private ViewCheck() {}
+  private MembershipCheck() {}
 
   /**
    * Throws {@link IllegalStateException} unless the primary, and a majority of the built-in store,
@@ -41,14 +41,14 @@ public final class ViewCheck {
     config.checkPrimaryGroup();
     boolean isPostgres = config.postgres() != null;
     List<Member> origins =
-        config.toView().members().stream()
+        config.toMembership().members().stream()
             .filter(
                 member ->
                     member.role() == Role.PRIMARY_GROUP
                         || (isPostgres && member.role() == Role.REPLICA))
             .toList();
     int requiredCount = isPostgres ? 1 : origins.size() / 2 + 1;
-    var check = new ViewCheck();
+    var check = new MembershipCheck();
     try (var runtime = createRuntime(deployment)) {
       for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
         runtime.execute(() -> origins.forEach(origin -> check.sendProbe(runtime, origin)));
@@ -66,79 +66,84 @@ public final class ViewCheck {
                 new TreeSet<>(check.answeredIds)));
   }
 
-  /** Returns whether any of these running nodes reports a view other than the deployment's. */
-  public static boolean hasOtherView(Deployment deployment, List<String> nodeIds) {
-    ClusterView expectedView = deployment.config().toView();
+  /**
+   * Returns whether any of these running nodes reports a membership other than the deployment's.
+   */
+  public static boolean hasOtherMembership(Deployment deployment, List<String> nodeIds) {
+    Membership expectedMembership = deployment.config().toMembership();
     List<Member> members =
-        expectedView.members().stream()
+        expectedMembership.members().stream()
             .filter(member -> member.role() != Role.GATEWAY && nodeIds.contains(member.id()))
             .toList();
-    List<ClusterView> views =
-        fetchViews(
+    List<Membership> memberships =
+        fetchMemberships(
             deployment,
             members,
-            VIEW_REQUEST,
+            MEMBERSHIP_REQUEST,
             members.size(),
             ATTEMPT_TIMEOUT.multipliedBy(MAX_ATTEMPT_COUNT));
     // A node that is silent at its configured address has started with another member list.
-    return views.size() < members.size()
-        || !views.stream().allMatch(view -> matchesConfiguredView(view, expectedView));
+    return memberships.size() < members.size()
+        || !memberships.stream()
+            .allMatch(membership -> matchesConfiguredMembership(membership, expectedMembership));
   }
 
   /** The row of a backup or of an earlier cluster contributes its version and its prefixes. */
-  private static boolean matchesConfiguredView(ClusterView view, ClusterView configuredView) {
-    return view.version() == 0
-        ? view.equals(configuredView)
-        : view.members().equals(configuredView.members())
-            && view.copyCount() == configuredView.copyCount()
-            && view.uncachedPrefixes().containsAll(configuredView.uncachedPrefixes());
+  private static boolean matchesConfiguredMembership(
+      Membership membership, Membership configuredMembership) {
+    return membership.version() == 0
+        ? membership.equals(configuredMembership)
+        : membership.members().equals(configuredMembership.members())
+            && membership.copyCount() == configuredMembership.copyCount()
+            && membership.uncachedPrefixes().containsAll(configuredMembership.uncachedPrefixes());
   }
 
   /** Returns whether a running node lacks one of the deployment's uncached prefixes. */
   public static boolean lacksUncachedPrefix(Deployment deployment) {
     List<String> prefixes = deployment.config().uncachedPrefixes();
     return !prefixes.isEmpty()
-        && fetchRunningViews(deployment).stream()
-            .anyMatch(view -> !view.uncachedPrefixes().containsAll(prefixes));
+        && fetchRunningMemberships(deployment).stream()
+            .anyMatch(membership -> !membership.uncachedPrefixes().containsAll(prefixes));
   }
 
-  /** Returns the views of the nodes that answer within a second. */
-  static List<ClusterView> fetchRunningViews(Deployment deployment) {
+  /** Returns the memberships of the nodes that answer within a second. */
+  static List<Membership> fetchRunningMemberships(Deployment deployment) {
     List<Member> members =
-        deployment.config().toView().members().stream()
+        deployment.config().toMembership().members().stream()
             .filter(member -> member.role() != Role.GATEWAY)
             .toList();
-    return fetchViews(deployment, members, VIEW_REQUEST, members.size(), ATTEMPT_TIMEOUT);
+    return fetchMemberships(
+        deployment, members, MEMBERSHIP_REQUEST, members.size(), ATTEMPT_TIMEOUT);
   }
 
-  /** Returns the view of the primary, once that has at least {@code minVersion}. */
-  static ClusterView awaitPrimaryView(
+  /** Returns the membership of the primary, once that has at least {@code minVersion}. */
+  static Membership awaitPrimaryMembership(
       Deployment deployment, ClusterConfig config, long minVersion) {
     List<Member> origins =
-        config.toView().members().stream()
+        config.toMembership().members().stream()
             .filter(member -> member.role() == Role.PRIMARY_GROUP || member.role() == Role.REPLICA)
             .toList();
     var request =
-        new ControlMessage.ProbeRequest(1, LogPosition.NO_HISTORY, HashedView.EMPTY.hash());
-    var views = new ArrayList<ClusterView>();
+        new ControlMessage.ProbeRequest(1, LogPosition.NO_HISTORY, HashedMembership.EMPTY.hash());
+    var memberships = new ArrayList<Membership>();
     if (!Polling.waitUntil(
         ATTEMPT_TIMEOUT.multipliedBy(MAX_ATTEMPT_COUNT),
         () ->
-            views.addAll(fetchViews(deployment, origins, request, 1, PROBE_TIMEOUT))
-                && views.getLast().version() >= minVersion)) {
+            memberships.addAll(fetchMemberships(deployment, origins, request, 1, PROBE_TIMEOUT))
+                && memberships.getLast().version() >= minVersion)) {
       throw new IllegalStateException(
           "the primary has not confirmed a member list with version="
               + minVersion
               + " or later; run \"fencecache config publish\" again");
     }
-    return views.getLast();
+    return memberships.getLast();
   }
 
   /**
-   * Returns the views of the members that serve {@code request}, a watch or a probe, at {@code
-   * expectedCount} or {@code timeout}.
+   * Returns the memberships of the members that serve {@code request}, a watch or a probe, at
+   * {@code expectedCount} or {@code timeout}.
    */
-  private static List<ClusterView> fetchViews(
+  private static List<Membership> fetchMemberships(
       Deployment deployment,
       List<Member> members,
       ControlMessage request,
@@ -147,31 +152,32 @@ public final class ViewCheck {
     if (members.isEmpty()) {
       return List.of();
     }
-    var views = new ConcurrentHashMap<Member, ClusterView>();
+    var memberships = new ConcurrentHashMap<Member, Membership>();
     try (NettyRuntime runtime = createRuntime(deployment)) {
       for (Member member : members) {
         ConnectionHandler handler =
             (connection, message) -> {
-              if (message instanceof ControlMessage.ViewUpdate(ClusterView view)) {
-                views.put(member, view);
+              if (message instanceof ControlMessage.MembershipUpdate(Membership membership)) {
+                memberships.put(member, membership);
               } else if (message instanceof ControlMessage.ProbeReply reply) {
-                if (reply.view() == null) {
-                  connection.send(VIEW_REQUEST);
+                if (reply.membership() == null) {
+                  connection.send(MEMBERSHIP_REQUEST);
                 } else {
-                  views.put(member, reply.view());
+                  memberships.put(member, reply.membership());
                 }
               }
             };
         runtime.execute(() -> runtime.connect(member, handler).send(request));
       }
-      Polling.waitUntil(timeout, () -> views.size() >= expectedCount);
-      return List.copyOf(views.values());
+      Polling.waitUntil(timeout, () -> memberships.size() >= expectedCount);
+      return List.copyOf(memberships.values());
     }
   }
 
   private static NettyRuntime createRuntime(Deployment deployment) {
     return new NettyRuntime(
-        "view-check-" + UUID.randomUUID(), deployment.createTransportSettings(Permission.ADMIN));
+        "membership-check-" + UUID.randomUUID(),
+        deployment.createTransportSettings(Permission.ADMIN));
   }
 
   private void sendProbe(NettyRuntime runtime, Member origin) {
