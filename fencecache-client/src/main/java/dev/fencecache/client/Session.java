@@ -11,6 +11,7 @@ import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.InvalidTokenException;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -196,6 +197,20 @@ public sealed class Session permits FenceCacheClient {
   }
 
   /**
+   * Returns a permit for {@link Transaction.Builder#permit}. The edit counts as made now, so draw
+   * the permit just before the transaction's first commit. It costs a round trip to the primary.
+   */
+  public String drawPermit() {
+    guard.checkBlockingAllowed();
+    return startDraw().await();
+  }
+
+  /** The asynchronous form of {@link #drawPermit}. */
+  public CompletableFuture<String> drawPermitAsync() {
+    return startDraw();
+  }
+
+  /**
    * Makes this session's later reads reflect every write that the database committed before this
    * call, such as the caller's own in plain SQL. It costs one probe of the primary, and the next
    * reads can wait briefly for the caches to catch up.
@@ -290,6 +305,12 @@ public sealed class Session permits FenceCacheClient {
     var future = new ResultFuture<LogPosition, Void>(guard, position -> null);
     engine.observeCommits(state, timeoutNanos, future);
     return guard.enforceTimeout(future, timeoutNanos, null);
+  }
+
+  private ClientFuture<String> startDraw() {
+    var future = new ResultFuture<List<Permit>, String>(guard, permits -> permits.get(0).format());
+    engine.drawPermits(1, future);
+    return guard.enforceTimeout(future, 0, null);
   }
 
   private CommitResult awaitCommit(Transaction transaction) {

@@ -1,5 +1,6 @@
 package dev.fencecache.client;
 
+import dev.fencecache.client.exception.CommitCancelledException;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.VersionConflictException;
@@ -7,7 +8,10 @@ import dev.fencecache.client.request.RequestIds;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.RequestKind;
+import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.text.Utf8;
 import java.util.ArrayList;
@@ -18,21 +22,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes that commit atomically, or not at all if a condition fails. Thread-safe.
  *
- * <p>A transaction has a request id and commits at most once under it. Committing the same object
- * again returns the first result, for as long as the database remembers the id. Once the built-in
- * store may have forgotten a generated id, a repeat changes nothing and throws {@link
- * CommitOutcomeUnknownException}.
+ * <p>A transaction commits at most once, and committing the same object again returns the first
+ * outcome. If it has no permit and has not committed, that repeat cancels it and throws {@link
+ * CommitCancelledException}, since a late commit could revert a later edit. With a {@linkplain
+ * Builder#permit permit} the repeat commits it, unless a row has a later edit.
  */
 public final class Transaction {
 
-  final dev.fencecache.core.data.TransactionRequest request;
+  final TransactionRequest request;
   // The earliest call that has committed the transaction, or still may.
   private @Nullable ClientFuture<?> firstCall;
 
-  private Transaction(@Nullable RequestId chosenId, List<Write> writes) {
-    this.request =
-        new dev.fencecache.core.data.TransactionRequest(
-            chosenId == null ? RequestIds.generateId() : chosenId, writes, chosenId != null);
+  private Transaction(TransactionRequest request) {
+    this.request = request;
   }
 
   /** Returns a builder with no writes. */
@@ -45,22 +47,19 @@ public final class Transaction {
     return request.requestId().toUuid();
   }
 
-  /**
-   * Returns the request that {@code call} sends. A repeat can be of any age, so its id counts as
-   * supplied by the caller.
-   */
-  synchronized dev.fencecache.core.data.TransactionRequest registerCall(ClientFuture<?> call) {
+  /** Returns the request that {@code call} sends. */
+  synchronized TransactionRequest registerCall(ClientFuture<?> call) {
     if (firstCall == null || isRefusal(firstCall.peekError())) {
       firstCall = call;
       return request;
     }
-    return new dev.fencecache.core.data.TransactionRequest(
-        request.requestId(), request.writes(), /* callerChosenId= */ true);
+    return request.kind() == RequestKind.GENERATED ? request.toOutcomeQuery() : request;
   }
 
   private static boolean isRefusal(@Nullable Throwable error) {
     return error instanceof FenceCacheException
         && !(error instanceof CommitOutcomeUnknownException
+            || error instanceof CommitCancelledException
             || error instanceof VersionConflictException);
   }
 
@@ -71,6 +70,7 @@ public final class Transaction {
   public static final class Builder {
     private final List<Write> writes = new ArrayList<>();
     private @Nullable RequestId requestId;
+    private @Nullable Permit permit;
 
     private Builder() {}
 
@@ -128,6 +128,17 @@ public final class Transaction {
       return addWrite(Keys.fromBytes(key), null, checkVersion(expectedVersion));
     }
 
+    /**
+     * Identifies and orders the transaction by a permit from {@link Session#drawPermit} or a
+     * gateway. Any process can then repeat the same writes under it without reverting a later edit.
+     *
+     * @throws IllegalArgumentException if {@code permit} is malformed
+     */
+    public Builder permit(String permit) {
+      this.permit = Permit.parse(permit);
+      return this;
+    }
+
     /** Sets the request id. By default each transaction gets a new one. */
     public Builder requestId(UUID id) {
       requestId = new RequestId(id.getMostSignificantBits(), id.getLeastSignificantBits());
@@ -150,7 +161,13 @@ public final class Transaction {
      *     MiB
      */
     public Transaction build() {
-      return new Transaction(requestId, writes);
+      return new Transaction(
+          permit != null
+              ? new TransactionRequest(permit, writes)
+              : new TransactionRequest(
+                  requestId == null ? RequestIds.generateId() : requestId,
+                  writes,
+                  requestId != null));
     }
 
     private Builder addWrite(Key key, byte @Nullable [] value, long expectedVersion) {

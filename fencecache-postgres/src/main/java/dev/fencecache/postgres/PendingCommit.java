@@ -127,12 +127,7 @@ final class PendingCommit {
         }
       }
       case FORGOTTEN_ID -> fail(CommitRefusals.FORGOTTEN_ID);
-      case EXPIRED ->
-          fail(
-              transaction.attempt() == null
-                  ? ErrorCode.UNAVAILABLE
-                  : CommitRefusals.EXPIRED_ATTEMPT.code(),
-              CommitRefusals.EXPIRED_ATTEMPT.detail());
+      case EXPIRED -> fail(CommitRefusals.EXPIRED_ATTEMPT);
       case LATE -> fail(CommitRefusals.LATE_ATTEMPT);
       case SUPERSEDED -> fail(CommitRefusals.SUPERSEDED_ATTEMPT);
       case REUSED_ID -> fail(ErrorCode.INVALID_REQUEST, "request_id was used for other writes");

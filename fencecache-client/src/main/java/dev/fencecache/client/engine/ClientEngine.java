@@ -3,6 +3,7 @@ package dev.fencecache.client.engine;
 import dev.fencecache.client.engine.commit.CommitOperation;
 import dev.fencecache.client.engine.commit.CommitOptions;
 import dev.fencecache.client.engine.commit.CommitOrder;
+import dev.fencecache.client.engine.commit.PermitOperation;
 import dev.fencecache.client.engine.freshness.FreshAnswer;
 import dev.fencecache.client.engine.freshness.FreshnessRule;
 import dev.fencecache.client.engine.freshness.Prober;
@@ -32,6 +33,7 @@ import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.runtime.Clock;
@@ -241,6 +243,19 @@ public final class ClientEngine {
             options,
             callback);
     commitScheduler.queue.submit(List.of(commit));
+  }
+
+  /**
+   * Delivers {@code count} permits that the primary draws after this call, in rising order.
+   *
+   * @throws IllegalArgumentException unless {@code count} is from 1 to {@link
+   *     Permit#MAX_DRAW_COUNT}
+   */
+  public void drawPermits(int count, ResultCallback<List<Permit>> callback) {
+    commitScheduler.queue.submit(
+        List.of(
+            new PermitOperation(
+                commitScheduler, router, openSession(), clock.readNanos(), count, callback)));
   }
 
   /**

@@ -3,8 +3,8 @@ package dev.fencecache.client.exception;
 import java.util.UUID;
 
 /**
- * The transaction may or may not commit. Repeating the writes under a new request id could commit
- * them twice. To learn the outcome, commit the same writes with {@link #getRequestId}.
+ * The transaction may or may not commit. Repeating the writes in a new transaction could commit
+ * them twice. To learn the outcome, commit the same transaction again.
  */
 public final class CommitOutcomeUnknownException extends FenceCacheException {
   private final UUID requestId;

@@ -4,12 +4,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A read or commit that produced no result. It never means "no such row". */
 public abstract sealed class FenceCacheException extends RuntimeException
-    permits CommitOutcomeUnknownException,
+    permits CommitCancelledException,
+        CommitOutcomeUnknownException,
         FreshnessUnprovenException,
         HistoryChangedException,
         InvalidTokenException,
         OverloadedException,
+        PermitExpiredException,
         RequestRejectedException,
+        SupersededException,
         UnavailableException,
         VersionConflictException {
   // Null only while the superclass constructor runs.

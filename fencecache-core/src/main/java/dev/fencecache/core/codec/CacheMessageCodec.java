@@ -29,7 +29,7 @@ final class CacheMessageCodec {
         121,
         CacheMessage.LargeValue.class,
         (out, message) -> out.writeLong(message.callId()).writeInt(message.delayMillis()),
-        in -> new CacheMessage.LargeValue(in.readLong(), in.readAppended(WireReader::readInt, 0)));
+        in -> new CacheMessage.LargeValue(in.readLong(), in.readInt()));
     codec.registerType(
         98,
         CacheMessage.LeaseGrant.class,
@@ -41,11 +41,7 @@ final class CacheMessageCodec {
                 .writeBoolean(message.deferrable()),
         in ->
             new CacheMessage.LeaseGrant(
-                in.readLong(),
-                in.readLong(),
-                in.readLong(),
-                in.readLong(),
-                in.readAppended(WireReader::readBoolean, false)));
+                in.readLong(), in.readLong(), in.readLong(), in.readLong(), in.readBoolean()));
     codec.registerType(
         99,
         CacheMessage.Fill.class,

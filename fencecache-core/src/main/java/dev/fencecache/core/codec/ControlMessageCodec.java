@@ -1,6 +1,5 @@
 package dev.fencecache.core.codec;
 
-import dev.fencecache.core.cluster.HashedMembership;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.message.ControlMessage;
@@ -25,7 +24,7 @@ final class ControlMessageCodec {
         5,
         ControlMessage.Pong.class,
         (out, message) -> out.writeLong(message.callId()).writeLong(message.clockNanos()),
-        in -> new ControlMessage.Pong(in.readLong(), readClockNanos(in)));
+        in -> new ControlMessage.Pong(in.readLong(), in.readLong()));
     codec.registerType(
         6,
         ControlMessage.ProbeRequest.class,
@@ -33,8 +32,7 @@ final class ControlMessageCodec {
             out.writeLong(message.callId())
                 .writeLong(message.knownHistoryId())
                 .writeLong(message.knownMembershipHash()),
-        in ->
-            new ControlMessage.ProbeRequest(in.readLong(), in.readLong(), readMembershipHash(in)));
+        in -> new ControlMessage.ProbeRequest(in.readLong(), in.readLong(), in.readLong()));
     codec.registerType(
         7,
         ControlMessage.ProbeReply.class,
@@ -49,8 +47,8 @@ final class ControlMessageCodec {
                 in.readLong(),
                 DataCodec.readPosition(in),
                 in.readNullable(DataCodec::readLineage),
-                readMembershipHash(in),
-                in.readAppended(WireReader::readBoolean, false) ? readMembership(in) : null));
+                in.readLong(),
+                in.readNullable(ControlMessageCodec::readMembership)));
     codec.registerType(
         8,
         ControlMessage.WatchMembership.class,
@@ -81,14 +79,6 @@ final class ControlMessageCodec {
         in ->
             new ControlMessage.CacheStatus(
                 in.readLong(), in.readLong(), in.readNullable(DataCodec::readSlots)));
-  }
-
-  static long readClockNanos(WireReader in) {
-    return in.readAppended(WireReader::readLong, ControlMessage.Pong.NO_TIME);
-  }
-
-  static long readMembershipHash(WireReader in) {
-    return in.readAppended(WireReader::readLong, HashedMembership.NO_HASH);
   }
 
   private static void writeMembership(WireWriter out, Membership membership) {

@@ -7,8 +7,10 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.RefusalReason;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.RequestKind;
 import dev.fencecache.core.data.Signature;
 import dev.fencecache.core.data.SignedAnswer;
 import dev.fencecache.core.data.SlotRecords;
@@ -109,7 +111,7 @@ public final class DataCodec {
                 .writeKey(write.key())
                 .writeNullableBytes(write.value())
                 .writeLong(write.expectedVersion()));
-    out.writeBoolean(transaction.callerChosenId());
+    out.writeEnum(transaction.kind());
   }
 
   public static TransactionRequest readTransaction(WireReader in) {
@@ -122,11 +124,13 @@ public final class DataCodec {
                     reader.readKey(),
                     reader.readNullableBytes(Limits.MAX_VALUE_BYTES),
                     reader.readLong())),
-        in.readBoolean());
+        in.readEnum(RequestKind.values()),
+        null);
   }
 
   public static void writeError(WireWriter out, RequestError error) {
     out.writeEnum(error.code())
+        .writeEnum(error.reason())
         .writeString(error.detail())
         .writeInt(error.retryAfterMillis())
         .writeNullable(error.primaryId(), WireWriter::writeString)
@@ -136,6 +140,7 @@ public final class DataCodec {
   public static RequestError readError(WireReader in) {
     return new RequestError(
         in.readEnum(ErrorCode.values()),
+        in.readEnum(RefusalReason.values()),
         in.readString(),
         in.readInt(),
         in.readNullable(WireReader::readString),

@@ -3,6 +3,7 @@ package dev.fencecache.core.codec;
 import dev.fencecache.core.data.CommitAttempt;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestId;
 import dev.fencecache.core.data.SignedAnswer;
@@ -47,7 +48,7 @@ final class OriginMessageCodec {
                 in.readLong(),
                 readAnswers(in),
                 in.readNullable(DataCodec::readPosition),
-                ControlMessageCodec.readMembershipHash(in)));
+                in.readLong()));
     codec.registerType(
         34,
         OriginMessage.CommitRequest.class,
@@ -55,12 +56,13 @@ final class OriginMessageCodec {
             out.writeLong(message.callId())
                 .writeObject(message.transaction(), DataCodec::writeTransaction)
                 .writeNullable(message.transaction().attempt(), OriginMessageCodec::writeAttempt)
-                .writeLong(message.deadlineNanos())
-                .writeVarLong(
-                    message.transaction().attempt() == null
-                        ? 0
-                        : message.transaction().attempt().maxEpoch()),
-        OriginMessageCodec::readCommitRequest);
+                .writeLong(message.deadlineNanos()),
+        in ->
+            new OriginMessage.CommitRequest(
+                in.readLong(),
+                DataCodec.readTransaction(in)
+                    .withAttempt(in.readNullable(OriginMessageCodec::readAttempt)),
+                in.readLong()));
     codec.registerType(
         35,
         OriginMessage.CommitReply.class,
@@ -76,7 +78,7 @@ final class OriginMessageCodec {
                 readReceipt(in),
                 in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, DataCodec::readSignature),
                 in.readList(Limits.MAX_TRANSACTION_ROW_COUNT, DataCodec::readSignature),
-                in.readAppended(WireReader::readBoolean, false)));
+                in.readBoolean()));
     codec.registerType(
         36,
         OriginMessage.SlotRecordsRequest.class,
@@ -115,6 +117,26 @@ final class OriginMessageCodec {
                 in.readLong(),
                 in.readList(Key.SLOT_COUNT, DataCodec::readSlotRecords),
                 DataCodec.readSlots(in)));
+    codec.registerType(
+        52,
+        OriginMessage.PermitRequest.class,
+        (out, message) -> out.writeLong(message.callId()).writeInt(message.count()),
+        in -> new OriginMessage.PermitRequest(in.readLong(), in.readInt()));
+    codec.registerType(
+        53,
+        OriginMessage.PermitReply.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeList(
+                    message.permits(),
+                    (writer, permit) ->
+                        writer.writeLong(permit.historyId()).writeLong(permit.number())),
+        in ->
+            new OriginMessage.PermitReply(
+                in.readLong(),
+                in.readList(
+                    Permit.MAX_DRAW_COUNT,
+                    reader -> new Permit(reader.readLong(), reader.readLong()))));
     codec.registerType(
         42,
         OriginMessage.StandbyStatusRequest.class,
@@ -162,34 +184,23 @@ final class OriginMessageCodec {
         Limits.MAX_READ_KEY_COUNT, reader -> reader.readNullable(DataCodec::readSignedAnswer));
   }
 
-  private static OriginMessage.CommitRequest readCommitRequest(WireReader in) {
-    long callId = in.readLong();
-    var transaction = DataCodec.readTransaction(in);
-    CommitAttempt attempt =
-        in.readAppended(WireReader::readBoolean, false) ? readAttempt(in) : null;
-    long deadlineNanos = ControlMessageCodec.readClockNanos(in);
-    long maxEpoch = in.readAppended(WireReader::readVarLong, 0L);
-    return new OriginMessage.CommitRequest(
-        callId,
-        transaction.withAttempt(attempt == null ? null : attempt.withMaxEpoch(maxEpoch)),
-        deadlineNanos);
-  }
-
   private static void writeAttempt(WireWriter out, CommitAttempt attempt) {
     out.writeLong(attempt.writerId())
         .writeVarLong(attempt.epoch())
         .writeObject(attempt.start(), DataCodec::writePosition)
         .writeNullable(
             attempt.predecessorId(),
-            (writer, id) -> writer.writeLong(id.high()).writeLong(id.low()));
+            (writer, id) -> writer.writeLong(id.high()).writeLong(id.low()))
+        .writeVarLong(attempt.maxEpoch());
   }
 
   private static CommitAttempt readAttempt(WireReader in) {
     return new CommitAttempt(
-        in.readLong(),
-        in.readVarLong(),
-        DataCodec.readPosition(in),
-        in.readNullable(reader -> new RequestId(reader.readLong(), reader.readLong())));
+            in.readLong(),
+            in.readVarLong(),
+            DataCodec.readPosition(in),
+            in.readNullable(reader -> new RequestId(reader.readLong(), reader.readLong())))
+        .withMaxEpoch(in.readVarLong());
   }
 
   private static void writeReceipt(WireWriter out, Receipt receipt) {

@@ -28,5 +28,14 @@ public enum ErrorCode {
   /** The node or its database does not implement the request. */
   UNSUPPORTED,
   /** No node can serve the key's table until it is repaired, so a prompt retry is useless. */
-  NOT_SERVED
+  NOT_SERVED,
+
+  /** A row has a later edit than the write's permit. No attempt under that permit commits. */
+  SUPERSEDED,
+
+  /** The permit is too old to tell whether an earlier attempt committed. No later one does. */
+  EXPIRED,
+
+  /** No attempt under the request id has committed, and none will. */
+  CANCELLED
 }

@@ -7,16 +7,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Writes that commit atomically. Each key occurs at most once.
  *
- * @param callerChosenId whether the application supplied {@code requestId}. The database then keeps
- *     it for {@link Limits#CHOSEN_REQUEST_ID_RETENTION}. The flag has no part in matching a
- *     repeated id
+ * @param kind has no part in matching a repeated id
  * @param attempt set by the client for each attempt; null if the sender supplied none
  */
 public record TransactionRequest(
-    RequestId requestId,
-    List<Write> writes,
-    boolean callerChosenId,
-    @Nullable CommitAttempt attempt) {
+    RequestId requestId, List<Write> writes, RequestKind kind, @Nullable CommitAttempt attempt) {
   public TransactionRequest {
     writes = List.copyOf(writes);
     Limits.checkRange("transaction_row_count", writes.size(), 1, Limits.MAX_TRANSACTION_ROW_COUNT);
@@ -35,7 +30,12 @@ public record TransactionRequest(
   }
 
   public TransactionRequest(RequestId requestId, List<Write> writes, boolean callerChosenId) {
-    this(requestId, writes, callerChosenId, null);
+    this(requestId, writes, callerChosenId ? RequestKind.CHOSEN : RequestKind.GENERATED, null);
+  }
+
+  /** Creates a transaction that {@code permit} identifies and orders. */
+  public TransactionRequest(Permit permit, List<Write> writes) {
+    this(permit.toRequestId(), writes, RequestKind.PERMIT, null);
   }
 
   /** Creates a transaction with a generated request id. */
@@ -44,6 +44,21 @@ public record TransactionRequest(
   }
 
   public TransactionRequest withAttempt(@Nullable CommitAttempt newAttempt) {
-    return new TransactionRequest(requestId, writes, callerChosenId, newAttempt);
+    return new TransactionRequest(requestId, writes, kind, newAttempt);
+  }
+
+  /** Returns the request that asks for this one's outcome, and cancels it if it has none. */
+  public TransactionRequest toOutcomeQuery() {
+    return new TransactionRequest(requestId, writes, RequestKind.OUTCOME_QUERY, null);
+  }
+
+  /** Returns the permit, or null unless the kind is {@link RequestKind#PERMIT}. */
+  public @Nullable Permit findPermit() {
+    return kind == RequestKind.PERMIT ? new Permit(requestId.high(), requestId.low()) : null;
+  }
+
+  /** Returns whether an earlier call can have sent the request id. */
+  public boolean callerChosenId() {
+    return kind != RequestKind.GENERATED;
   }
 }

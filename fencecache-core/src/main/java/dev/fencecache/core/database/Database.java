@@ -7,6 +7,7 @@ import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.OutboxBatch;
 import dev.fencecache.core.data.OutboxRecord;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.SlotCounts;
@@ -48,6 +49,15 @@ public interface Database {
    * unknown id is subject to the {@link dev.fencecache.core.data.CommitRefusals}.
    */
   void commit(TransactionRequest transaction, Callback<Receipt> callback);
+
+  /**
+   * Yields {@code count} permits with rising numbers. Each is drawn after this call, so it exceeds
+   * every permit and edit number from before it. A write without a permit gets an edit number above
+   * every permit that was drawn before it is applied.
+   */
+  default void drawPermits(int count, Callback<List<Permit>> callback) {
+    callback.onFailure(RequestError.of(ErrorCode.UNSUPPORTED, "the database draws no permits"));
+  }
 
   /** Returns whether this and every later primary enforces an attempt's {@code predecessorId}. */
   default boolean canOrderCommits() {

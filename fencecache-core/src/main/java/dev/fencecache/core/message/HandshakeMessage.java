@@ -8,7 +8,7 @@ import java.util.BitSet;
  */
 public sealed interface HandshakeMessage extends Message {
   /** Changes only when releases cannot run together. Additions leave it as it is. */
-  int PROTOCOL_VERSION = 4;
+  int PROTOCOL_VERSION = 5;
 
   /**
    * Introduces the connecting side. {@code credential} is empty for an anonymous peer. Its encoding

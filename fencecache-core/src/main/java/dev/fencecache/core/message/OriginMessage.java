@@ -3,6 +3,7 @@ package dev.fencecache.core.message;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Signature;
 import dev.fencecache.core.data.SignedAnswer;
@@ -96,6 +97,16 @@ public sealed interface OriginMessage extends Message {
       this(callId, receipt, invalidationSignatures, answerSignatures, /* ordersCommits= */ false);
     }
   }
+
+  /** Draws {@code count} permits on the primary. */
+  record PermitRequest(long callId, int count) implements OriginMessage, WriterMessage {
+    public PermitRequest {
+      Limits.checkRange("count", count, 1, Permit.MAX_DRAW_COUNT);
+    }
+  }
+
+  /** The reply to a {@link PermitRequest}, in rising order. */
+  record PermitReply(long callId, List<Permit> permits) implements OriginMessage {}
 
   /**
    * The writes to {@code slot} in {@code (afterSequence, throughSequence]}, which a cache node

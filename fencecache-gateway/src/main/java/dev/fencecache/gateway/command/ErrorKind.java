@@ -1,12 +1,15 @@
 package dev.fencecache.gateway.command;
 
+import dev.fencecache.client.exception.CommitCancelledException;
 import dev.fencecache.client.exception.CommitOutcomeUnknownException;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.InvalidTokenException;
 import dev.fencecache.client.exception.OverloadedException;
+import dev.fencecache.client.exception.PermitExpiredException;
 import dev.fencecache.client.exception.RequestRejectedException;
+import dev.fencecache.client.exception.SupersededException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.client.exception.VersionConflictException;
 import java.util.UUID;
@@ -17,6 +20,8 @@ public enum ErrorKind {
   UNAVAILABLE,
   INDETERMINATE,
   CONFLICT,
+  SUPERSEDED,
+  EXPIRED,
   HISTORYCHANGED,
   BADTOKEN,
   REJECTED;
@@ -43,9 +48,11 @@ public enum ErrorKind {
       case UnavailableException _, FreshnessUnprovenException _ -> UNAVAILABLE;
       case CommitOutcomeUnknownException _ -> INDETERMINATE;
       case VersionConflictException _ -> CONFLICT;
+      case SupersededException _ -> SUPERSEDED;
+      case PermitExpiredException _ -> EXPIRED;
       case HistoryChangedException _ -> HISTORYCHANGED;
       case InvalidTokenException _ -> BADTOKEN;
-      case RequestRejectedException _ -> REJECTED;
+      case RequestRejectedException _, CommitCancelledException _ -> REJECTED;
     };
   }
 

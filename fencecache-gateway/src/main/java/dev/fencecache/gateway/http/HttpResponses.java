@@ -48,6 +48,7 @@ final class HttpResponses {
         switch (kind) {
           case OVERLOADED, UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
           case INDETERMINATE -> HttpResponseStatus.GATEWAY_TIMEOUT;
+          case SUPERSEDED, EXPIRED -> HttpResponseStatus.CONFLICT;
           case CONFLICT -> HttpResponseStatus.PRECONDITION_FAILED;
           case HISTORYCHANGED -> HttpResponseStatus.CONFLICT;
           case BADTOKEN, REJECTED -> HttpResponseStatus.BAD_REQUEST;

@@ -17,6 +17,8 @@ import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage.CommitReply;
 import dev.fencecache.core.message.OriginMessage.CommitRequest;
+import dev.fencecache.core.message.OriginMessage.PermitReply;
+import dev.fencecache.core.message.OriginMessage.PermitRequest;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.core.metrics.Metrics;
 import dev.fencecache.core.runtime.Clock;
@@ -51,6 +53,7 @@ final class CommitService {
   private final long maxPendingBytes;
   private final Metrics metrics;
   private final Counter committedCounter;
+  private final Counter permitCounter;
   private long pendingBytes;
 
   CommitService(
@@ -69,6 +72,7 @@ final class CommitService {
     this.maxPendingBytes = settings.maxPendingCommitBytes();
     this.metrics = context.getMetrics();
     this.committedCounter = metrics.getCounter("commits_total", "outcome", "committed");
+    this.permitCounter = metrics.getCounter("drawn_permits_total");
   }
 
   boolean hasPendingCommits() {
@@ -90,15 +94,54 @@ final class CommitService {
         refusal = checkReservedWrite(connection, write);
       }
     }
-    if (refusal == null && pendingBytes > 0 && pendingBytes + byteCount > maxPendingBytes) {
-      String detail = "pending commits exceed max_pending_commit_bytes=" + maxPendingBytes;
-      refusal = new RequestError(ErrorCode.OVERLOADED, detail, 25, null, null);
+    if (refusal == null) {
+      refusal = checkCapacity(byteCount);
     }
     if (refusal != null) {
       gate.refuseRequest(connection, request.callId(), refusal);
     } else {
       startCommit(connection, request, byteCount);
     }
+  }
+
+  void drawPermits(Connection connection, PermitRequest request) {
+    long byteCount = WRITE_OVERHEAD_BYTES + 2L * Long.BYTES * request.count();
+    RequestError refusal = gate.checkPrimary();
+    if (refusal == null) {
+      refusal = checkCapacity(byteCount);
+    }
+    if (refusal != null) {
+      gate.refuseRequest(connection, request.callId(), refusal);
+      return;
+    }
+    Consumer<Message> sendReply = beginRequest(connection, byteCount);
+    database.drawPermits(
+        request.count(),
+        Callback.of(
+            permits -> {
+              permitCounter.add(permits.size());
+              sendReply.accept(new PermitReply(request.callId(), permits));
+            },
+            error -> sendReply.accept(new ControlMessage.Failure(request.callId(), error))));
+  }
+
+  private @Nullable RequestError checkCapacity(long byteCount) {
+    if (pendingBytes == 0 || pendingBytes + byteCount <= maxPendingBytes) {
+      return null;
+    }
+    String detail = "pending commits exceed max_pending_commit_bytes=" + maxPendingBytes;
+    return new RequestError(ErrorCode.OVERLOADED, detail, 25, null, null);
+  }
+
+  /** Returns the action that sends the request's reply and releases its bytes. */
+  private Consumer<Message> beginRequest(Connection connection, long byteCount) {
+    pendingBytes += byteCount;
+    gate.beginRequest();
+    return reply -> {
+      connection.send(reply);
+      pendingBytes -= byteCount;
+      gate.endRequest();
+    };
   }
 
   private static @Nullable RequestError checkReservedWrite(Connection connection, Write write) {
@@ -120,14 +163,7 @@ final class CommitService {
   }
 
   private void startCommit(Connection connection, CommitRequest request, long byteCount) {
-    pendingBytes += byteCount;
-    gate.beginRequest();
-    Consumer<Message> sendReply =
-        reply -> {
-          connection.send(reply);
-          pendingBytes -= byteCount;
-          gate.endRequest();
-        };
+    Consumer<Message> sendReply = beginRequest(connection, byteCount);
     database.commit(
         addDeadline(request),
         Callback.of(

@@ -169,6 +169,7 @@ public final class Origin implements ConnectionHandler {
     switch (message) {
       case OriginMessage.ReadRequest request -> reads.readRows(connection, request);
       case OriginMessage.CommitRequest request -> commits.commitTransaction(connection, request);
+      case OriginMessage.PermitRequest request -> commits.drawPermits(connection, request);
       case OriginMessage.SlotRecordsRequest request -> gaps.readGaps(connection, request);
       case StreamMessage.Subscribe request -> feed.addSubscription(connection, request);
       case StreamMessage.BatchRequest request -> feed.serveBatchRequest(connection, request);

@@ -19,12 +19,13 @@ import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.client.exception.UnavailableException;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.CommitAttempt;
-import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Receipt;
+import dev.fencecache.core.data.RefusalReason;
 import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.data.RequestKind;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.message.ControlMessage;
@@ -209,7 +210,7 @@ public final class CommitOperation extends Operation {
   @Override
   protected void deliverFailure(FenceCacheException error) {
     counters.failedCommits.increment();
-    // An earlier call can have committed a chosen id, which only the database can rule out.
+    // An earlier call can have committed under this id, which only the database can rule out.
     boolean unavailable =
         error instanceof UnavailableException || error instanceof FreshnessUnprovenException;
     if (unresolvedAttemptCount > 0) {
@@ -307,13 +308,14 @@ public final class CommitOperation extends Operation {
     if (error.code() != ErrorCode.INDETERMINATE) {
       unresolvedAttemptCount--;
     }
-    // Versions only rise, so a delayed attempt meets the same conflict. Absence can recur.
-    if (error.code() == ErrorCode.CONFLICT
-        && transaction.writes().stream()
-            .noneMatch(write -> write.expectedVersion() == Answer.NO_VERSION)) {
+    if (isFinalForAllAttempts(error)) {
       unresolvedAttemptCount = 0;
     }
-    if (error.code() == CommitRefusals.EXPIRED_ATTEMPT.code()) {
+    if (error.reason() == RefusalReason.FORGOTTEN_ID) {
+      fail(createAbortError(error.detail()));
+      return;
+    }
+    if (error.reason() == RefusalReason.EXPIRED_ATTEMPT) {
       // A later start position is valid only if no earlier attempt can have been applied.
       if (unresolvedAttemptCount == 0) {
         awaitProbe();
@@ -328,15 +330,28 @@ public final class CommitOperation extends Operation {
       fail(exception);
       return;
     }
-    if (!error.equals(CommitRefusals.MISSING_PREDECESSOR)
-        && !error.equals(CommitRefusals.SUPERSEDED_ATTEMPT)
-        && !error.equals(CommitRefusals.LATE_ATTEMPT)) {
+    // A refusal with a reason comes from the primary, so it shows no change of the primary.
+    if (error.reason() == RefusalReason.UNSPECIFIED) {
       router.reportPrimaryError(error);
     }
     counters.commitRetries.increment();
     resumeAfter(
         Math.max(retryDelayNanos, TimeUnit.MILLISECONDS.toNanos(error.retryAfterMillis())),
         error.detail());
+  }
+
+  /** Returns whether {@code error} shows that no attempt in progress can commit. */
+  private boolean isFinalForAllAttempts(RequestError error) {
+    return switch (error.code()) {
+      case SUPERSEDED, EXPIRED, CANCELLED -> true;
+      // A permit's conflict is recorded until the permit expires. Without a permit, a delayed
+      // attempt meets the same conflict because versions only rise, but absence can recur.
+      case CONFLICT ->
+          transaction.kind() == RequestKind.PERMIT
+              || transaction.writes().stream()
+                  .noneMatch(write -> write.expectedVersion() == Answer.NO_VERSION);
+      default -> false;
+    };
   }
 
   /** Samples the primary's clock, in which an attempt states its deadline. */
@@ -395,12 +410,11 @@ public final class CommitOperation extends Operation {
 
     @Override
     protected void onError(RequestError error) {
-      if (error.equals(CommitRefusals.SUPERSEDED_ATTEMPT)) {
-        order.recordSupersededAttempt(attempt);
-      } else if (error.equals(CommitRefusals.LATE_ATTEMPT)) {
-        peer.peerClock.discardSample();
-      } else if (error.equals(CommitRefusals.MISSING_PREDECESSOR)) {
-        chainedAttemptSentAt = createdAt;
+      switch (error.reason()) {
+        case SUPERSEDED_ATTEMPT -> order.recordSupersededAttempt(attempt);
+        case LATE_ATTEMPT -> peer.peerClock.discardSample();
+        case MISSING_PREDECESSOR -> chainedAttemptSentAt = createdAt;
+        default -> {}
       }
       handleError(error, computeRetryDelayNanos());
     }

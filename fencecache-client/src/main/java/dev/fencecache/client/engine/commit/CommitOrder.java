@@ -5,6 +5,7 @@ import dev.fencecache.core.data.CommitAttempt;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.RequestKind;
 import dev.fencecache.core.data.TransactionRequest;
 import dev.fencecache.core.data.Write;
 import dev.fencecache.core.runtime.NodeContext;
@@ -74,7 +75,12 @@ public final class CommitOrder {
 
   Entry addCommit(SessionState session, TransactionRequest transaction, CommitOptions options) {
     var entry = new Entry(session, transaction, options);
-    Entry named = entriesById.get(options.predecessorId());
+    // A query waits for the call that it repeats, which it would otherwise cancel.
+    Entry named =
+        entriesById.get(
+            transaction.kind() == RequestKind.OUTCOME_QUERY
+                ? transaction.requestId()
+                : options.predecessorId());
     if (named != null) {
       entry.predecessors.add(named);
     }
@@ -103,11 +109,11 @@ public final class CommitOrder {
       Entry entry, LogPosition start, long deadlineNanos, Runnable resumeAction) {
     RequestId predecessorId = null;
     for (Entry predecessor : entry.predecessors) {
-      // A chosen id can have its outcome from an earlier call, which proves no order.
+
       if (predecessorId != null
           || !databaseOrdersCommits
           || !predecessor.inFlight
-          || predecessor.transaction.callerChosenId()) {
+          || !canChain(predecessor.transaction.kind(), entry.transaction.kind())) {
         entry.resumeAction = resumeAction;
         return null;
       }
@@ -121,6 +127,18 @@ public final class CommitOrder {
     // Commits time out in the order of their deadlines, so a timeout supersedes none in progress.
     entry.maxEpoch = Math.max(epoch, TimeUnit.NANOSECONDS.toMicros(deadlineNanos - createdAtNanos));
     return new CommitAttempt(writerId, epoch, start, predecessorId).withMaxEpoch(entry.maxEpoch);
+  }
+
+  /**
+   * A predecessor can have its outcome from an earlier call, which proves nothing about the commits
+   * before it. A successor with a permit needs no such proof, because its number orders it.
+   */
+  private static boolean canChain(RequestKind predecessor, RequestKind successor) {
+    return switch (predecessor) {
+      case GENERATED -> successor != RequestKind.OUTCOME_QUERY;
+      case PERMIT -> successor == RequestKind.PERMIT;
+      default -> false;
+    };
   }
 
   void recordFailedAttempt(Entry entry) {

@@ -1,9 +1,12 @@
 package dev.fencecache.client.engine.operation;
 
+import dev.fencecache.client.exception.CommitCancelledException;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
 import dev.fencecache.client.exception.OverloadedException;
+import dev.fencecache.client.exception.PermitExpiredException;
 import dev.fencecache.client.exception.RequestRejectedException;
+import dev.fencecache.client.exception.SupersededException;
 import dev.fencecache.client.exception.VersionConflictException;
 import dev.fencecache.core.data.RequestError;
 import java.time.Duration;
@@ -21,6 +24,9 @@ public final class Errors {
               error.detail(), Duration.ofMillis(Math.max(1, error.retryAfterMillis())));
       case NOT_SERVED -> new FreshnessUnprovenException(error.detail());
       case CONFLICT -> new VersionConflictException(error.detail());
+      case SUPERSEDED -> new SupersededException(error.detail());
+      case EXPIRED -> new PermitExpiredException(error.detail());
+      case CANCELLED -> new CommitCancelledException(error.detail());
       case INVALID_REQUEST, PERMISSION_DENIED, UNSUPPORTED ->
           new RequestRejectedException(error.code(), error.detail());
       default -> null;
