@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.cluster.SharedSettings;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.message.Message;
@@ -21,7 +23,8 @@ import java.util.concurrent.CompletableFuture;
 final class FakeCluster {
   final SimulatedNetwork network = new SimulatedNetwork(1);
   final FakeDatabase database = new FakeDatabase();
-  Membership membership = new Membership(0, List.of(), 2, List.of("stock:"));
+  Membership membership = new Membership(0, List.of(), 2);
+  ReadPolicy readPolicy = new ReadPolicy(List.of("stock:"));
   String primaryId = "primary-1";
 
   private final Map<String, FakeNode> nodes = new LinkedHashMap<>();
@@ -41,12 +44,7 @@ final class FakeCluster {
   FakeNode addNode(String id, Role role) {
     var members = new ArrayList<>(membership.members());
     members.add(new Member(id, role, id, 7400));
-    membership =
-        new Membership(
-            membership.version() + 1,
-            members,
-            membership.copyCount(),
-            membership.uncachedPrefixes());
+    membership = new Membership(membership.version() + 1, members, membership.copyCount());
     nodes.put(id, new FakeNode(this, id));
     return getNode(id);
   }
@@ -119,5 +117,9 @@ final class FakeCluster {
 
   CommitResult commitText(Session session, String key, String value) {
     return awaitResult(session.commitValueAsync(key, value, Codec.UTF_8));
+  }
+
+  SharedSettings getSettings() {
+    return SharedSettings.of(membership, readPolicy);
   }
 }

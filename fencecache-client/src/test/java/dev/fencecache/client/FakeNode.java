@@ -1,6 +1,5 @@
 package dev.fencecache.client;
 
-import dev.fencecache.core.cluster.HashedMembership;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.data.CommitRefusals;
 import dev.fencecache.core.data.ErrorCode;
@@ -149,16 +148,16 @@ final class FakeNode implements ConnectionHandler {
               database.ordersCommits);
     }
     database.position += Long.signum(database.receiptOffset);
-    long membershipHash = HashedMembership.of(cluster.membership).hash();
+    long settingsHash = cluster.getSettings().hash();
     boolean hasMembership =
         message instanceof ControlMessage.ProbeRequest probe
-            && probe.knownMembershipHash() == membershipHash;
+            && probe.knownSettingsHash() == settingsHash;
     return new ControlMessage.ProbeReply(
         callId,
         new LogPosition(database.historyId, database.position),
         Lineage.of(database.historyId),
-        membershipHash,
-        hasMembership ? null : cluster.membership);
+        settingsHash,
+        hasMembership ? null : cluster.getSettings());
   }
 
   private Message serveRead(OriginMessage.ReadRequest read) {
@@ -176,7 +175,7 @@ final class FakeNode implements ConnectionHandler {
         read.callId(),
         List.of(new SignedAnswer(answer, SIGNATURE)),
         read.withProbe() ? getPosition() : null,
-        HashedMembership.of(cluster.membership).hash());
+        cluster.getSettings().hash());
   }
 
   private Message serveCacheMessage(CacheMessage message) {

@@ -3,7 +3,7 @@ package dev.fencecache.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.client.exception.OverloadedException;
-import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
@@ -161,7 +161,8 @@ class RoutingTest {
   void appliesUncachedPrefixOfPrimaryWhoseMembershipHasLowerVersion() {
     cluster.database.putRow("price:1", "old");
     cluster.readText(client, "price:1");
-    cluster.membership = new Membership(0, cluster.membership.members(), 2, List.of("price:"));
+    cluster.membership = cluster.membership.withVersion(0);
+    cluster.readPolicy = new ReadPolicy(List.of("price:"));
     cluster.advanceMillis(500);
 
     cluster.database.putRow("price:1", "new");

@@ -6,7 +6,10 @@ import dev.fencecache.client.ReadResult;
 import dev.fencecache.client.Transaction;
 import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.MembershipRow;
+import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.cluster.SharedSettings;
 import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.core.signing.Signer;
@@ -22,8 +25,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Publishes the member list through its database row, and checks that a change to it is safe. */
 public final class MembershipAdmin {
@@ -39,19 +40,19 @@ public final class MembershipAdmin {
    * <p>The prefixes in the row of a backup or of another cluster are added to the configuration.
    */
   public static Deployment publishConfig(Deployment deployment, ClusterConfig requestedConfig) {
-    return publishMembership(deployment, requestedConfig, /* waitsForStoredPrefixes= */ false);
+    return publishMembership(deployment, requestedConfig, /* verifiesPolicy= */ false);
   }
 
   /**
-   * Like {@link #publishConfig} for the file's configuration. It also waits for prefixes that the
-   * row already has, because an interrupted call may just have committed them.
+   * Like {@link #publishConfig} for the file's configuration. It also checks and waits for prefixes
+   * that the primary already has, because an interrupted call may just have added them.
    */
   public static Deployment publishFile(Deployment deployment) {
-    return publishMembership(deployment, deployment.config(), /* waitsForStoredPrefixes= */ true);
+    return publishMembership(deployment, deployment.config(), /* verifiesPolicy= */ true);
   }
 
   private static Deployment publishMembership(
-      Deployment deployment, ClusterConfig requestedConfig, boolean waitsForStoredPrefixes) {
+      Deployment deployment, ClusterConfig requestedConfig, boolean verifiesPolicy) {
     byte[] rowKey = Membership.ROW_KEY.getBytes();
     try (FenceCacheClient client =
         deployment
@@ -59,74 +60,86 @@ public final class MembershipAdmin {
             .timeout(TIMEOUT)
             .connectTimeout(TIMEOUT)
             .build()) {
-      ReadResult row = client.get(rowKey, ReadOptions.primary());
-      byte[] value = row.getValue();
-      Membership stored =
-          value == null ? Membership.EMPTY : MembershipCodec.decodeMembership(value);
+      ReadResult result = client.get(rowKey, ReadOptions.primary());
+      byte[] value = result.getValue();
+      MembershipRow row = value == null ? MembershipRow.EMPTY : MembershipCodec.decodeRow(value);
+      Membership stored = row.membership();
       long version = stored.version();
-      ClusterConfig config = addRestoredPrefixes(requestedConfig, value, deployment.secrets());
+      ClusterConfig config = addRestoredPrefixes(requestedConfig, row, deployment.secrets());
+      ReadPolicy policy = config.toReadPolicy();
       boolean isStored =
-          config.equals(requestedConfig) && stored.equals(createMembership(config, version));
+          stored.equals(config.toMembership().withVersion(version))
+              && row.readPolicy().equals(policy);
       // The row of a backup has only prefixes.
-      boolean keepsRestoredRow =
-          stored.members().isEmpty()
-              && config.uncachedPrefixes().containsAll(stored.uncachedPrefixes());
+      boolean keepsRestoredRow = stored.members().isEmpty() && policy.includes(row.readPolicy());
       if (!isStored
           && !keepsRestoredRow
           && version > config.publishedVersion()
-          && !isUnusedForeignRow(deployment, config, value)) {
+          && !isUnusedForeignRow(deployment, config, row)) {
         throw createOutdatedFileError(deployment, config, version);
       }
       // After a restore, the file and the running nodes can be ahead of the row.
       var running = new ArrayList<>(MembershipCheck.fetchRunningMemberships(deployment));
-      if (isStored) {
-        // Only a probe reveals every prefix that the primary takes from its own files.
-        running.add(
-            MembershipCheck.awaitPrimaryMembership(deployment, config, /* minVersion= */ 0));
-      }
-      boolean addsPrefix =
-          waitsForStoredPrefixes && isStored && !config.uncachedPrefixes().isEmpty();
-      if (!isStored
-          || version < config.publishedVersion()
-          || running.stream()
-              .anyMatch(
-                  membership ->
-                      membership.version() >= stored.version() && !membership.equals(stored))) {
+      boolean needsCommit =
+          !isStored
+              || version < config.publishedVersion()
+              || running.stream()
+                  .anyMatch(
+                      membership ->
+                          membership.version() >= stored.version() && !membership.equals(stored));
+      if (needsCommit) {
         MembershipCheck.checkOrigins(deployment, config);
-        Membership primaryMembership =
-            MembershipCheck.awaitPrimaryMembership(deployment, config, /* minVersion= */ 0);
-        if (primaryMembership.version() > config.publishedVersion()
-            && primaryMembership.version() > version
-            && !config.uncachedPrefixes().containsAll(primaryMembership.uncachedPrefixes())) {
-          throw createOutdatedFileError(deployment, config, primaryMembership.version());
-        }
-        addsPrefix |= !primaryMembership.uncachedPrefixes().containsAll(config.uncachedPrefixes());
-        running.add(primaryMembership);
+      }
+      SharedSettings primary =
+          MembershipCheck.awaitPrimarySettings(deployment, config, /* minVersion= */ 0);
+      boolean awaitsPolicy =
+          !policy.uncachedPrefixes().isEmpty()
+              && (verifiesPolicy || !primary.readPolicy().includes(policy));
+      if (awaitsPolicy || !primary.readPolicy().equals(policy)) {
+        // This also updates the hosts' bundles, from which origins on this machine can run.
+        deployment =
+            deployment.updateConfig(
+                deployment.config().toBuilder()
+                    .uncachedPrefixes(config.uncachedPrefixes())
+                    .build());
+        ReadPolicyCheck.reloadFiles(
+            deployment, config, awaitsPolicy && !row.readPolicy().includes(policy));
+      }
+      if (needsCommit) {
+        running.add(primary.membership());
         version =
-            running.stream()
+            1
+                + running.stream()
                     .mapToLong(Membership::version)
-                    .reduce(Math.max(version, config.publishedVersion()), Math::max)
-                + 1;
-        byte[] newValue =
-            MembershipCodec.appendClusterId(
-                MembershipCodec.encodeRow(
-                    createMembership(config, version),
-                    listRemovedPrefixes(config, value, running),
-                    computeFingerprint(deployment.secrets())),
+                    .reduce(Math.max(version, config.publishedVersion()), Math::max);
+        var newRow =
+            new MembershipRow(
+                config.toMembership().withVersion(version),
+                policy,
+                computeClusterHash(deployment.secrets()),
                 config.clusterId());
         client.commit(
-            Transaction.builder().putIfVersion(rowKey, newValue, row.getVersion()).build());
+            Transaction.builder()
+                .putIfVersion(rowKey, MembershipCodec.encodeRow(newRow), result.getVersion())
+                .build());
       }
       ClusterConfig published = config.toBuilder().publishedVersion(version).build();
       Deployment updated =
           published.equals(deployment.config()) ? deployment : deployment.updateConfig(published);
-      MembershipCheck.awaitPrimaryMembership(deployment, config, version);
-      if (addsPrefix) {
+      MembershipCheck.awaitPrimarySettings(deployment, config, version);
+      if (awaitsPolicy) {
         // A client can use a probe sample from before the change for this long.
         Polling.sleep(Duration.ofNanos(ReadRequirement.MAX_STALENESS_NANOS));
       }
       return updated;
     }
+  }
+
+  /** Returns the prefixes that the primary leaves uncached, with those of its own file. */
+  public static ReadPolicy fetchReadPolicy(Deployment deployment) {
+    return MembershipCheck.awaitPrimarySettings(
+            deployment, deployment.config(), /* minVersion= */ 0)
+        .readPolicy();
   }
 
   /**
@@ -205,64 +218,35 @@ public final class MembershipAdmin {
 
   /** The version of a restored row does not show whether the file's author knew its prefixes. */
   private static ClusterConfig addRestoredPrefixes(
-      ClusterConfig config, byte @Nullable [] row, Secrets secrets) {
-    if (row == null) {
-      return config;
-    }
-    Membership stored = MembershipCodec.decodeMembership(row);
+      ClusterConfig config, MembershipRow row, Secrets secrets) {
     boolean isRestored =
-        stored.members().isEmpty()
-            || MembershipCodec.isForeignRow(row, computeFingerprint(secrets));
+        row.membership().members().isEmpty() || row.isForeign(computeClusterHash(secrets));
     if (!isRestored
-        || stored.version() > config.publishedVersion()
-        || config.uncachedPrefixes().containsAll(stored.uncachedPrefixes())) {
+        || row.membership().version() > config.publishedVersion()
+        || config.toReadPolicy().includes(row.readPolicy())) {
       return config;
     }
     return config.toBuilder()
-        .uncachedPrefixes(
-            config.toMembership().addUncachedPrefixes(stored.uncachedPrefixes()).uncachedPrefixes())
+        .uncachedPrefixes(config.toReadPolicy().merge(row.readPolicy()).uncachedPrefixes())
         .build();
   }
 
-  /**
-   * Returns whether {@code row} is another cluster's, and the primary uses the file's membership.
-   */
+  /** Returns whether {@code row} is another cluster's, and the primary uses the file's settings. */
   private static boolean isUnusedForeignRow(
-      Deployment deployment, ClusterConfig config, byte @Nullable [] row) {
-    if (row == null
-        || !MembershipCodec.isForeignRow(row, computeFingerprint(deployment.secrets()))) {
+      Deployment deployment, ClusterConfig config, MembershipRow row) {
+    if (!row.isForeign(computeClusterHash(deployment.secrets()))) {
       return false;
     }
-    Membership fileMembership = deployment.config().toMembership();
-    Membership primaryMembership =
-        MembershipCheck.awaitPrimaryMembership(deployment, config, /* minVersion= */ 0);
-    return primaryMembership.members().equals(fileMembership.members())
-        && primaryMembership.copyCount() == fileMembership.copyCount()
-        && config.uncachedPrefixes().containsAll(primaryMembership.uncachedPrefixes());
+    SharedSettings primary =
+        MembershipCheck.awaitPrimarySettings(deployment, config, /* minVersion= */ 0);
+    return primary.membership().withVersion(0).equals(deployment.config().toMembership())
+        && config.toReadPolicy().includes(row.readPolicy());
   }
 
   /** A publication needs only the admin credential. */
-  private static long computeFingerprint(Secrets secrets) {
+  private static long computeClusterHash(Secrets secrets) {
     return secrets.hasSigningSecret()
-        ? new Signer(secrets.readSigningSecret()).computeFingerprint()
-        : MembershipCodec.ANY_CLUSTER;
-  }
-
-  private static Membership createMembership(ClusterConfig config, long version) {
-    Membership membership = config.toMembership();
-    return new Membership(
-        version, membership.members(), membership.copyCount(), membership.uncachedPrefixes());
-  }
-
-  private static List<String> listRemovedPrefixes(
-      ClusterConfig config, byte @Nullable [] row, List<Membership> running) {
-    return Stream.concat(
-            row == null
-                ? Stream.empty()
-                : MembershipCodec.decodeRemovedPrefixes(row, MembershipCodec.ANY_CLUSTER).stream(),
-            running.stream().flatMap(membership -> membership.uncachedPrefixes().stream()))
-        .filter(prefix -> !config.uncachedPrefixes().contains(prefix))
-        .distinct()
-        .toList();
+        ? new Signer(secrets.readSigningSecret()).computeClusterHash()
+        : MembershipRow.ANY_CLUSTER;
   }
 }

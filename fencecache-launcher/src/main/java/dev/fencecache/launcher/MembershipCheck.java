@@ -1,11 +1,12 @@
 package dev.fencecache.launcher;
 
-import dev.fencecache.core.cluster.HashedMembership;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.cluster.SharedSettings;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.message.ControlMessage;
+import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.ClusterConfig;
@@ -15,10 +16,14 @@ import dev.fencecache.transport.NettyRuntime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Compares the membership of a configuration with the running nodes. */
 public final class MembershipCheck {
@@ -39,15 +44,8 @@ public final class MembershipCheck {
    */
   static void checkOrigins(Deployment deployment, ClusterConfig config) {
     config.checkPrimaryGroup();
-    boolean isPostgres = config.postgres() != null;
-    List<Member> origins =
-        config.toMembership().members().stream()
-            .filter(
-                member ->
-                    member.role() == Role.PRIMARY_GROUP
-                        || (isPostgres && member.role() == Role.REPLICA))
-            .toList();
-    int requiredCount = isPostgres ? 1 : origins.size() / 2 + 1;
+    List<Member> origins = listPossiblePrimaries(config);
+    int requiredCount = config.postgres() != null ? 1 : origins.size() / 2 + 1;
     var check = new MembershipCheck();
     try (var runtime = createRuntime(deployment)) {
       for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
@@ -66,6 +64,16 @@ public final class MembershipCheck {
                 new TreeSet<>(check.answeredIds)));
   }
 
+  /** Returns the origins that can become the primary. */
+  static List<Member> listPossiblePrimaries(ClusterConfig config) {
+    return config.toMembership().members().stream()
+        .filter(
+            member ->
+                member.role() == Role.PRIMARY_GROUP
+                    || (config.postgres() != null && member.role() == Role.REPLICA))
+        .toList();
+  }
+
   /**
    * Returns whether any of these running nodes reports a membership other than the deployment's.
    */
@@ -76,34 +84,11 @@ public final class MembershipCheck {
             .filter(member -> member.role() != Role.GATEWAY && nodeIds.contains(member.id()))
             .toList();
     List<Membership> memberships =
-        fetchMemberships(
-            deployment,
-            members,
-            MEMBERSHIP_REQUEST,
-            members.size(),
-            ATTEMPT_TIMEOUT.multipliedBy(MAX_ATTEMPT_COUNT));
+        fetchMemberships(deployment, members, ATTEMPT_TIMEOUT.multipliedBy(MAX_ATTEMPT_COUNT));
     // A node that is silent at its configured address has started with another member list.
     return memberships.size() < members.size()
         || !memberships.stream()
-            .allMatch(membership -> matchesConfiguredMembership(membership, expectedMembership));
-  }
-
-  /** The row of a backup or of an earlier cluster contributes its version and its prefixes. */
-  private static boolean matchesConfiguredMembership(
-      Membership membership, Membership configuredMembership) {
-    return membership.version() == 0
-        ? membership.equals(configuredMembership)
-        : membership.members().equals(configuredMembership.members())
-            && membership.copyCount() == configuredMembership.copyCount()
-            && membership.uncachedPrefixes().containsAll(configuredMembership.uncachedPrefixes());
-  }
-
-  /** Returns whether a running node lacks one of the deployment's uncached prefixes. */
-  public static boolean lacksUncachedPrefix(Deployment deployment) {
-    List<String> prefixes = deployment.config().uncachedPrefixes();
-    return !prefixes.isEmpty()
-        && fetchRunningMemberships(deployment).stream()
-            .anyMatch(membership -> !membership.uncachedPrefixes().containsAll(prefixes));
+            .allMatch(membership -> membership.withVersion(0).equals(expectedMembership));
   }
 
   /** Returns the memberships of the nodes that answer within a second. */
@@ -112,65 +97,81 @@ public final class MembershipCheck {
         deployment.config().toMembership().members().stream()
             .filter(member -> member.role() != Role.GATEWAY)
             .toList();
-    return fetchMemberships(
-        deployment, members, MEMBERSHIP_REQUEST, members.size(), ATTEMPT_TIMEOUT);
+    return fetchMemberships(deployment, members, ATTEMPT_TIMEOUT);
   }
 
-  /** Returns the membership of the primary, once that has at least {@code minVersion}. */
-  static Membership awaitPrimaryMembership(
+  /** Returns the settings of the primary, once its membership has at least {@code minVersion}. */
+  static SharedSettings awaitPrimarySettings(
       Deployment deployment, ClusterConfig config, long minVersion) {
-    List<Member> origins =
-        config.toMembership().members().stream()
-            .filter(member -> member.role() == Role.PRIMARY_GROUP || member.role() == Role.REPLICA)
-            .toList();
     var request =
-        new ControlMessage.ProbeRequest(1, LogPosition.NO_HISTORY, HashedMembership.EMPTY.hash());
-    var memberships = new ArrayList<Membership>();
-    if (!Polling.waitUntil(
-        ATTEMPT_TIMEOUT.multipliedBy(MAX_ATTEMPT_COUNT),
-        () ->
-            memberships.addAll(fetchMemberships(deployment, origins, request, 1, PROBE_TIMEOUT))
-                && memberships.getLast().version() >= minVersion)) {
+        new ControlMessage.ProbeRequest(1, LogPosition.NO_HISTORY, SharedSettings.EMPTY.hash());
+    var settings = new ArrayList<SharedSettings>();
+    BooleanSupplier condition =
+        () -> {
+          for (Message reply :
+              fetchReplies(
+                      deployment,
+                      listPossiblePrimaries(config),
+                      request,
+                      ControlMessage.ProbeReply.class::isInstance,
+                      1,
+                      PROBE_TIMEOUT)
+                  .values()) {
+            settings.add(Objects.requireNonNull(((ControlMessage.ProbeReply) reply).settings()));
+          }
+          return !settings.isEmpty() && settings.getLast().membership().version() >= minVersion;
+        };
+    if (!Polling.waitUntil(ATTEMPT_TIMEOUT.multipliedBy(MAX_ATTEMPT_COUNT), condition)) {
       throw new IllegalStateException(
           "the primary has not confirmed a member list with version="
               + minVersion
               + " or later; run \"fencecache config publish\" again");
     }
-    return memberships.getLast();
+    return settings.getLast();
+  }
+
+  private static List<Membership> fetchMemberships(
+      Deployment deployment, List<Member> members, Duration timeout) {
+    return fetchReplies(
+            deployment,
+            members,
+            MEMBERSHIP_REQUEST,
+            ControlMessage.MembershipUpdate.class::isInstance,
+            members.size(),
+            timeout)
+        .values()
+        .stream()
+        .map(reply -> ((ControlMessage.MembershipUpdate) reply).membership())
+        .toList();
   }
 
   /**
-   * Returns the memberships of the members that serve {@code request}, a watch or a probe, at
-   * {@code expectedCount} or {@code timeout}.
+   * Returns the replies to {@code request} that pass {@code filter}, at {@code expectedCount} or
+   * {@code timeout}.
    */
-  private static List<Membership> fetchMemberships(
+  static Map<Member, Message> fetchReplies(
       Deployment deployment,
       List<Member> members,
-      ControlMessage request,
+      Message request,
+      Predicate<Message> filter,
       int expectedCount,
       Duration timeout) {
     if (members.isEmpty()) {
-      return List.of();
+      return Map.of();
     }
-    var memberships = new ConcurrentHashMap<Member, Membership>();
+    var replies = new ConcurrentHashMap<Member, Message>();
     try (NettyRuntime runtime = createRuntime(deployment)) {
       for (Member member : members) {
         ConnectionHandler handler =
-            (connection, message) -> {
-              if (message instanceof ControlMessage.MembershipUpdate(Membership membership)) {
-                memberships.put(member, membership);
-              } else if (message instanceof ControlMessage.ProbeReply reply) {
-                if (reply.membership() == null) {
-                  connection.send(MEMBERSHIP_REQUEST);
-                } else {
-                  memberships.put(member, reply.membership());
-                }
+            (_, message) -> {
+              if (filter.test(message)) {
+                replies.put(member, message);
               }
             };
         runtime.execute(() -> runtime.connect(member, handler).send(request));
       }
-      Polling.waitUntil(timeout, () -> memberships.size() >= expectedCount);
-      return List.copyOf(memberships.values());
+      Polling.waitUntil(timeout, () -> replies.size() >= expectedCount);
+      return Map.copyOf(replies);
     }
   }
 

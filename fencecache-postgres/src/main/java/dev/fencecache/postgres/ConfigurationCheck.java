@@ -1,6 +1,7 @@
 package dev.fencecache.postgres;
 
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.MembershipRow;
 import dev.fencecache.core.codec.MalformedMessageException;
 import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.postgres.failover.Exclusion;
@@ -113,11 +114,11 @@ public record ConfigurationCheck(
     }
     byte[] value = HexFormat.of().parseHex(hexValue);
     try {
-      Membership membership = MembershipCodec.decodeMembership(value);
-      return membership.version() > publishedVersion
-              && MembershipCodec.decodeClusterId(value) == clusterId
-              && !MembershipCodec.isForeignRow(value, clusterHash)
-          ? membership
+      MembershipRow row = MembershipCodec.decodeRow(value);
+      return row.membership().version() > publishedVersion
+              && row.clusterId() == clusterId
+              && !row.isForeign(clusterHash)
+          ? row.membership()
           : Membership.EMPTY;
     } catch (MalformedMessageException | IllegalArgumentException e) {
       // The origins ignore a malformed row, and only a serving origin can replace it.

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.MembershipRow;
+import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Write;
@@ -272,7 +274,8 @@ class InstallerIT extends PostgresFixture {
     installTable("product");
     TestOrigin origin = startPrimaryOrigin();
     byte[] row =
-        MembershipCodec.encodeMembership(new Membership(1, List.of(), 1, List.of("stock:")));
+        MembershipCodec.encodeRow(
+            new MembershipRow(new Membership(1, List.of(), 1), new ReadPolicy(List.of("stock:"))));
     origin.commit(new Write(Membership.ROW_KEY, row, Write.ANY_VERSION));
     closeResource(origin);
     var installer = new Installer(connection);

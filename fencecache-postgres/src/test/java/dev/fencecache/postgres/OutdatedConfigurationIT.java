@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.MembershipRow;
+import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.database.DatabaseState.Mode;
@@ -167,14 +169,15 @@ class OutdatedConfigurationIT extends PostgresFixture {
     var members = List.of(new Member(replicaId, Role.REPLICA, "127.0.0.1", 7400));
     byte[] row =
         MembershipCodec.encodeRow(
-            new Membership(version, members, 1, List.of()), List.of(), fingerprint);
+            new MembershipRow(
+                new Membership(version, members, 1), ReadPolicy.CACHE_ALL, fingerprint, clusterId));
     Sql.runStatements(
         connection,
         """
         INSERT INTO fencecache.reserved_row VALUES ('members', decode(?, 'hex'))
         ON CONFLICT (name) DO UPDATE SET value = excluded.value
         """,
-        HexFormat.of().formatHex(MembershipCodec.appendClusterId(row, clusterId)));
+        HexFormat.of().formatHex(row));
   }
 
   private long countStoredIds() {

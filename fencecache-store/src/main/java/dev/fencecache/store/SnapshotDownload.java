@@ -2,6 +2,7 @@ package dev.fencecache.store;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.MembershipRow;
 import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.message.ControlMessage.Failure;
 import dev.fencecache.core.message.ControlMessage.ProbeReply;
@@ -41,7 +42,6 @@ public final class SnapshotDownload implements BlockSource, AutoCloseable {
   private long transferId;
   private int blockCount;
   private boolean endRead;
-  private int formatVersion;
 
   private SnapshotDownload(NodeContext context, Member member) {
     this.context = context;
@@ -74,7 +74,6 @@ public final class SnapshotDownload implements BlockSource, AutoCloseable {
     while (!endRead) {
       byte[] original = fetchBlock(/* includeRequestIds= */ true);
       if (blockCount == 1) {
-        formatVersion = SnapshotBlocks.getFormatVersion(original);
         return original;
       }
       byte[] block = SnapshotBlocks.replaceValue(original, Membership.ROW_KEY, this::removeMembers);
@@ -116,14 +115,12 @@ public final class SnapshotDownload implements BlockSource, AutoCloseable {
 
   /** A restored cluster keeps the uncached prefixes, and takes its members from its own file. */
   private byte @Nullable [] removeMembers(byte[] row) {
-    Membership membership = MembershipCodec.decodeMembership(row);
-    // The release of format 2 would adopt the empty member list if its version were positive.
-    long version = formatVersion < 3 ? 0 : membership.version();
-    return membership.uncachedPrefixes().isEmpty()
+    MembershipRow stored = MembershipCodec.decodeRow(row);
+    var membership =
+        new Membership(stored.membership().version(), List.of(), stored.membership().copyCount());
+    return stored.readPolicy().uncachedPrefixes().isEmpty()
         ? null
-        : MembershipCodec.encodeMembership(
-            new Membership(
-                version, List.of(), membership.copyCount(), membership.uncachedPrefixes()));
+        : MembershipCodec.encodeRow(new MembershipRow(membership, stored.readPolicy()));
   }
 
   private <T> T callMember(LongFunction<Message> requestFactory, Class<T> replyType)

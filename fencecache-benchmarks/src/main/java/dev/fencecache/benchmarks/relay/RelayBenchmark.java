@@ -165,6 +165,6 @@ public final class RelayBenchmark implements AutoCloseable {
   }
 
   private static Membership createMembership(List<Member> members) {
-    return new Membership(0, members, COPY_COUNT, List.of());
+    return new Membership(0, members, COPY_COUNT);
   }
 }

@@ -2,9 +2,11 @@ package dev.fencecache.cli.cluster;
 
 import dev.fencecache.cli.ConfigOptions;
 import dev.fencecache.cli.Console;
+import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.MembershipAdmin;
 import dev.fencecache.launcher.config.ClusterConfig;
+import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.server.admin.Json;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +35,18 @@ public final class ConfigCommand {
   void publishConfig(@Mixin ConfigOptions options) {
     options.changeDeployment(
         deployment -> {
-          ClusterConfig published = MembershipAdmin.publishFile(deployment).config();
+          Deployment updated = MembershipAdmin.publishFile(deployment);
+          ClusterConfig published = updated.config();
           if (!published.uncachedPrefixes().equals(deployment.config().uncachedPrefixes())) {
             console.printLine(
                 "Added the restored database's prefixes to the file: uncached_prefixes=%s",
                 published.uncachedPrefixes());
+          }
+          ReadPolicy policy = MembershipAdmin.fetchReadPolicy(updated);
+          if (!published.toReadPolicy().includes(policy)) {
+            console.printLine(
+                "The primary's own file still has removed prefixes, so uncached_prefixes=%s apply. Copy the file to the origins' hosts and publish again",
+                policy.uncachedPrefixes());
           }
           console.printLine("The published version is %d", published.publishedVersion());
         });

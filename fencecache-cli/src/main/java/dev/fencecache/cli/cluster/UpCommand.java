@@ -210,7 +210,9 @@ public final class UpCommand implements Runnable {
     List<String> earlierIds =
         cluster.getNodeIds().stream().filter(id -> !stoppedIds.contains(id)).toList();
     if (cluster.getConfig().publishedVersion() > 0
-        || MembershipCheck.lacksUncachedPrefix(cluster.getDeployment())
+        || (!earlierIds.isEmpty()
+            && !MembershipAdmin.fetchReadPolicy(cluster.getDeployment())
+                .equals(cluster.getConfig().toReadPolicy()))
         || MembershipCheck.hasOtherMembership(cluster.getDeployment(), earlierIds)) {
       MembershipAdmin.publishConfig(cluster.getDeployment(), cluster.getConfig());
     }

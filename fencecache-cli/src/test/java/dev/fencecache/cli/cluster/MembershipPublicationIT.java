@@ -2,19 +2,26 @@ package dev.fencecache.cli.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.cli.CommandResult;
 import dev.fencecache.cli.TestCluster;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.ReadOptions;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.MembershipRow;
+import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.MembershipAdmin;
+import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.ConfigFile;
 import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.launcher.config.FileOperations;
+import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.process.Polling;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -70,16 +77,14 @@ class MembershipPublicationIT {
       publishPrefixes(removed, "stock:");
       client.commitValue(ROW_KEY, earlierRow);
       cluster.runCommand("down").assertSuccess();
-      ConfigFile.write(removed.configFile(), removed.config());
-
-      cluster.runCommand("up").assertError(1, "published_version=2 to overwrite");
+      cluster.runCommand("up").assertSuccess();
 
       assertStockIsUncached(cluster);
     }
   }
 
   @Test
-  void failsStartIfRowRemovesConfiguredPrefix(@TempDir Path directory) {
+  void appliesConfiguredPrefixThatRowLacks(@TempDir Path directory) {
     try (var cluster =
         TestCluster.start(
             directory, "--replicas=0", "--relays=1", "--caches=1", "--uncached-prefix=stock:")) {
@@ -88,7 +93,9 @@ class MembershipPublicationIT {
       cluster.runCommand("down").assertSuccess();
       ConfigFile.write(original.configFile(), original.config());
 
-      cluster.runCommand("up").assertError(1, "published_version=1 to overwrite");
+      cluster.runCommand("up").assertSuccess();
+
+      assertStockIsUncached(cluster);
     }
   }
 
@@ -100,14 +107,41 @@ class MembershipPublicationIT {
       cluster.runCommand("backup", backup).assertSuccess();
       publishPrefixes(original, "stock:");
       cluster.runCommand("down").assertSuccess();
-      // A publication does not change the hosts' files.
-      ConfigFile.write(original.configFile(), original.config());
-
+      FileOperations.deleteRecursively(directory.resolve("nodes"));
       cluster.runCommand("restore", backup).assertSuccess();
-      cluster.runCommand("up").assertSuccess();
+      // With --nodes, up does not publish the file.
+      cluster
+          .runCommand(
+              "up",
+              original.config().members().stream()
+                  .map(MemberConfig::id)
+                  .collect(Collectors.joining(",", "--nodes=", "")))
+          .assertSuccess();
 
       assertStockIsUncached(cluster);
-      cluster.runCommand("up").assertError(1, "published_version=1 to overwrite");
+    }
+  }
+
+  @Test
+  void publishesPrefixOnlyOnceEveryOriginHasItInItsFile(
+      @TempDir Path directory, @TempDir Path operatorDirectory) {
+    try (var cluster = TestCluster.start(directory, SMALL_CLUSTER)) {
+      Deployment original = cluster.loadDeployment();
+      ClusterConfig edited =
+          original.config().toBuilder().uncachedPrefixes(List.of("stock:")).build();
+      Path copy = operatorDirectory.resolve(ConfigFile.DEFAULT_NAME);
+      original.copyTo(copy);
+      ConfigFile.write(copy, edited);
+
+      CommandResult.runCommand("config", "publish", "--config", copy)
+          .assertError(1, "node_id=primary-2 has []");
+      ConfigFile.write(original.configFile(), edited);
+      cluster.runCommand("stop", "primary-3").assertSuccess();
+      CommandResult.runCommand("config", "publish", "--config", copy)
+          .assertError(1, "node_id=primary-3 does not answer");
+      cluster.runCommand("start", "primary-3").assertSuccess();
+      CommandResult.runCommand("config", "publish", "--config", copy).assertSuccess();
+
       assertStockIsUncached(cluster);
     }
   }
@@ -118,7 +152,9 @@ class MembershipPublicationIT {
         FenceCacheClient client = connectClient(cluster)) {
       client.commitValue(
           ROW_KEY,
-          MembershipCodec.encodeMembership(new Membership(1, List.of(), 2, List.of("stock:"))));
+          MembershipCodec.encodeRow(
+              new MembershipRow(
+                  new Membership(1, List.of(), 2), new ReadPolicy(List.of("stock:")))));
       cluster.runCommand("stop", "primary-1", "primary-2", "primary-3").assertSuccess();
 
       cluster.runCommand("up").assertSuccess();
@@ -132,7 +168,9 @@ class MembershipPublicationIT {
       publishPrefixes(cluster.loadDeployment());
       client.commitValue(
           ROW_KEY,
-          MembershipCodec.encodeMembership(new Membership(1, List.of(), 2, List.of("stock:"))));
+          MembershipCodec.encodeRow(
+              new MembershipRow(
+                  new Membership(1, List.of(), 2), new ReadPolicy(List.of("stock:")))));
 
       cluster.runCommand("up").assertSuccess();
 
@@ -193,8 +231,10 @@ class MembershipPublicationIT {
       long startNanos = System.nanoTime();
       client.commitValue(
           ROW_KEY,
-          MembershipCodec.encodeMembership(
-              new Membership(1, membership.members(), membership.copyCount(), prefixes)));
+          MembershipCodec.encodeRow(
+              new MembershipRow(
+                  new Membership(1, membership.members(), membership.copyCount()),
+                  new ReadPolicy(prefixes))));
 
       cluster.runCommand("config", "publish").assertSuccess();
 

@@ -141,6 +141,8 @@ class OperationsIT {
     ConfigFile.write(
         configFile, deployment.config().toBuilder().uncachedPrefixes(List.of("price:")).build());
 
+    ConfigFile.write(deployment.configFile(), ConfigFile.read(configFile));
+
     CommandResult.runCommand("config", "publish", "--config", configFile).assertSuccess();
 
     ClusterConfig published = ConfigFile.read(configFile);

@@ -23,7 +23,7 @@ class SharedSecretsIT extends DatabaseFixture {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
 
   @Test
-  void appliesRemovalOfPrefixOnlyInClusterThatPublishedIt() throws IOException {
+  void appliesConfiguredPrefixThatEarlierPublicationRemoved() throws IOException {
     server.runSql(
         "CREATE TABLE stock (id int PRIMARY KEY); CREATE TABLE title (LIKE stock INCLUDING ALL)");
     CommandResult.runCommand(
@@ -45,7 +45,8 @@ class SharedSecretsIT extends DatabaseFixture {
               .collect(Collectors.joining(",", "--nodes=", ""));
       cluster.runCommand("up", nodesOption).assertSuccess();
       try (FenceCacheClient client = connectClient(cluster)) {
-        assertThat(Polling.waitUntil(TIMEOUT, () -> isCached(client, "stock:1"))).isTrue();
+        assertThat(Polling.waitUntil(TIMEOUT, () -> isCached(client, "title:1"))).isTrue();
+        assertThat(isCached(client, "stock:1")).isFalse();
       }
       original.copyTo(newConfigFile);
       Files.delete(newConfigFile);

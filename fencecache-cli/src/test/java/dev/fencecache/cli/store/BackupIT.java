@@ -8,6 +8,7 @@ import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.ReadOptions;
 import dev.fencecache.client.Transaction;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.MembershipRow;
 import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.runtime.Permission;
@@ -135,10 +136,10 @@ class BackupIT {
       source.runCommand("up").assertSuccess();
 
       try (FenceCacheClient client = connectClient(source)) {
-        Membership restored =
-            MembershipCodec.decodeMembership(client.get(Membership.ROW_KEY.getBytes()).getValue());
-        assertThat(restored.uncachedPrefixes()).containsExactly("stock:");
-        assertThat(restored.members()).isEmpty();
+        MembershipRow restored =
+            MembershipCodec.decodeRow(client.get(Membership.ROW_KEY.getBytes()).getValue());
+        assertThat(restored.readPolicy().uncachedPrefixes()).containsExactly("stock:");
+        assertThat(restored.membership().members()).isEmpty();
         assertThat(client.get("key").getValue()).asString(UTF_8).isEqualTo("saved");
       }
     }

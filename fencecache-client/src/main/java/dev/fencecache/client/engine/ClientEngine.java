@@ -340,21 +340,13 @@ public final class ClientEngine {
   }
 
   private void updateMembership(Membership membership) {
-    updateUncachedPrefixes(membership);
     prober.updateMembership(membership);
     router.updateMembership(membership);
   }
 
   private void handlePrimaryMembership(Membership primaryMembership) {
     membershipWatcher.offerMembership(primaryMembership);
-    updateUncachedPrefixes(router.getMembership());
-  }
-
-  /** The primary's prefixes apply even if its version is not above that of {@code membership}. */
-  private void updateUncachedPrefixes(Membership membership) {
-    Membership merged =
-        membership.addUncachedPrefixes(prober.getPrimaryMembership().uncachedPrefixes());
-    if (router.updateUncachedPrefixes(merged.uncachedPrefixes())) {
+    if (router.updateUncachedPrefixes(prober.getReadPolicy().uncachedPrefixes())) {
       nearCache.clear();
     }
   }

@@ -2,8 +2,15 @@ package dev.fencecache.core.cluster;
 
 import org.jspecify.annotations.Nullable;
 
-/** A node's stable id, its role, and the address at which it speaks the cluster protocol. */
-public record Member(String id, Role role, String host, int port) {
+/**
+ * A node's stable id, its role, the address at which it speaks the cluster protocol, and its
+ * location.
+ */
+public record Member(String id, Role role, String host, int port, Location location) {
+  public Member(String id, Role role, String host, int port) {
+    this(id, role, host, port, Location.UNKNOWN);
+  }
+
   // The JDK's cache of generated record methods would keep a closed client's class loader alive.
   @Override
   public boolean equals(@Nullable Object object) {
@@ -11,7 +18,8 @@ public record Member(String id, Role role, String host, int port) {
         && id.equals(other.id)
         && role == other.role
         && host.equals(other.host)
-        && port == other.port;
+        && port == other.port
+        && location.zone().equals(other.location.zone());
   }
 
   @Override

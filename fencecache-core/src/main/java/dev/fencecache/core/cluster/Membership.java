@@ -5,30 +5,27 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.runtime.Permission;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
- * The member list and the settings that all nodes and clients share. Outdated members cost time,
- * never a wrong answer. Probes prove that {@code uncachedPrefixes} is current.
+ * The member list that all nodes and clients share. An outdated one costs time, never a wrong
+ * answer.
  *
  * @param version 0 for the membership in the configuration file; each change stored in the row
  *     {@link #ROW_KEY} increments it
  * @param copyCount how many nodes at the head of a slot's preference list keep its values
- * @param uncachedPrefixes keys with one of these prefixes are always read from the primary
  */
-public record Membership(
-    long version, List<Member> members, int copyCount, List<String> uncachedPrefixes) {
+public record Membership(long version, List<Member> members, int copyCount) {
   /** Only {@link Permission#ADMIN} may write a key with this prefix. */
   public static final String RESERVED_PREFIX = "__fencecache:";
 
   public static final Key ROW_KEY = Key.of(RESERVED_PREFIX + "members");
 
   /** The membership of a client that has not reached a seed. */
-  public static final Membership EMPTY = new Membership(-1, List.of(), 1, List.of());
+  public static final Membership EMPTY = new Membership(-1, List.of(), 1);
 
   public Membership {
     members = List.copyOf(members);
-    uncachedPrefixes = List.copyOf(uncachedPrefixes);
+
     Limits.checkRange("copy_count", copyCount, 1, SlotAssignment.MAX_PREFERENCE_COUNT);
   }
 
@@ -41,13 +38,8 @@ public record Membership(
     return Math.min(copyCount + 2, SlotAssignment.MAX_PREFERENCE_COUNT);
   }
 
-  /** Returns this membership with {@code prefixes} added to its uncached ones. */
-  public Membership addUncachedPrefixes(List<String> prefixes) {
-    return new Membership(
-        version,
-        members,
-        copyCount,
-        Stream.concat(uncachedPrefixes.stream(), prefixes.stream()).distinct().toList());
+  public Membership withVersion(long newVersion) {
+    return new Membership(newVersion, members, copyCount);
   }
 
   public List<Member> getMembers(Role role) {

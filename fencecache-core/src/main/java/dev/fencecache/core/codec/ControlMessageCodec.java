@@ -1,7 +1,6 @@
 package dev.fencecache.core.codec;
 
-import dev.fencecache.core.cluster.Membership;
-import dev.fencecache.core.data.Limits;
+import dev.fencecache.core.cluster.SharedSettings;
 import dev.fencecache.core.message.ControlMessage;
 
 /** Wire encodings of {@link ControlMessage}, with type ids from 3. */
@@ -31,7 +30,7 @@ final class ControlMessageCodec {
         (out, message) ->
             out.writeLong(message.callId())
                 .writeLong(message.knownHistoryId())
-                .writeLong(message.knownMembershipHash()),
+                .writeLong(message.knownSettingsHash()),
         in -> new ControlMessage.ProbeRequest(in.readLong(), in.readLong(), in.readLong()));
     codec.registerType(
         7,
@@ -40,15 +39,15 @@ final class ControlMessageCodec {
             out.writeLong(message.callId())
                 .writeObject(message.position(), DataCodec::writePosition)
                 .writeNullable(message.lineage(), DataCodec::writeLineage)
-                .writeLong(message.membershipHash())
-                .writeNullable(message.membership(), ControlMessageCodec::writeMembership),
+                .writeLong(message.settingsHash())
+                .writeNullable(message.settings(), ControlMessageCodec::writeSettings),
         in ->
             new ControlMessage.ProbeReply(
                 in.readLong(),
                 DataCodec.readPosition(in),
                 in.readNullable(DataCodec::readLineage),
                 in.readLong(),
-                in.readNullable(ControlMessageCodec::readMembership)));
+                in.readNullable(ControlMessageCodec::readSettings)));
     codec.registerType(
         8,
         ControlMessage.WatchMembership.class,
@@ -57,8 +56,8 @@ final class ControlMessageCodec {
     codec.registerType(
         9,
         ControlMessage.MembershipUpdate.class,
-        (out, message) -> writeMembership(out, message.membership()),
-        in -> new ControlMessage.MembershipUpdate(readMembership(in)));
+        (out, message) -> MembershipCodec.writeMembership(out, message.membership()),
+        in -> new ControlMessage.MembershipUpdate(MembershipCodec.readMembership(in)));
     codec.registerType(
         21,
         ControlMessage.WatchStarts.class,
@@ -81,11 +80,14 @@ final class ControlMessageCodec {
                 in.readLong(), in.readLong(), in.readNullable(DataCodec::readSlots)));
   }
 
-  private static void writeMembership(WireWriter out, Membership membership) {
-    out.writeBytes(MembershipCodec.encodeMembership(membership));
+  private static void writeSettings(WireWriter out, SharedSettings settings) {
+    out.writeLong(settings.hash())
+        .writeObject(settings.membership(), MembershipCodec::writeMembership)
+        .writeObject(settings.readPolicy(), MembershipCodec::writeReadPolicy);
   }
 
-  private static Membership readMembership(WireReader in) {
-    return MembershipCodec.decodeMembership(in.readBytes(Limits.MAX_VALUE_BYTES));
+  private static SharedSettings readSettings(WireReader in) {
+    return new SharedSettings(
+        in.readLong(), MembershipCodec.readMembership(in), MembershipCodec.readReadPolicy(in));
   }
 }

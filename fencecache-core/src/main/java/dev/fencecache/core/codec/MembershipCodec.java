@@ -1,123 +1,100 @@
 package dev.fencecache.core.codec;
 
+import dev.fencecache.core.cluster.Location;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.MembershipRow;
+import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Limits;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.util.List;
+import java.util.function.Function;
 
-/**
- * The versioned encoding of a membership, on the wire and as the value of {@link
- * Membership#ROW_KEY}.
- */
+/** Encodes memberships and read policies, on the wire and as the row {@link Membership#ROW_KEY}. */
 public final class MembershipCodec {
-  /** The fingerprint of an unknown cluster. It matches every other. */
-  public static final long ANY_CLUSTER = 0;
-
-  private static final int FORMAT_VERSION = 1;
+  private static final int ROW_FORMAT_VERSION = 2;
   private static final int MAX_LIST_SIZE = 16_384;
 
   private MembershipCodec() {}
 
-  public static byte[] encodeMembership(Membership membership) {
+  public static byte[] encodeRow(MembershipRow row) {
     ByteBuf buffer = Unpooled.buffer();
     new WireWriter(buffer)
-        .writeInt(FORMAT_VERSION)
-        .writeLong(membership.version())
+        .writeInt(ROW_FORMAT_VERSION)
+        .writeObject(row.membership(), MembershipCodec::writeMembership)
+        .writeObject(row.readPolicy(), MembershipCodec::writeReadPolicy)
+        .writeLong(row.clusterHash())
+        .writeInt(row.clusterId());
+    return ByteBufUtil.getBytes(buffer);
+  }
+
+  /** Decodes a row of any release, or throws {@link MalformedMessageException}. */
+  public static MembershipRow decodeRow(byte[] bytes) {
+    return WireReader.decodeKnownFields(Unpooled.wrappedBuffer(bytes), MembershipCodec::readRow);
+  }
+
+  static void writeMembership(WireWriter out, Membership membership) {
+    out.writeLong(membership.version())
         .writeList(
             membership.members(),
-            (out, member) ->
-                out.writeString(member.id())
+            (writer, member) ->
+                writer
+                    .writeString(member.id())
                     .writeEnum(member.role())
                     .writeString(member.host())
-                    .writeInt(member.port()))
-        .writeInt(membership.copyCount())
-        .writeList(membership.uncachedPrefixes(), WireWriter::writeString);
-    return ByteBufUtil.getBytes(buffer);
+                    .writeInt(member.port())
+                    .writeString(member.location().zone()))
+        .writeInt(membership.copyCount());
   }
 
-  /**
-   * Encodes the row. An uncached prefix in the primary's configuration file applies too, unless it
-   * is among {@code removedPrefixes} and the primary has {@code clusterHash}.
-   */
-  public static byte[] encodeRow(
-      Membership membership, List<String> removedPrefixes, long clusterHash) {
-    ByteBuf buffer = Unpooled.buffer().writeBytes(encodeMembership(membership));
-    new WireWriter(buffer)
-        .writeList(removedPrefixes, WireWriter::writeString)
-        .writeLong(clusterHash);
-    return ByteBufUtil.getBytes(buffer);
+  static Membership readMembership(WireReader in) {
+    return readMembership(in, reader -> new Location(reader.readString()));
   }
 
-  /** Restricts the removed prefixes of an {@link #encodeRow} result to one {@code clusterId}. */
-  public static byte[] appendClusterId(byte[] row, int clusterId) {
-    ByteBuf buffer = Unpooled.buffer().writeBytes(row);
-    new WireWriter(buffer).writeInt(clusterId);
-    return ByteBufUtil.getBytes(buffer);
+  static void writeReadPolicy(WireWriter out, ReadPolicy policy) {
+    out.writeList(policy.uncachedPrefixes(), WireWriter::writeString);
   }
 
-  /** Returns the argument of {@link #appendClusterId}, or 0 if the row has none. */
-  public static int decodeClusterId(byte[] row) {
-    return WireReader.decodeKnownFields(
-        Unpooled.wrappedBuffer(row),
-        in -> {
-          readMembership(in);
-          in.readAppended(MembershipCodec::readPrefixes, List.of());
-          in.readAppended(WireReader::readLong, ANY_CLUSTER);
-          return in.readAppended(WireReader::readInt, 0);
-        });
+  static ReadPolicy readReadPolicy(WireReader in) {
+    return new ReadPolicy(in.readList(MAX_LIST_SIZE, WireReader::readString));
   }
 
-  /** Decodes the {@code removedPrefixes} of {@link #encodeRow}, or none for another cluster. */
-  public static List<String> decodeRemovedPrefixes(byte[] row, long clusterHash) {
-    return WireReader.decodeKnownFields(
-        Unpooled.wrappedBuffer(row),
-        in -> {
-          readMembership(in);
-          List<String> prefixes = in.readAppended(MembershipCodec::readPrefixes, List.of());
-          return readClusterMatch(in, clusterHash) ? prefixes : List.of();
-        });
+  private static MembershipRow readRow(WireReader in) {
+    int formatVersion = in.readInt();
+    Limits.checkRange("membership_format_version", formatVersion, 1, ROW_FORMAT_VERSION);
+    return formatVersion == 1
+        ? readFormat1Row(in)
+        : new MembershipRow(readMembership(in), readReadPolicy(in), in.readLong(), in.readInt());
   }
 
-  /** Returns whether a cluster without {@code clusterHash} published {@code row}. */
-  public static boolean isForeignRow(byte[] row, long clusterHash) {
-    return WireReader.decodeKnownFields(
-        Unpooled.wrappedBuffer(row),
-        in -> {
-          readMembership(in);
-          in.readAppended(MembershipCodec::readPrefixes, List.of());
-          return !readClusterMatch(in, clusterHash);
-        });
+  /** Format 1 has no locations, and can end after the prefixes or after any later field. */
+  private static MembershipRow readFormat1Row(WireReader in) {
+    Membership membership = readMembership(in, reader -> Location.UNKNOWN);
+    ReadPolicy policy = readReadPolicy(in);
+    // Skips the list of removed prefixes.
+    in.readAppended(MembershipCodec::readReadPolicy, ReadPolicy.CACHE_ALL);
+    return new MembershipRow(
+        membership,
+        policy,
+        in.readAppended(WireReader::readLong, MembershipRow.ANY_CLUSTER),
+        in.readAppended(WireReader::readInt, 0));
   }
 
-  private static boolean readClusterMatch(WireReader in, long clusterHash) {
-    long publisher = in.readAppended(WireReader::readLong, ANY_CLUSTER);
-    return publisher == clusterHash || publisher == ANY_CLUSTER || clusterHash == ANY_CLUSTER;
-  }
-
-  /** Decodes a membership, or throws {@link MalformedMessageException}. */
-  public static Membership decodeMembership(byte[] bytes) {
-    return WireReader.decodeKnownFields(
-        Unpooled.wrappedBuffer(bytes), MembershipCodec::readMembership);
-  }
-
-  private static Membership readMembership(WireReader in) {
-    Limits.checkRange("membership_format_version", in.readInt(), 1, FORMAT_VERSION);
+  private static Membership readMembership(
+      WireReader in, Function<WireReader, Location> locationDecoder) {
     return new Membership(
         in.readLong(),
-        in.readList(MAX_LIST_SIZE, MembershipCodec::readMember),
-        in.readInt(),
-        readPrefixes(in));
-  }
-
-  private static Member readMember(WireReader in) {
-    return new Member(in.readString(), in.readEnum(Role.values()), in.readString(), in.readInt());
-  }
-
-  private static List<String> readPrefixes(WireReader in) {
-    return in.readList(MAX_LIST_SIZE, WireReader::readString);
+        in.readList(
+            MAX_LIST_SIZE,
+            reader ->
+                new Member(
+                    reader.readString(),
+                    reader.readEnum(Role.values()),
+                    reader.readString(),
+                    reader.readInt(),
+                    locationDecoder.apply(reader))),
+        in.readInt());
   }
 }

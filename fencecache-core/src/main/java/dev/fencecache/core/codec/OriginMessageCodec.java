@@ -42,7 +42,7 @@ final class OriginMessageCodec {
             out.writeLong(message.callId())
                 .writeObject(message.answers(), OriginMessageCodec::writeAnswers)
                 .writeNullable(message.probe(), DataCodec::writePosition)
-                .writeLong(message.membershipHash()),
+                .writeLong(message.settingsHash()),
         in ->
             new OriginMessage.ReadReply(
                 in.readLong(),
@@ -117,6 +117,19 @@ final class OriginMessageCodec {
                 in.readLong(),
                 in.readList(Key.SLOT_COUNT, DataCodec::readSlotRecords),
                 DataCodec.readSlots(in)));
+    codec.registerType(
+        54,
+        OriginMessage.ReloadPolicyRequest.class,
+        (out, message) -> out.writeLong(message.callId()),
+        in -> new OriginMessage.ReloadPolicyRequest(in.readLong()));
+    codec.registerType(
+        55,
+        OriginMessage.ReloadPolicyReply.class,
+        (out, message) ->
+            out.writeLong(message.callId())
+                .writeObject(message.policy(), MembershipCodec::writeReadPolicy),
+        in ->
+            new OriginMessage.ReloadPolicyReply(in.readLong(), MembershipCodec.readReadPolicy(in)));
     codec.registerType(
         52,
         OriginMessage.PermitRequest.class,

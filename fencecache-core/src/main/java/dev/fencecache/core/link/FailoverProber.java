@@ -1,9 +1,9 @@
 package dev.fencecache.core.link;
 
-import dev.fencecache.core.cluster.HashedMembership;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.cluster.SharedSettings;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
@@ -60,7 +60,7 @@ public final class FailoverProber implements ProbeSource {
   private @Nullable Timer roundTimer;
   private Runnable outageListener = () -> {};
   private @Nullable Consumer<Membership> membershipListener;
-  private HashedMembership primaryMembership = HashedMembership.EMPTY;
+  private SharedSettings primarySettings = SharedSettings.EMPTY;
   private Lineage lineage = Lineage.NONE;
   private volatile String refusalSuffix = "";
   private int activeTierCount;
@@ -115,18 +115,18 @@ public final class FailoverProber implements ProbeSource {
   }
 
   /**
-   * Makes probes carry the primary's membership. {@code listener} gets it before the probe's
-   * callers.
+   * Makes probes carry the primary's settings. {@code listener} gets their membership before the
+   * probe's callers.
    */
   public void setMembershipListener(Consumer<Membership> listener) {
     membershipListener = listener;
   }
 
   /**
-   * Returns the primary's membership in the latest probe. Requires {@link #setMembershipListener}.
+   * Returns the primary's settings in the latest probe. Requires {@link #setMembershipListener}.
    */
-  public HashedMembership getPrimaryMembership() {
-    return primaryMembership;
+  public SharedSettings getPrimarySettings() {
+    return primarySettings;
   }
 
   public void updateMembership(Membership membership) {
@@ -246,10 +246,10 @@ public final class FailoverProber implements ProbeSource {
       return;
     }
     if (membershipListener != null
-        && reply.membership() == null
-        && reply.membershipHash() != HashedMembership.NO_HASH
-        && reply.membershipHash() != primaryMembership.hash()) {
-      // Another reply has replaced the membership that the request named.
+        && reply.settings() == null
+        && reply.settingsHash() != SharedSettings.NO_HASH
+        && reply.settingsHash() != primarySettings.hash()) {
+      // Another reply has replaced the settings that the request named.
       return;
     }
     Member member = source.link.getMember();
@@ -263,9 +263,9 @@ public final class FailoverProber implements ProbeSource {
     }
     closeCandidates(candidate -> nowNanos - candidate.sentAtNanos > IDLE_LINK_NANOS);
     // A reply that answers no caller can be older than the last one that did.
-    if (membershipListener != null && reply.membership() != null && !answered.isEmpty()) {
-      primaryMembership = new HashedMembership(reply.membershipHash(), reply.membership());
-      membershipListener.accept(reply.membership());
+    if (membershipListener != null && reply.settings() != null && !answered.isEmpty()) {
+      primarySettings = reply.settings();
+      membershipListener.accept(primarySettings.membership());
     }
     answered.forEach(caller -> caller.callback().onSuccess(reply.position()));
   }
@@ -337,10 +337,10 @@ public final class FailoverProber implements ProbeSource {
         link.reconnect();
       }
       lastCallId = nextCallId++;
-      long knownMembershipHash =
-          membershipListener == null ? HashedMembership.NO_HASH : primaryMembership.hash();
+      long knownSettingsHash =
+          membershipListener == null ? SharedSettings.NO_HASH : primarySettings.hash();
       link.send(
-          new ControlMessage.ProbeRequest(lastCallId, lineage.historyId(), knownMembershipHash));
+          new ControlMessage.ProbeRequest(lastCallId, lineage.historyId(), knownSettingsHash));
     }
 
     @Override

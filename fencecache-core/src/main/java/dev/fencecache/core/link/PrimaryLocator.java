@@ -1,9 +1,9 @@
 package dev.fencecache.core.link;
 
-import dev.fencecache.core.cluster.HashedMembership;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.cluster.SharedSettings;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
@@ -67,9 +67,9 @@ public final class PrimaryLocator implements ProbeSource {
     prober.setMembershipListener(membershipListener);
   }
 
-  /** See {@link FailoverProber#getPrimaryMembership}. */
-  public HashedMembership getPrimaryMembership() {
-    return prober.getPrimaryMembership();
+  /** See {@link FailoverProber#getPrimarySettings}. */
+  public SharedSettings getPrimarySettings() {
+    return prober.getPrimarySettings();
   }
 
   /** See {@link FailoverProber#getLineage}. */

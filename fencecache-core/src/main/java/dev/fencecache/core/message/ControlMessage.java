@@ -1,7 +1,7 @@
 package dev.fencecache.core.message;
 
-import dev.fencecache.core.cluster.HashedMembership;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.SharedSettings;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
@@ -40,13 +40,13 @@ public sealed interface ControlMessage extends Message {
    * Asks for the result of a database probe that starts after this request arrives.
    *
    * @param knownHistoryId the history whose lineage the sender has
-   * @param knownMembershipHash that of the primary's membership in the sender's last probe
+   * @param knownSettingsHash that of the primary's settings in the sender's last probe
    */
-  record ProbeRequest(long callId, long knownHistoryId, long knownMembershipHash)
+  record ProbeRequest(long callId, long knownHistoryId, long knownSettingsHash)
       implements ControlMessage, ReaderMessage {
     /** Creates the request of a sender that has no lineage. */
     public ProbeRequest(long callId) {
-      this(callId, LogPosition.NO_HISTORY, HashedMembership.NO_HASH);
+      this(callId, LogPosition.NO_HISTORY, SharedSettings.NO_HASH);
     }
   }
 
@@ -55,20 +55,20 @@ public sealed interface ControlMessage extends Message {
    *
    * @param lineage that of the position's history, or null if that is the request's {@code
    *     knownHistoryId}
-   * @param membershipHash that of a membership which the primary had after the request was sent
-   * @param membership that membership, or null if the request named it or {@link
-   *     HashedMembership#NO_HASH}
+   * @param settingsHash that of settings which the primary had after the request was sent
+   * @param settings those settings, or null if the request named them or {@link
+   *     SharedSettings#NO_HASH}
    */
   record ProbeReply(
       long callId,
       LogPosition position,
       @Nullable Lineage lineage,
-      long membershipHash,
-      @Nullable Membership membership)
+      long settingsHash,
+      @Nullable SharedSettings settings)
       implements ControlMessage {
     /** Creates a reply from a history without ancestors. */
     public ProbeReply(long callId, LogPosition position) {
-      this(callId, position, Lineage.of(position.historyId()), HashedMembership.NO_HASH, null);
+      this(callId, position, Lineage.of(position.historyId()), SharedSettings.NO_HASH, null);
     }
   }
 

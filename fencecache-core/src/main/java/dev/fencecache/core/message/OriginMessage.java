@@ -1,5 +1,6 @@
 package dev.fencecache.core.message;
 
+import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
@@ -48,13 +49,13 @@ public sealed interface OriginMessage extends Message {
    *
    * @param answers one per key; null where the primary must be asked instead
    * @param probe present if the request had {@code withProbe}
-   * @param membershipHash that of the origin's membership after the probe
+   * @param settingsHash that of the origin's shared settings after the probe
    */
   record ReadReply(
       long callId,
       List<@Nullable SignedAnswer> answers,
       @Nullable LogPosition probe,
-      long membershipHash)
+      long settingsHash)
       implements OriginMessage {}
 
   /**
@@ -97,6 +98,12 @@ public sealed interface OriginMessage extends Message {
       this(callId, receipt, invalidationSignatures, answerSignatures, /* ordersCommits= */ false);
     }
   }
+
+  /** Makes an origin read the read policy from its configuration file again. */
+  record ReloadPolicyRequest(long callId) implements OriginMessage {}
+
+  /** The policy in the origin's file, which applies from now on. */
+  record ReloadPolicyReply(long callId, ReadPolicy policy) implements OriginMessage {}
 
   /** Draws {@code count} permits on the primary. */
   record PermitRequest(long callId, int count) implements OriginMessage, WriterMessage {

@@ -20,7 +20,7 @@ public final class Signer {
   private static final String ALGORITHM = "HmacSHA256";
   private static final byte ANSWER_DOMAIN = 1;
   private static final byte INVALIDATION_DOMAIN = 2;
-  private static final byte FINGERPRINT_DOMAIN = 3;
+  private static final byte CLUSTER_HASH_DOMAIN = 3;
   private final Mac mac;
   private final ByteBuffer word = ByteBuffer.allocate(Long.BYTES);
 
@@ -63,9 +63,9 @@ public final class Signer {
   }
 
   /** Returns a nonzero number that identifies the secret, and so its cluster. */
-  public long computeFingerprint() {
+  public long computeClusterHash() {
     mac.reset();
-    addWord(FINGERPRINT_DOMAIN);
+    addWord(CLUSTER_HASH_DOMAIN);
     return finishSignature().high() | 1;
   }
 

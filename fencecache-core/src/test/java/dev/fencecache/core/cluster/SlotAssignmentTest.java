@@ -17,7 +17,7 @@ class SlotAssignmentTest {
         IntStream.range(0, cacheCount)
             .mapToObj(index -> new Member("cache-" + index, Role.CACHE, "localhost", 1))
             .toList();
-    return new SlotAssignment(new Membership(0, members, 2, List.of()));
+    return new SlotAssignment(new Membership(0, members, 2));
   }
 
   @Test

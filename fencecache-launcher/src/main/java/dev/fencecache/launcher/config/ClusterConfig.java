@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.cluster.SlotAssignment;
 import dev.fencecache.core.data.Limits;
@@ -184,7 +185,11 @@ public record ClusterConfig(
             new Member(member.id(), Role.PRIMARY_GROUP, member.host(), member.port()));
       }
     }
-    return new Membership(0, membershipMembers, copyCount, uncachedPrefixes);
+    return new Membership(0, membershipMembers, copyCount);
+  }
+
+  public ReadPolicy toReadPolicy() {
+    return new ReadPolicy(uncachedPrefixes);
   }
 
   private static void checkMembers(List<MemberConfig> members, boolean authentication) {

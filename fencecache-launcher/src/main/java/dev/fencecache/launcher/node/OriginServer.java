@@ -12,7 +12,6 @@ import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.server.control.FreshnessMonitor;
 import dev.fencecache.server.origin.Origin;
 import dev.fencecache.server.origin.OriginSettings;
-import dev.fencecache.server.origin.RetainedPrefixes;
 import dev.fencecache.transport.NettyRuntime;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -39,7 +38,6 @@ final class OriginServer implements RoleServer {
   private final NodeEnvironment environment;
   private final Instance instance;
   private final Origin origin;
-  private final UncachedPrefixFile prefixFile;
 
   OriginServer(NodeEnvironment environment, Instance instance) {
     this.environment = environment;
@@ -50,19 +48,18 @@ final class OriginServer implements RoleServer {
     OriginSettings settings =
         OriginSettings.DEFAULTS.withReadsPerSecond(
             config.getReadCapacity(environment.member().role()));
-    prefixFile = new UncachedPrefixFile(environment.dataDirectory());
-    Membership membership =
-        config.toMembership().addUncachedPrefixes(prefixFile.getPrefixes().prefixes());
+    PrefixFileMigration.deleteFile(environment.dataDirectory(), config.toReadPolicy());
+    var policyLoader =
+        new ReadPolicyLoader(environment.deployment().configFile(), runtime::execute);
+    Membership membership = config.toMembership();
     origin =
         runtime.call(() -> new Origin(runtime, membership, instance.database(), signer, settings));
     runtime.execute(
         () -> {
-          origin.setMembershipListener(createMembershipListener());
-          origin.retainPrefixes(prefixFile.getPrefixes());
-          origin.retainPrefixes(
-              new RetainedPrefixes(config.publishedVersion(), config.uncachedPrefixes()));
+          origin.setMembershipListener(instance.membershipListener());
+          origin.setConfiguredPolicy(config.toReadPolicy(), policyLoader::loadPolicy);
           origin.setConfiguredVersion(config.publishedVersion());
-          origin.setClusterId(config.clusterId());
+
           if (config.postgres() == null) {
             origin.requireSharedMajority();
           }
@@ -74,15 +71,11 @@ final class OriginServer implements RoleServer {
     environment.startListener(instance.handlerDecorator().apply(origin));
   }
 
-  private Consumer<Membership> createMembershipListener() {
-    return instance.membershipListener().andThen(prefixFile::savePrefixes);
-  }
-
   private void startFreshnessMonitor() {
     var prober =
         new FailoverProber(
             environment.runtime(), origin.getMembership(), List.of(Role.RELAY, Role.PRIMARY_GROUP));
-    origin.setMembershipListener(createMembershipListener().andThen(prober::updateMembership));
+    origin.setMembershipListener(instance.membershipListener().andThen(prober::updateMembership));
     new FreshnessMonitor(environment.runtime(), prober, this::hasReached)
         .start("freshness_age_seconds");
   }
@@ -101,6 +94,5 @@ final class OriginServer implements RoleServer {
   public void stop() {
     environment.waitUntilDrained(origin::drain);
     instance.closeAction().run();
-    prefixFile.getLastWrite().join();
   }
 }

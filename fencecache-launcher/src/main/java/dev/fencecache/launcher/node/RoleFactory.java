@@ -44,7 +44,7 @@ final class RoleFactory {
             .withConfigurationCheck(
                 new ConfigurationCheck(
                     environment.getConfig().publishedVersion(),
-                    environment.createSigner().computeFingerprint(),
+                    environment.createSigner().computeClusterHash(),
                     environment.getConfig().clusterId()));
     var stateFile = new FailoverStateFile(environment.dataDirectory());
     var adapter =

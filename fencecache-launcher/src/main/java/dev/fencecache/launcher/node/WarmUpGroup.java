@@ -50,7 +50,7 @@ final class WarmUpGroup implements AutoCloseable {
   void startMembers(Path directory) {
     MEMBER_IDS.forEach(id -> servers.add(new MemberServer(new NettyRuntime(id, transport))));
     List<Member> members = servers.stream().map(MemberServer::startListener).toList();
-    var membership = new Membership(0, members, 1, List.of());
+    var membership = new Membership(0, members, 1);
     servers.forEach(server -> server.runtime.call(() -> server.startNode(membership, directory)));
   }
 

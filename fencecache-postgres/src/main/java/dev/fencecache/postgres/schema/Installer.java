@@ -138,10 +138,8 @@ public final class Installer {
             CachedTable.RESERVED.keyPrefix(),
             Membership.ROW_KEY.toString())
         .stream()
-        .map(
-            row ->
-                MembershipCodec.decodeMembership(HexFormat.of().parseHex(row.getString("value"))))
-        .anyMatch(view -> !view.uncachedPrefixes().isEmpty());
+        .map(row -> MembershipCodec.decodeRow(HexFormat.of().parseHex(row.getString("value"))))
+        .anyMatch(row -> !row.readPolicy().uncachedPrefixes().isEmpty());
   }
 
   private List<Definition> inspectRequests(

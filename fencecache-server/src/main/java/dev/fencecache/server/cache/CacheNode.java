@@ -64,7 +64,7 @@ public final class CacheNode implements ConnectionHandler {
             position -> service != null && service.hasReached(position));
     control =
         new ControlService(
-            context, membership, prober, prober::getLineage, prober::getPrimaryMembership);
+            context, membership, prober, prober::getLineage, prober::getPrimarySettings);
     prober.setMembershipListener(this::updateMembership);
     forwarder = new ReadForwarder(context, control::getMembership);
     status = new StatusPublisher(context, this::findCopiedSlots);

@@ -1,7 +1,7 @@
 package dev.fencecache.server.control;
 
-import dev.fencecache.core.cluster.HashedMembership;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.SharedSettings;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class ControlService {
   private final ProbeSource probeSource;
   private final Supplier<Lineage> lineageSupplier;
-  private final Supplier<HashedMembership> primaryMembershipSupplier;
+  private final Supplier<SharedSettings> primarySettingsSupplier;
   private final Clock clock;
   private final Counter probeRequestCounter;
   private final StartAnnouncer announcer = new StartAnnouncer();
@@ -42,15 +42,15 @@ public final class ControlService {
    * @param probeSource called once per request, so it must batch, as {@link
    *     dev.fencecache.core.link.ProbeBatcher} and the probers built on it do
    * @param lineageSupplier called within the callback of each probe
-   * @param primaryMembershipSupplier called within the callback of each probe
+   * @param primarySettingsSupplier called within the callback of each probe
    */
   public ControlService(
       NodeContext context,
       Membership membership,
       ProbeSource probeSource,
       Supplier<Lineage> lineageSupplier,
-      Supplier<HashedMembership> primaryMembershipSupplier) {
-    this.primaryMembershipSupplier = primaryMembershipSupplier;
+      Supplier<SharedSettings> primarySettingsSupplier) {
+    this.primarySettingsSupplier = primarySettingsSupplier;
     this.lineageSupplier = lineageSupplier;
     this.membership = membership;
     this.probeSource = probeSource;
@@ -120,16 +120,16 @@ public final class ControlService {
   }
 
   private Message createProbeReply(ControlMessage.ProbeRequest request, LogPosition position) {
-    HashedMembership primaryMembership = primaryMembershipSupplier.get();
-    boolean needsMembership =
-        request.knownMembershipHash() != HashedMembership.NO_HASH
-            && request.knownMembershipHash() != primaryMembership.hash();
+    SharedSettings primarySettings = primarySettingsSupplier.get();
+    boolean needsSettings =
+        request.knownSettingsHash() != SharedSettings.NO_HASH
+            && request.knownSettingsHash() != primarySettings.hash();
     return new ControlMessage.ProbeReply(
         request.callId(),
         position,
         selectLineage(request, position),
-        primaryMembership.hash(),
-        needsMembership ? primaryMembership.membership() : null);
+        primarySettings.hash(),
+        needsSettings ? primarySettings : null);
   }
 
   private @Nullable Lineage selectLineage(

@@ -154,7 +154,7 @@ final class CommitService {
     }
     if (write.key().equals(Membership.ROW_KEY) && write.value() != null) {
       try {
-        MembershipCodec.decodeMembership(write.value());
+        MembershipCodec.decodeRow(write.value());
       } catch (MalformedMessageException | IllegalArgumentException e) {
         return RequestError.of(ErrorCode.INVALID_REQUEST, "invalid member list: " + e.getMessage());
       }

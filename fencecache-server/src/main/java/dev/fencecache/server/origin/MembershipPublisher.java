@@ -1,9 +1,11 @@
 package dev.fencecache.server.origin;
 
-import dev.fencecache.core.cluster.HashedMembership;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.MembershipRow;
+import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.cluster.SharedSettings;
 import dev.fencecache.core.codec.MalformedMessageException;
 import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.data.Answer;
@@ -22,19 +24,16 @@ import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.server.control.ControlService;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps an origin's membership current. The primary loads the member list row whenever it may have
- * changed, and the other origins learn it from the primary group, since a replica need not know the
- * primary. Confined to the event loop.
+ * Keeps an origin's membership and read policy current. The policy is the union of the row's and
+ * the configuration file's, so a restore of either alone cancels no uncached prefix. The primary
+ * loads the member list row whenever it may have changed, and the other origins learn it from the
+ * primary group, since a replica need not know the primary. Confined to the event loop.
  */
 final class MembershipPublisher implements ConnectionHandler {
   private static final long RELOAD_DELAY_NANOS = Duration.ofMillis(100).toNanos();
@@ -49,14 +48,9 @@ final class MembershipPublisher implements ConnectionHandler {
   private final RequestGate gate;
   private final AdmissionController admission;
   private final ControlService control;
-  private final List<String> configuredPrefixes;
+
   private final List<Member> configuredOrigins;
   private final long clusterHash;
-  // The latest version of the membership that is known to have had each configured prefix.
-  private final Map<String, Long> retainedVersions = new HashMap<>();
-  // By node id, the prefixes in memberships of version 0: each peer's initial one, and a restored
-  // row.
-  private final Map<String, List<String>> unversionedPrefixes = new TreeMap<>();
   private List<PeerLink> links = List.of();
   // Every write to the member list at or before this position has caused a load.
   private long checkedPosition;
@@ -67,7 +61,7 @@ final class MembershipPublisher implements ConnectionHandler {
   private int minSharedMemberCount = 1;
   // The published_version of the configuration file.
   private long configuredVersion;
-  private int clusterId;
+
   private long commitCount;
   private long loadedCommitCount;
   // The row as first read after the latest commit of it through this origin.
@@ -75,8 +69,13 @@ final class MembershipPublisher implements ConnectionHandler {
   // Counts changes of history and mode, after each of which the row may have changed unnoticed.
   private long epoch;
   private long loadedEpoch = -1;
-  private HashedMembership hashedMembership;
-  private List<String> removedPrefixes = List.of();
+  private SharedSettings sharedSettings;
+  private ReadPolicy configuredPolicy = ReadPolicy.CACHE_ALL;
+  private ReadPolicy storedPolicy = ReadPolicy.CACHE_ALL;
+
+  // Reads of the row can finish out of order, and a restore can lower its version.
+  private long startedReadCount;
+  private long storedPolicyReadNumber;
 
   MembershipPublisher(
       NodeContext context,
@@ -90,28 +89,22 @@ final class MembershipPublisher implements ConnectionHandler {
     this.gate = gate;
     this.admission = admission;
     this.control = control;
-    this.configuredPrefixes = control.getMembership().uncachedPrefixes();
+
     this.configuredOrigins =
         control.getMembership().members().stream()
             .filter(member -> member.role() == Role.PRIMARY_GROUP || member.role() == Role.REPLICA)
             .toList();
     this.clusterHash = clusterHash;
-    this.hashedMembership = HashedMembership.of(control.getMembership());
+    this.sharedSettings = SharedSettings.of(control.getMembership(), ReadPolicy.CACHE_ALL);
   }
 
-  void retainPrefixes(RetainedPrefixes retained) {
-    retained
-        .prefixes()
-        .forEach(prefix -> retainedVersions.merge(prefix, retained.version(), Math::max));
-    updateHashedMembership();
+  void setConfiguredPolicy(ReadPolicy policy) {
+    configuredPolicy = policy;
+    updateSharedSettings();
   }
 
   void setConfiguredVersion(long version) {
     configuredVersion = version;
-  }
-
-  void setClusterId(int clusterId) {
-    this.clusterId = clusterId;
   }
 
   void requireSharedMajority() {
@@ -183,26 +176,13 @@ final class MembershipPublisher implements ConnectionHandler {
             callback::onFailure));
   }
 
-  HashedMembership getHashedMembership() {
-    return hashedMembership;
+  SharedSettings getSharedSettings() {
+    return sharedSettings;
   }
 
-  /** Configured prefixes apply even if a peer's membership without them has been adopted. */
-  private void updateHashedMembership() {
-    Membership membership = control.getMembership();
-    var prefixes = new ArrayList<>(configuredPrefixes);
-    unversionedPrefixes.values().forEach(prefixes::addAll);
-    prefixes.removeAll(removedPrefixes);
-    // After a restore, only this version shows that a file without a retained prefix is outdated.
-    long version = retainedVersions.values().stream().reduce(membership.version(), Math::max);
-    hashedMembership =
-        HashedMembership.of(
-            new Membership(
-                    version,
-                    membership.members(),
-                    membership.copyCount(),
-                    membership.uncachedPrefixes())
-                .addUncachedPrefixes(prefixes));
+  private void updateSharedSettings() {
+    sharedSettings =
+        SharedSettings.of(control.getMembership(), configuredPolicy.merge(storedPolicy));
   }
 
   private void loadMembership() {
@@ -212,15 +192,11 @@ final class MembershipPublisher implements ConnectionHandler {
     }
   }
 
-  /** A primary also watches the replicas, whose files may have prefixes that its own have lost. */
   void updateWatchedMembers() {
-    boolean watchesReplicas = isMembershipSource(context.getNodeId());
+
     List<Member> members =
         control.getMembership().members().stream()
-            .filter(
-                member ->
-                    isMembershipSource(member)
-                        || (watchesReplicas && member.role() == Role.REPLICA))
+            .filter(this::isMembershipSource)
             .filter(member -> !member.id().equals(context.getNodeId()))
             .toList();
     if (!members.equals(links.stream().map(PeerLink::getMember).toList())) {
@@ -249,7 +225,7 @@ final class MembershipPublisher implements ConnectionHandler {
 
   private void adoptMembership(Membership membership) {
     if (control.updateMembership(applyConfiguredOrigins(membership))) {
-      updateHashedMembership();
+      updateSharedSettings();
       updateWatchedMembers();
     }
   }
@@ -268,13 +244,12 @@ final class MembershipPublisher implements ConnectionHandler {
       membersById.merge(
           origin.id(),
           origin,
-          (listed, _) -> new Member(origin.id(), listed.role(), origin.host(), origin.port()));
+          (listed, _) ->
+              new Member(
+                  origin.id(), listed.role(), origin.host(), origin.port(), origin.location()));
     }
     return new Membership(
-        membership.version(),
-        List.copyOf(membersById.values()),
-        membership.copyCount(),
-        membership.uncachedPrefixes());
+        membership.version(), List.copyOf(membersById.values()), membership.copyCount());
   }
 
   @Override
@@ -284,13 +259,9 @@ final class MembershipPublisher implements ConnectionHandler {
 
   @Override
   public void onMessage(Connection connection, Message message) {
-    if (message instanceof ControlMessage.MembershipUpdate(Membership membership)) {
-      if (membership.version() == 0) {
-        unversionedPrefixes.put(connection.getPeerId(), membership.uncachedPrefixes());
-        updateHashedMembership();
-      } else if (isMembershipSource(connection.getPeerId())) {
-        adoptMembership(membership);
-      }
+    if (message instanceof ControlMessage.MembershipUpdate(Membership membership)
+        && isMembershipSource(connection.getPeerId())) {
+      adoptMembership(membership);
     }
   }
 
@@ -319,32 +290,18 @@ final class MembershipPublisher implements ConnectionHandler {
         Long.MAX_VALUE);
   }
 
-  private void publishMembership(byte[] row, boolean followsCommit) {
+  private void adoptRow(byte @Nullable [] value, long readNumber, boolean followsCommit) {
     try {
-      Membership stored = MembershipCodec.decodeMembership(row);
+      MembershipRow row = value == null ? MembershipRow.EMPTY : MembershipCodec.decodeRow(value);
       if (followsCommit) {
-        committedMembership = stored;
+        committedMembership = row.membership();
       }
-      if (stored.version() == 0) {
-        unversionedPrefixes.put(context.getNodeId(), stored.uncachedPrefixes());
+      if (readNumber > storedPolicyReadNumber) {
+        storedPolicyReadNumber = readNumber;
+        storedPolicy = row.readPolicy();
+        updateSharedSettings();
       }
-      boolean hasOtherId =
-          MembershipCodec.decodeClusterId(row) != clusterId && !stored.equals(committedMembership);
-      // The row can be that of an earlier cluster or time, which never had the configured prefixes.
-      removedPrefixes =
-          MembershipCodec.decodeRemovedPrefixes(row, clusterHash).stream()
-              .filter(
-                  prefix ->
-                      !hasOtherId && retainedVersions.getOrDefault(prefix, 0L) < stored.version())
-              .toList();
-      var prefixes = new ArrayList<>(configuredPrefixes);
-      prefixes.removeAll(removedPrefixes);
-      boolean isForeign = MembershipCodec.isForeignRow(row, clusterHash);
-      if (hasOtherId || (isForeign && !stored.equals(committedMembership))) {
-        prefixes.addAll(control.getMembership().uncachedPrefixes());
-      }
-      adoptMembership(replaceForeignMembers(stored, isForeign).addUncachedPrefixes(prefixes));
-      updateHashedMembership();
+      adoptMembership(replaceForeignMembers(row.membership(), row.isForeign(clusterHash)));
     } catch (MalformedMessageException | IllegalArgumentException e) {
       // Commits are validated, so the row was edited directly. The current membership stays in use.
       context.getMetrics().getCounter("invalid_views_total").increment();
@@ -354,8 +311,7 @@ final class MembershipPublisher implements ConnectionHandler {
   /**
    * Copied or moved data comes with a row that has too few of this primary group's addresses. Its
    * members would lead this cluster's clients to another cluster. The row of an earlier cluster at
-   * the same addresses, or one that is older than the file, can lack the primary's origin. The
-   * uncached prefixes of both memberships apply.
+   * the same addresses, or one that is older than the file, can lack the primary's origin.
    */
   private Membership replaceForeignMembers(Membership stored, boolean isForeign) {
     Membership current = control.getMembership();
@@ -367,9 +323,7 @@ final class MembershipPublisher implements ConnectionHandler {
             && sharedMemberCount >= minSharedMemberCount)) {
       return stored;
     }
-    return new Membership(
-            stored.version(), current.members(), current.copyCount(), stored.uncachedPrefixes())
-        .addUncachedPrefixes(current.uncachedPrefixes());
+    return new Membership(stored.version(), current.members(), current.copyCount());
   }
 
   private final class RowRead implements AdmissionController.Task {
@@ -377,6 +331,7 @@ final class MembershipPublisher implements ConnectionHandler {
     private final Consumer<RequestError> failureHandler;
     private final long startEpoch = epoch;
     private final long startCommitCount = commitCount;
+    private long readNumber;
 
     RowRead(Runnable successHandler, Consumer<RequestError> failureHandler) {
       this.successHandler = successHandler;
@@ -385,6 +340,7 @@ final class MembershipPublisher implements ConnectionHandler {
 
     @Override
     public void onAdmitted(int readCount) {
+      readNumber = ++startedReadCount;
       checkedPosition = database.getState().position();
       database.read(
           List.of(Membership.ROW_KEY),
@@ -402,9 +358,7 @@ final class MembershipPublisher implements ConnectionHandler {
             RequestError.of(ErrorCode.UNAVAILABLE, "key=" + Membership.ROW_KEY + " has no answer"));
         return;
       }
-      if (answer.value() != null) {
-        publishMembership(answer.value(), startCommitCount > loadedCommitCount);
-      }
+      adoptRow(answer.value(), readNumber, startCommitCount > loadedCommitCount);
       loadedCommitCount = Math.max(loadedCommitCount, startCommitCount);
       loadedEpoch = Math.max(loadedEpoch, startEpoch);
       successHandler.run();

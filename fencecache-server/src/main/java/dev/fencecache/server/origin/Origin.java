@@ -1,7 +1,8 @@
 package dev.fencecache.server.origin;
 
-import dev.fencecache.core.cluster.HashedMembership;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.ReadPolicy;
+import dev.fencecache.core.cluster.SharedSettings;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.RequestError;
@@ -47,6 +48,8 @@ public final class Origin implements ConnectionHandler {
 
   // These peers were refused a probe, and would find a new primary only at their next retry.
   private final Set<Connection> refusedProbers = new LinkedHashSet<>();
+  private Consumer<Callback<ReadPolicy>> policyLoader =
+      callback -> callback.onSuccess(ReadPolicy.CACHE_ALL);
   private volatile DatabaseState state =
       new DatabaseState(Mode.UNAVAILABLE, LogPosition.NO_HISTORY, 0, null);
 
@@ -66,10 +69,10 @@ public final class Origin implements ConnectionHandler {
             membership,
             this::probeDatabase,
             database::getLineage,
-            this::getHashedMembership);
+            this::getSharedSettings);
     this.membershipPublisher =
         new MembershipPublisher(
-            context, database, gate, admission, control, signer.computeFingerprint());
+            context, database, gate, admission, control, signer.computeClusterHash());
     this.probeBatcher = new ProbeBatcher(context, membershipPublisher::probeDatabase);
     this.floorWaiter = new FloorWaiter(context, database, gate, probeBatcher);
     this.reads =
@@ -78,7 +81,7 @@ public final class Origin implements ConnectionHandler {
             signer,
             gate,
             this::probeDatabase,
-            () -> getHashedMembership().hash(),
+            () -> getSharedSettings().hash(),
             floorWaiter,
             admission,
             new ReadScheduler(context),
@@ -111,15 +114,13 @@ public final class Origin implements ConnectionHandler {
   }
 
   /**
-   * Records the version of some of the initial membership's prefixes. Must precede {@link #start}.
+   * Sets the read policy of the configuration file. Must precede {@link #start}.
+   *
+   * @param loader reads the file again, and calls back on the event loop
    */
-  public void retainPrefixes(RetainedPrefixes retained) {
-    membershipPublisher.retainPrefixes(retained);
-  }
-
-  /** Only a row with this id removes an uncached prefix. Must precede {@link #start}. */
-  public void setClusterId(int clusterId) {
-    membershipPublisher.setClusterId(clusterId);
+  public void setConfiguredPolicy(ReadPolicy policy, Consumer<Callback<ReadPolicy>> loader) {
+    membershipPublisher.setConfiguredPolicy(policy);
+    policyLoader = loader;
   }
 
   /**
@@ -170,6 +171,7 @@ public final class Origin implements ConnectionHandler {
       case OriginMessage.ReadRequest request -> reads.readRows(connection, request);
       case OriginMessage.CommitRequest request -> commits.commitTransaction(connection, request);
       case OriginMessage.PermitRequest request -> commits.drawPermits(connection, request);
+      case OriginMessage.ReloadPolicyRequest request -> reloadPolicy(connection, request.callId());
       case OriginMessage.SlotRecordsRequest request -> gaps.readGaps(connection, request);
       case StreamMessage.Subscribe request -> feed.addSubscription(connection, request);
       case StreamMessage.BatchRequest request -> feed.serveBatchRequest(connection, request);
@@ -188,6 +190,16 @@ public final class Origin implements ConnectionHandler {
     refusedProbers.remove(connection);
   }
 
+  private void reloadPolicy(Connection connection, long callId) {
+    policyLoader.accept(
+        Callback.of(
+            policy -> {
+              membershipPublisher.setConfiguredPolicy(policy);
+              connection.send(new OriginMessage.ReloadPolicyReply(callId, policy));
+            },
+            error -> connection.send(new ControlMessage.Failure(callId, error))));
+  }
+
   private void serveProbe(Connection connection, ControlMessage.ProbeRequest request) {
     if (state.mode() != Mode.PRIMARY) {
       refusedProbers.add(connection);
@@ -195,8 +207,8 @@ public final class Origin implements ConnectionHandler {
     control.handleMessage(connection, request);
   }
 
-  private HashedMembership getHashedMembership() {
-    return membershipPublisher.getHashedMembership();
+  private SharedSettings getSharedSettings() {
+    return membershipPublisher.getSharedSettings();
   }
 
   private void announcePromotion() {

@@ -44,7 +44,7 @@ final class ReadService {
   private final Signer signer;
   private final RequestGate gate;
   private final ProbeSource probeSource;
-  private final LongSupplier membershipHashSupplier;
+  private final LongSupplier settingsHashSupplier;
   private final FloorWaiter floorWaiter;
   private final AdmissionController admission;
   private final ReadScheduler scheduler;
@@ -58,7 +58,7 @@ final class ReadService {
       Signer signer,
       RequestGate gate,
       ProbeSource probeSource,
-      LongSupplier membershipHashSupplier,
+      LongSupplier settingsHashSupplier,
       FloorWaiter floorWaiter,
       AdmissionController admission,
       ReadScheduler scheduler,
@@ -67,7 +67,7 @@ final class ReadService {
     this.signer = signer;
     this.gate = gate;
     this.probeSource = probeSource;
-    this.membershipHashSupplier = membershipHashSupplier;
+    this.settingsHashSupplier = settingsHashSupplier;
     this.floorWaiter = floorWaiter;
     this.admission = admission;
     this.scheduler = scheduler;
@@ -259,7 +259,7 @@ final class ReadService {
             answer == null ? null : signer.signAnswer(request.keys().get(index), answer));
       }
       return new OriginMessage.ReadReply(
-          request.callId(), signedAnswers, probe, membershipHashSupplier.getAsLong());
+          request.callId(), signedAnswers, probe, settingsHashSupplier.getAsLong());
     }
   }
 }

@@ -73,7 +73,7 @@ public final class Relay implements ConnectionHandler {
     locator.setOutageListener(history::verifyHistory);
     this.control =
         new ControlService(
-            context, membership, locator, locator::getLineage, locator::getPrimaryMembership);
+            context, membership, locator, locator::getLineage, locator::getPrimarySettings);
     locator.setMembershipListener(this::updateMembership);
     this.subscriptions = new SubscriptionTable(context);
     this.freshness = new FreshnessMonitor(context, locator, this::hasReached);

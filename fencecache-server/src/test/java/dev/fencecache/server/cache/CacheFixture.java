@@ -51,7 +51,7 @@ final class CacheFixture {
     for (int number : cacheNumbers) {
       members.add(new Member("cache-" + number, Role.CACHE, "cache-" + number, 1));
     }
-    return new Membership(version, members, 2, List.of());
+    return new Membership(version, members, 2);
   }
 
   Node startNode(int number, CacheSettings settings) {

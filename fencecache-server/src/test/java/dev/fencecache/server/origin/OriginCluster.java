@@ -2,7 +2,10 @@ package dev.fencecache.server.origin;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.MembershipRow;
+import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.Write;
@@ -37,8 +40,7 @@ public final class OriginCluster {
               createMember("replica-1", Role.REPLICA),
               createMember("relay-1", Role.RELAY),
               createMember("relay-2", Role.RELAY)),
-          1,
-          List.of());
+          1);
   public final SimulatedProcess client = network.startProcess("client-1");
   public final SimulatedDatabaseGroup group;
   public final Map<String, SimulatedDatabase> databases = new HashMap<>();
@@ -86,6 +88,11 @@ public final class OriginCluster {
     network
         .findProcess(senderId)
         .setFaults(new InjectedFaults(Set.of(receiverId), 0, 0, 0, InjectedFaults.UNTHROTTLED));
+  }
+
+  static byte[] encodeRow(Membership membership, String... uncachedPrefixes) {
+    return MembershipCodec.encodeRow(
+        new MembershipRow(membership, new ReadPolicy(List.of(uncachedPrefixes))));
   }
 
   void startOrigin(Member member, Membership configuredMembership) {

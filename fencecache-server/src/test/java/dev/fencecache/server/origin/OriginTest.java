@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
-import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.LogPosition;
@@ -117,9 +116,9 @@ class OriginTest {
     cluster.runMillis(10);
     Membership membership =
         primary.getMessages(ControlMessage.MembershipUpdate.class).getFirst().membership();
-    var next = new Membership(membership.version() + 1, membership.members(), 1, List.of());
+    var next = new Membership(membership.version() + 1, membership.members(), 1);
 
-    byte[] row = MembershipCodec.encodeMembership(next);
+    byte[] row = OriginCluster.encodeRow(next);
     cluster.group.commitWrites(List.of(new Write(Membership.ROW_KEY, row, Write.ANY_VERSION)));
     cluster.group.truncateLog();
     cluster.runMillis(5000);
@@ -134,8 +133,7 @@ class OriginTest {
         cluster.membership.members().stream()
             .map(member -> new Member(member.id(), member.role(), "other", member.port()))
             .toList();
-    byte[] row =
-        MembershipCodec.encodeMembership(new Membership(3, otherMembers, 2, List.of("stock:")));
+    byte[] row = OriginCluster.encodeRow(new Membership(3, otherMembers, 2));
 
     cluster.group.commitWrites(List.of(new Write(Membership.ROW_KEY, row, Write.ANY_VERSION)));
     cluster.runMillis(5000);
@@ -143,11 +141,7 @@ class OriginTest {
     assertThat(cluster.origins.values())
         .extracting(Origin::getMembership)
         .containsOnly(
-            new Membership(
-                3,
-                cluster.membership.members(),
-                cluster.membership.copyCount(),
-                List.of("stock:")));
+            new Membership(3, cluster.membership.members(), cluster.membership.copyCount()));
   }
 
   @Test
@@ -449,15 +443,13 @@ class OriginTest {
     cluster.startRelays();
     RecordingPeer watcher = cluster.connectPeer("relay-1");
     watcher.send(new ControlMessage.WatchMembership(0));
-    var newMembership = new Membership(1, cluster.membership.members(), 2, List.of());
+    var newMembership = new Membership(1, cluster.membership.members(), 2);
 
     primary.send(createCommit(new Write(Membership.ROW_KEY, new byte[] {9}, Write.ANY_VERSION)));
     primary.send(
         createCommit(
             new Write(
-                Membership.ROW_KEY,
-                MembershipCodec.encodeMembership(newMembership),
-                Write.ANY_VERSION)));
+                Membership.ROW_KEY, OriginCluster.encodeRow(newMembership), Write.ANY_VERSION)));
     cluster.runMillis(200);
 
     assertThat(primary.getErrorCodes()).containsExactly(ErrorCode.INVALID_REQUEST);
@@ -471,15 +463,13 @@ class OriginTest {
   @Test
   void replicaLearnsMemberListFromAnyGroupMember() {
     cluster.startRelays();
-    var newMembership = new Membership(1, cluster.membership.members(), 2, List.of());
+    var newMembership = new Membership(1, cluster.membership.members(), 2);
     cluster.blockPeer("primary-1", "replica-1");
 
     primary.send(
         createCommit(
             new Write(
-                Membership.ROW_KEY,
-                MembershipCodec.encodeMembership(newMembership),
-                Write.ANY_VERSION)));
+                Membership.ROW_KEY, OriginCluster.encodeRow(newMembership), Write.ANY_VERSION)));
     cluster.runMillis(200);
 
     assertThat(cluster.origins.get("replica-1").getMembership()).isEqualTo(newMembership);
@@ -487,14 +477,12 @@ class OriginTest {
 
   @Test
   void publishesMemberListWhileNoRelayReadsTheOutbox() {
-    var newMembership = new Membership(1, cluster.membership.members(), 2, List.of("stock:"));
+    var newMembership = new Membership(1, cluster.membership.members(), 2);
 
     primary.send(
         createCommit(
             new Write(
-                Membership.ROW_KEY,
-                MembershipCodec.encodeMembership(newMembership),
-                Write.ANY_VERSION)));
+                Membership.ROW_KEY, OriginCluster.encodeRow(newMembership), Write.ANY_VERSION)));
     cluster.runMillis(500);
 
     assertThat(cluster.origins.values())

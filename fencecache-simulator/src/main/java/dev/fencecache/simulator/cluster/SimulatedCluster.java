@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.fencecache.client.engine.ClientEngine;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.MembershipRow;
+import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.codec.MembershipCodec;
 import dev.fencecache.core.data.Write;
@@ -51,6 +53,7 @@ public final class SimulatedCluster {
   private final Map<String, Database> databases = new HashMap<>();
   private final Map<String, Long> endedProcessCounts = new TreeMap<>();
   private Membership membership;
+  private ReadPolicy readPolicy = ReadPolicy.CACHE_ALL;
 
   /** Starts every process of {@code plan}. */
   public SimulatedCluster(ClusterPlan plan, SplittableRandom random) {
@@ -163,18 +166,14 @@ public final class SimulatedCluster {
 
   /** Commits {@code members} as the next version of the member list. */
   public void publishMembership(List<Member> members) {
-    commitMembership(members, membership.uncachedPrefixes());
+    membership = new Membership(membership.version() + 1, members, membership.copyCount());
+    byte[] row = MembershipCodec.encodeRow(new MembershipRow(membership, readPolicy));
+    backend.commitWrites(List.of(new Write(Membership.ROW_KEY, row, Write.ANY_VERSION)));
   }
 
   public void publishUncachedPrefixes(List<String> prefixes) {
-    commitMembership(membership.members(), prefixes);
-  }
-
-  private void commitMembership(List<Member> members, List<String> uncachedPrefixes) {
-    membership =
-        new Membership(membership.version() + 1, members, membership.copyCount(), uncachedPrefixes);
-    byte[] row = MembershipCodec.encodeMembership(membership);
-    backend.commitWrites(List.of(new Write(Membership.ROW_KEY, row, Write.ANY_VERSION)));
+    readPolicy = new ReadPolicy(prefixes);
+    publishMembership(membership.members());
   }
 
   /**
@@ -250,6 +249,6 @@ public final class SimulatedCluster {
         (role, count) ->
             IntStream.rangeClosed(1, count)
                 .forEach(number -> members.add(createMember(role, number))));
-    return new Membership(0, members, shape.copyCount(), List.of());
+    return new Membership(0, members, shape.copyCount());
   }
 }

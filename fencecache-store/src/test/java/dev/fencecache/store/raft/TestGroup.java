@@ -417,7 +417,7 @@ final class TestGroup implements AutoCloseable {
   }
 
   private Membership createMembership() {
-    return new Membership(0, List.copyOf(members.values()), 1, List.of());
+    return new Membership(0, List.copyOf(members.values()), 1);
   }
 
   /** With different addresses, the members replicate as they do on separate hosts. */

@@ -263,7 +263,7 @@ class ReplicaTest {
     var nodes = new ArrayList<Member>();
     MEMBER_IDS.forEach(id -> nodes.add(new Member(id, Role.PRIMARY_GROUP, id, 1)));
     List.of(replicaIds).forEach(id -> nodes.add(new Member(id, Role.REPLICA, id, 1)));
-    return new Membership(0, nodes, 1, List.of());
+    return new Membership(0, nodes, 1);
   }
 
   private void delayLinks() {

@@ -71,7 +71,7 @@ final class CacheAsideClient implements SystemClient {
     this.servers = servers;
     this.keyFormat = new KeyFormat(workload.keyspace().keyFormat());
     this.timeout = workload.getTimeout();
-    this.assignment = new SlotAssignment(new Membership(0, cacheServers, 1, List.of()));
+    this.assignment = new SlotAssignment(new Membership(0, cacheServers, 1));
     localHitCounter = runtime.getMetrics().getCounter("reads_total", "result", "near_hit");
     hitCounter = runtime.getMetrics().getCounter("reads_total", "result", "hit");
     missCounter = runtime.getMetrics().getCounter("reads_total", "result", "miss");

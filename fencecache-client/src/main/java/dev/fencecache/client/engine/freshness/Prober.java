@@ -1,8 +1,9 @@
 package dev.fencecache.client.engine.freshness;
 
-import dev.fencecache.core.cluster.HashedMembership;
 import dev.fencecache.core.cluster.Membership;
+import dev.fencecache.core.cluster.ReadPolicy;
 import dev.fencecache.core.cluster.Role;
+import dev.fencecache.core.cluster.SharedSettings;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.database.Callback;
 import dev.fencecache.core.link.FailoverProber;
@@ -73,9 +74,9 @@ public final class Prober {
     source.setMembershipListener(listener);
   }
 
-  /** Returns the primary's membership in the latest probe. */
-  public Membership getPrimaryMembership() {
-    return source.getPrimaryMembership().membership();
+  /** Returns the primary's read policy in the latest probe. */
+  public ReadPolicy getReadPolicy() {
+    return source.getPrimarySettings().readPolicy();
   }
 
   /** Sets the nodes to probe. The first membership starts the probes. */
@@ -130,9 +131,9 @@ public final class Prober {
   }
 
   /** Records the probe of a read, unless the primary had a membership that this client lacks. */
-  public void recordReadProbe(Ticket ticket, LogPosition result, long membershipHash) {
-    if (membershipHash == HashedMembership.NO_HASH
-        || membershipHash == source.getPrimaryMembership().hash()) {
+  public void recordReadProbe(Ticket ticket, LogPosition result, long settingsHash) {
+    if (settingsHash == SharedSettings.NO_HASH
+        || settingsHash == source.getPrimarySettings().hash()) {
       recordProbe(ticket, result);
     } else {
       requestProbe();

@@ -263,7 +263,7 @@ final class OriginRead extends DeadlineQueue.Entry {
         return;
       }
       if (ticket != null && reply.probe() != null) {
-        prober.recordReadProbe(ticket, reply.probe(), reply.membershipHash());
+        prober.recordReadProbe(ticket, reply.probe(), reply.settingsHash());
       }
       SignedAnswer signed = reply.answers().get(0);
       if (signed == null || !meetsFloor(signed.answer())) {
