@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A schema that an earlier release installed. */
 class UpgradeIT extends PostgresFixture {
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void upgradesUsedSchemaInPlace(int formatVersion) throws IOException, SQLException {
     installOldFormat(formatVersion);
     runSql("SELECT fencecache.append_batch('primary-1', 0, 0)");
@@ -55,7 +55,7 @@ class UpgradeIT extends PostgresFixture {
     origin.commit(TestOrigin.createWrite("product:1", "{\"price\": 12}", version));
     assertThat(origin.listInvalidations(upgraded))
         .containsExactlyElementsOf(
-            formatVersion == 3
+            formatVersion >= 3
                 ? List.of("price:3", "product:3", "price:1", "product:1")
                 : List.of("product:3", "product:1"));
     assertThat(origin.read("product:1").version()).isGreaterThan(version);
@@ -96,14 +96,14 @@ class UpgradeIT extends PostgresFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
+  @ValueSource(ints = {1, 2, 3, 4})
   void uninstallsOldFormat(int formatVersion) throws IOException, SQLException {
     installOldFormat(formatVersion);
     var installer = new Installer(connection);
 
     installer.runScript(
         installer.planUninstall(
-            List.of("product"), formatVersion == 3 ? List.of("price") : List.of()));
+            List.of("product"), formatVersion >= 3 ? List.of("price") : List.of()));
 
     assertThat(describeDeployment()).contains("no table is installed");
     assertThat(queryLong(connection, "SELECT sum(price) FROM product")).isEqualTo(30);

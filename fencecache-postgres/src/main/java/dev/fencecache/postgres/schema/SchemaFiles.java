@@ -20,7 +20,8 @@ final class SchemaFiles {
           List.of("tables.sql"),
           List.of("format-2.sql"),
           List.of("format-3.sql", "format-3-commits.sql"),
-          List.of("format-4.sql", "format-4-commits.sql", "format-4-failover.sql"));
+          List.of("format-4.sql", "format-4-commits.sql", "format-4-failover.sql"),
+          List.of("format-5.sql", "format-5-failover.sql", "format-5-catalog.sql"));
 
   /** The functions of the current format. An upgrade drops all older ones. */
   private static final List<String> FUNCTION_FILES =

@@ -29,7 +29,7 @@ public record TableCatalog(
   public static final TableCatalog EMPTY =
       new TableCatalog(0, "", List.of(), IsolationLevel.READ_COMMITTED);
 
-  private static final int FORMAT_VERSION = 4;
+  private static final int FORMAT_VERSION = 5;
 
   /** The table and the primary key that a key names. */
   public record RowAddress(CachedTable table, String primaryKey) {}

@@ -5,7 +5,7 @@ DECLARE
 BEGIN
   PERFORM fencecache.lock_log();
   FOR signature IN SELECT oid::regprocedure FROM pg_proc
-                    WHERE pronamespace = 'fencecache'::regnamespace AND prorettype <> 'trigger'::regtype
+                    WHERE pronamespace = 'fencecache'::regnamespace AND prorettype <> ALL ('{trigger,event_trigger}'::regtype[])
                       AND 'fencecache.' || proname ~ 'OWN_IDENTITY_PATTERN'
   LOOP
     EXECUTE 'DROP FUNCTION ' || signature;

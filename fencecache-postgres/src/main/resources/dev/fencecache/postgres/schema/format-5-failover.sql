@@ -1,0 +1,1 @@
+-- The objects of format 5 that decide whether a server is the primary.

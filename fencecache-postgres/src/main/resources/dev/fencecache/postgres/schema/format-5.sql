@@ -1,0 +1,1 @@
+UPDATE fencecache.installation SET format_version = 5;
