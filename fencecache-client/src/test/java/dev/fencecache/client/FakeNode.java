@@ -114,7 +114,7 @@ final class FakeNode implements ConnectionHandler {
   private Message createReply(Message message) {
     long callId = message.callId();
     if (message instanceof ControlMessage.Ping) {
-      return new ControlMessage.Pong(callId);
+      return new ControlMessage.Pong(callId, 0);
     } else if (message instanceof ControlMessage.WatchMembership watch) {
       return watch.knownVersion() < cluster.membership.version()
           ? new ControlMessage.MembershipUpdate(cluster.membership)

@@ -1,15 +1,14 @@
 package dev.fencecache.postgres;
 
 import dev.fencecache.core.runtime.Clock;
-import dev.fencecache.core.runtime.ClockReading;
+import dev.fencecache.core.runtime.RemoteClock;
 import dev.fencecache.postgres.jdbc.Sql;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
-/** A lower bound of the server's {@code clock_timestamp()}, from a recent sample. Thread-safe. */
+/** Samples the server's {@code clock_timestamp()} on demand. Thread-safe. */
 final class ServerClock {
   /** Limits the effect of a step of the server's clock. */
   private static final Duration MAX_SAMPLE_AGE = Duration.ofSeconds(1);
@@ -17,28 +16,22 @@ final class ServerClock {
   private static final String TIME_QUERY =
       Sql.wrapInTransaction("SELECT fencecache.get_clock_version() AS server_micros");
 
-  private record Sample(long serverMicros, ClockReading receivedAt) {}
-
-  private final Clock clock;
-  private volatile @Nullable Sample lastSample;
+  private final RemoteClock remoteClock;
 
   ServerClock(Clock clock) {
-    this.clock = clock;
+    this.remoteClock = new RemoteClock(clock, MAX_SAMPLE_AGE);
   }
 
   /** Returns a value that {@code fencecache.get_clock_version} reaches by {@code localNanos}. */
   long convertTime(Connection connection, long localNanos) throws SQLException {
-    Sample sample = lastSample;
-    if (sample == null || sample.receivedAt.isOlderThan(MAX_SAMPLE_AGE, clock)) {
+    if (!remoteClock.hasRecentSample()) {
       long serverMicros = Sql.queryRow(connection, TIME_QUERY).getLong("server_micros");
-      sample = new Sample(serverMicros, ClockReading.of(clock));
-      lastSample = sample;
+      remoteClock.recordSample(TimeUnit.MICROSECONDS.toNanos(serverMicros));
     }
-    return sample.serverMicros
-        + TimeUnit.NANOSECONDS.toMicros(localNanos - sample.receivedAt.nanos());
+    return TimeUnit.NANOSECONDS.toMicros(remoteClock.convertTime(localNanos));
   }
 
   void discardSample() {
-    lastSample = null;
+    remoteClock.discardSample();
   }
 }

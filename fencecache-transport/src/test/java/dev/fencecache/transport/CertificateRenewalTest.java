@@ -39,9 +39,9 @@ class CertificateRenewalTest extends TransportFixture {
     X509Bundle renewed = issueCertificate(algorithm, "renewed.example");
 
     writeFiles(renewed, firstFile);
-    assertThat(new Peer(tlsSettings).exchange(new Ping(1))).isEqualTo(new Pong(1));
+    assertThat(new Peer(tlsSettings).exchange(new Ping(1))).isEqualTo(new Pong(1, 0));
     Files.writeString(directory.resolve(secondFile), "");
-    assertThat(new Peer(tlsSettings).exchange(new Ping(1))).isEqualTo(new Pong(1));
+    assertThat(new Peer(tlsSettings).exchange(new Ping(1))).isEqualTo(new Pong(1, 0));
 
     writeFiles(renewed, secondFile);
     var peer = new Peer(tlsSettings);

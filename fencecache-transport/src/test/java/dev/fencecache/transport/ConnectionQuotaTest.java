@@ -70,7 +70,7 @@ class ConnectionQuotaTest extends TransportFixture {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      connection.send(new Pong(ping.callId()));
+      connection.send(new Pong(ping.callId(), 0));
     }
   }
 
@@ -165,7 +165,7 @@ class ConnectionQuotaTest extends TransportFixture {
       }
 
       assertThat(new Peer(settings.withCredential(NODE_CREDENTIAL)).exchange(new Ping(1)))
-          .isEqualTo(new Pong(1));
+          .isEqualTo(new Pong(1, 0));
     } finally {
       process.destroyForcibly();
       for (Socket socket : sockets) {
@@ -177,13 +177,13 @@ class ConnectionQuotaTest extends TransportFixture {
   @Test
   void refusesAClientBeyondTheLimitByNameButAdmitsANode() throws Exception {
     startServer(settings.withLimits(1, settings.maxBufferedBytes()));
-    assertThat(new Peer(settings).exchange(new Ping(1))).isEqualTo(new Pong(1));
+    assertThat(new Peer(settings).exchange(new Ping(1))).isEqualTo(new Pong(1, 0));
 
     var refused = new Peer(settings);
     assertThat(refused.exchange(new Ping(1))).isEqualTo(CLOSED);
     assertThat(refused.runtime.getLastHandshakeError().detail()).contains("max_connection_count=1");
     assertThat(new Peer(settings.withCredential(NODE_CREDENTIAL)).exchange(new Ping(1)))
-        .isEqualTo(new Pong(1));
+        .isEqualTo(new Pong(1, 0));
   }
 
   @Test
@@ -194,21 +194,21 @@ class ConnectionQuotaTest extends TransportFixture {
             .withAccessPolicy(
                 settings.accessPolicy().withGrant("writer", Permission.READ, Permission.COMMIT)));
     var reader = new Peer(settings);
-    assertThat(reader.exchange(new Ping(1))).isEqualTo(new Pong(1));
+    assertThat(reader.exchange(new Ping(1))).isEqualTo(new Pong(1, 0));
 
     var writer = new Peer(settings.withCredential("writer"));
 
-    assertThat(writer.exchange(new Ping(1))).isEqualTo(new Pong(1));
+    assertThat(writer.exchange(new Ping(1))).isEqualTo(new Pong(1, 0));
     assertThat(reader.events.take()).isEqualTo(CLOSED);
     assertThat(new Peer(settings.withCredential("writer")).exchange(new Ping(1))).isEqualTo(CLOSED);
-    assertThat(writer.exchange(new Ping(2))).isEqualTo(new Pong(2));
+    assertThat(writer.exchange(new Ping(2))).isEqualTo(new Pong(2, 0));
   }
 
   @Test
   void closesClientsBeforeANodeWithALargerBuffer() throws Exception {
     startServer(settings.withLimits(100, MessageCodec.MAX_MESSAGE_BYTES));
     var node = new Peer(settings.withCredential(NODE_CREDENTIAL));
-    assertThat(node.exchange(new Ping(1))).isEqualTo(new Pong(1));
+    assertThat(node.exchange(new Ping(1))).isEqualTo(new Pong(1, 0));
     server.setFaults(
         new InjectedFaults(Set.of(node.runtime.getNodeId()), 0, 0, 0, InjectedFaults.UNTHROTTLED));
     node.send(new CacheMessage.Get(2, Key.of("large"), 1, 1));

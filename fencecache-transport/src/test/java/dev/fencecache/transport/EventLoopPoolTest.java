@@ -61,7 +61,7 @@ class EventLoopPoolTest {
           public void serveReads(int loopIndex, Connection connection, Queue<Message> messages) {
             barrier.arriveAndAwaitAdvance();
             messages.remove();
-            connection.send(new Pong(loopIndex));
+            connection.send(new Pong(loopIndex, 0));
           }
 
           @Override
@@ -76,7 +76,7 @@ class EventLoopPoolTest {
     for (BlockingQueue<Message> queue : replyQueues) {
       replies.add(queue.take());
     }
-    assertThat(replies).containsExactlyInAnyOrder(new Pong(0), new Pong(1), new Pong(2));
+    assertThat(replies).containsExactlyInAnyOrder(new Pong(0, 0), new Pong(1, 0), new Pong(2, 0));
   }
 
   @Test
@@ -110,7 +110,7 @@ class EventLoopPoolTest {
 
           private void broadcastSequence() {
             overlapCount.addAndGet(activeCount.getAndIncrement());
-            var pong = new Pong(++sequence);
+            var pong = new Pong(++sequence, 0);
             accepted.forEach(target -> target.send(pong));
             activeCount.decrementAndGet();
           }
@@ -121,7 +121,7 @@ class EventLoopPoolTest {
 
     for (BlockingQueue<Message> queue : replyQueues) {
       for (long sequence = 1; sequence <= 3L * LOOP_COUNT * pingCount; sequence++) {
-        assertThat(queue.take()).isEqualTo(new Pong(sequence));
+        assertThat(queue.take()).isEqualTo(new Pong(sequence, 0));
       }
     }
     assertThat(overlapCount).hasValue(0);
@@ -131,23 +131,23 @@ class EventLoopPoolTest {
   void cancelsATimerThatIsWaitingForTheLock() throws Exception {
     connectToEachLoop(
         (connection, message) -> {
-          Timer timer = pool.schedule(0, () -> connection.send(new Pong(1)));
+          Timer timer = pool.schedule(0, () -> connection.send(new Pong(1, 0)));
           LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
           timer.cancel();
-          pool.schedule(0, () -> connection.send(new Pong(2)));
+          pool.schedule(0, () -> connection.send(new Pong(2, 0)));
         });
 
     for (int index = 0; index < LOOP_COUNT; index++) {
       Connection connection = connections.get(index);
       client.execute(() -> connection.send(new Ping(1)));
-      assertThat(replyQueues.get(index).take()).isEqualTo(new Pong(2));
+      assertThat(replyQueues.get(index).take()).isEqualTo(new Pong(2, 0));
     }
   }
 
   @Test
   void appliesAPartitionToEveryLoop() throws Exception {
     server.setFaults(new InjectedFaults(Set.of("client-1"), 0, 0, 0, InjectedFaults.UNTHROTTLED));
-    connectToEachLoop((connection, message) -> connection.send(new Pong(1)));
+    connectToEachLoop((connection, message) -> connection.send(new Pong(1, 0)));
 
     sendPings(1);
 
@@ -156,7 +156,7 @@ class EventLoopPoolTest {
     }
     server.setFaults(InjectedFaults.NONE);
     for (BlockingQueue<Message> queue : replyQueues) {
-      assertThat(queue.take()).isEqualTo(new Pong(1));
+      assertThat(queue.take()).isEqualTo(new Pong(1, 0));
     }
   }
 

@@ -59,7 +59,7 @@ class NameResolutionTest extends TransportFixture {
                 .connect(new Member("cache-1", Role.CACHE, "healthy", port), handler)
                 .send(new Ping(1));
           });
-      assertThat(events.take()).isEqualTo(new Pong(1));
+      assertThat(events.take()).isEqualTo(new Pong(1, 0));
 
       lookupEnd.complete(null);
       for (int index = 0; index < ATTEMPTS_PER_HOST * DEAD_HOST_COUNT; index++) {

@@ -83,7 +83,7 @@ class NettyRuntimeTest extends TransportFixture {
     var failure = (Failure) peer.exchange(new OriginMessage.CommitRequest(7, transaction));
     assertThat(failure.callId()).isEqualTo(7);
     assertThat(failure.error().code()).isEqualTo(ErrorCode.PERMISSION_DENIED);
-    assertThat(peer.exchange(new Ping(8))).isEqualTo(new Pong(8));
+    assertThat(peer.exchange(new Ping(8))).isEqualTo(new Pong(8, 0));
   }
 
   @Test
@@ -102,20 +102,20 @@ class NettyRuntimeTest extends TransportFixture {
       assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
           .contains("frame_bytes=");
     }
-    assertThat(peer.exchange(new Ping(1))).isEqualTo(new Pong(1));
+    assertThat(peer.exchange(new Ping(1))).isEqualTo(new Pong(1, 0));
   }
 
   @Test
   void holdsMessagesUntilAPartitionEnds() throws Exception {
     startServer(settings);
     var peer = new Peer(settings);
-    assertThat(peer.exchange(new Ping(1))).isEqualTo(new Pong(1));
+    assertThat(peer.exchange(new Ping(1))).isEqualTo(new Pong(1, 0));
     server.setFaults(
         new InjectedFaults(Set.of(peer.runtime.getNodeId()), 0, 0, 0, InjectedFaults.UNTHROTTLED));
     peer.send(new Ping(2));
     assertThat(peer.events.poll(200, TimeUnit.MILLISECONDS)).isNull();
     server.setFaults(InjectedFaults.NONE);
-    assertThat(peer.events.take()).isEqualTo(new Pong(2));
+    assertThat(peer.events.take()).isEqualTo(new Pong(2, 0));
   }
 
   @Test
@@ -142,7 +142,7 @@ class NettyRuntimeTest extends TransportFixture {
     server.setFaults(new InjectedFaults(Set.of(), 300, 0, 0, InjectedFaults.UNTHROTTLED));
     var peer = new Peer(settings);
     long startNanos = System.nanoTime();
-    assertThat(peer.exchange(new Ping(1))).isEqualTo(new Pong(1));
+    assertThat(peer.exchange(new Ping(1))).isEqualTo(new Pong(1, 0));
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
         .isGreaterThanOrEqualTo(Duration.ofMillis(300));
   }
@@ -153,7 +153,7 @@ class NettyRuntimeTest extends TransportFixture {
     startServer(settings.withTls(trusted));
     var peer = new Peer(settings.withTls(trusted));
     assertThat(peer.exchange(new CacheMessage.Get(1, Key.of("large"), 1, 1))).isEqualTo(1L);
-    assertThat(peer.exchange(new Ping(2))).isEqualTo(new Pong(2));
+    assertThat(peer.exchange(new Ping(2))).isEqualTo(new Pong(2, 0));
     assertThat(
             new Peer(settings.withTls(TestCertificates.createTls(directory, "other", "localhost")))
                 .exchange(new Ping(1)))
@@ -184,7 +184,7 @@ class NettyRuntimeTest extends TransportFixture {
         // On an open TLS 1.3 connection, this updates the keys of both directions.
         tlsSocket.startHandshake();
         writeMessage(tlsSocket, new Ping(callId));
-        assertThat(readMessage(tlsSocket)).isEqualTo(new Pong(callId));
+        assertThat(readMessage(tlsSocket)).isEqualTo(new Pong(callId, 0));
       }
 
       socket.getOutputStream().write(Arrays.copyOf(new byte[] {23, 3, 3, 0, 32}, 5 + 32));

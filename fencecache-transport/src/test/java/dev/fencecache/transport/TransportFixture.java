@@ -91,7 +91,7 @@ abstract class TransportFixture {
                     connection.send(
                         message instanceof CacheMessage.Get
                             ? new CacheMessage.Hit(message.callId(), largestAnswer)
-                            : new ControlMessage.Pong(message.callId())))
+                            : new ControlMessage.Pong(message.callId(), 0)))
             .getPort();
   }
 

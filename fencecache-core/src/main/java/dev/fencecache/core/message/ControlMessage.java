@@ -17,15 +17,8 @@ public sealed interface ControlMessage extends Message {
   /** Asks for a {@link Pong}, to test the connection. */
   record Ping(long callId) implements ControlMessage, ReaderMessage {}
 
-  /** The reply to a {@link Ping}. */
-  record Pong(long callId, long clockNanos) implements ControlMessage {
-    /** Replaces a reading of the node's monotonic clock, which earlier releases do not send. */
-    public static final long NO_TIME = 0;
-
-    public Pong(long callId) {
-      this(callId, NO_TIME);
-    }
-  }
+  /** The reply to a {@link Ping}, with a reading of the node's monotonic clock. */
+  record Pong(long callId, long clockNanos) implements ControlMessage {}
 
   /**
    * A cache node's reply to a {@link Ping}. A starting node also sends its later progress, with a

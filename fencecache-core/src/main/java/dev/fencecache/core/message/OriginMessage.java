@@ -62,16 +62,18 @@ public sealed interface OriginMessage extends Message {
    * Commits a transaction on the primary.
    *
    * @param deadlineNanos a time that the primary's monotonic clock reaches before the call times
-   *     out, or {@link ControlMessage.Pong#NO_TIME}
+   *     out, or {@link #NO_DEADLINE}
    */
   record CommitRequest(long callId, TransactionRequest transaction, long deadlineNanos)
       implements OriginMessage, WriterMessage {
+    public static final long NO_DEADLINE = 0;
+
     public CommitRequest(long callId, TransactionRequest transaction) {
-      this(callId, transaction, ControlMessage.Pong.NO_TIME);
+      this(callId, transaction, NO_DEADLINE);
     }
 
     public boolean isLate(long nowNanos) {
-      return deadlineNanos != ControlMessage.Pong.NO_TIME && nowNanos - deadlineNanos >= 0;
+      return deadlineNanos != NO_DEADLINE && nowNanos - deadlineNanos >= 0;
     }
   }
 

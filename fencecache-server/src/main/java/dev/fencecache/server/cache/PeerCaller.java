@@ -4,6 +4,7 @@ import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.database.Callback;
+import dev.fencecache.core.link.CallTable;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.runtime.Connection;
@@ -12,7 +13,6 @@ import dev.fencecache.core.runtime.NodeContext;
 import dev.fencecache.core.runtime.Timer;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 
@@ -28,7 +28,6 @@ final class PeerCaller {
 
   private final NodeContext context;
   private final Map<Member, Peer> peers = new LinkedHashMap<>();
-  private long nextCallId = 1;
 
   private record Call(Callback<Message> callback, Timer timeout) {}
 
@@ -39,17 +38,16 @@ final class PeerCaller {
   /** Sends the request that {@code requestFactory} creates from a call id. */
   void callPeer(Member member, LongFunction<Message> requestFactory, Callback<Message> callback) {
     Peer peer = peers.computeIfAbsent(member, Peer::new);
-    long callId = nextCallId++;
-    peer.calls.put(
-        callId, new Call(callback, context.schedule(TIMEOUT_NANOS, peer.connection::close)));
+    long callId =
+        peer.calls.addCall(
+            new Call(callback, context.schedule(TIMEOUT_NANOS, peer.connection::close)));
     peer.connection.send(requestFactory.apply(callId));
   }
 
   /** Closes every connection. The calls in progress get no callback. */
   void cancelCalls() {
     for (Peer peer : peers.values()) {
-      peer.calls.values().forEach(call -> call.timeout().cancel());
-      peer.calls.clear();
+      peer.calls.removeCalls(_ -> true, call -> call.timeout().cancel());
       peer.connection.close();
     }
     peers.clear();
@@ -58,7 +56,7 @@ final class PeerCaller {
   private final class Peer implements ConnectionHandler {
     private final Member member;
     private final Connection connection;
-    private final Map<Long, Call> calls = new LinkedHashMap<>();
+    private final CallTable<Call> calls = new CallTable<>();
 
     Peer(Member member) {
       this.member = member;
@@ -67,7 +65,7 @@ final class PeerCaller {
 
     @Override
     public void onMessage(Connection source, Message reply) {
-      Call call = calls.remove(reply.callId());
+      Call call = calls.removeCall(reply.callId());
       if (call == null) {
         return;
       }
@@ -82,9 +80,12 @@ final class PeerCaller {
     @Override
     public void onClose(Connection source) {
       peers.remove(member, this);
-      for (long callId : List.copyOf(calls.keySet())) {
-        onMessage(source, new ControlMessage.Failure(callId, NO_REPLY_ERROR));
-      }
+      calls.removeCalls(
+          _ -> true,
+          call -> {
+            call.timeout().cancel();
+            call.callback().onFailure(NO_REPLY_ERROR);
+          });
     }
   }
 }

@@ -4,6 +4,7 @@ import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.link.CallTable;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
@@ -14,8 +15,8 @@ import dev.fencecache.core.runtime.NodeContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +43,9 @@ final class ReadForwarder implements ConnectionHandler {
   private final Counter hitCounter;
   private final Counter failureCounter;
   private final Map<String, Connection> targets = new HashMap<>();
-  private final LinkedHashMap<Long, PendingRead> pendingReads = new LinkedHashMap<>();
+  private final CallTable<PendingRead> pendingReads = new CallTable<>();
   private final ArrayDeque<Envelope> unsentMessages = new ArrayDeque<>();
-  private long lastCallId;
+
   private long delayNanos;
 
   ReadForwarder(NodeContext context, Supplier<Membership> membershipSource) {
@@ -57,19 +58,19 @@ final class ReadForwarder implements ConnectionHandler {
   void forwardRead(Connection client, CacheMessage.ForwardedGet request) {
     long nowNanos = context.getClock().readNanos();
     delayNanos = request.delayNanos();
-    while (!pendingReads.isEmpty()
-        && nowNanos - pendingReads.firstEntry().getValue().arrivedAtNanos() > TIMEOUT_NANOS) {
-      failRead(pendingReads.pollFirstEntry().getValue());
+    Predicate<PendingRead> isExpired =
+        pending -> nowNanos - pending.arrivedAtNanos() > TIMEOUT_NANOS;
+    for (PendingRead expired; (expired = pendingReads.removeOldestCall(isExpired)) != null; ) {
+      failRead(expired);
     }
     var read = new PendingRead(client, request.callId(), nowNanos);
     Connection target = targets.computeIfAbsent(request.targetId(), this::connectTarget);
-    if (target == null || pendingReads.size() >= MAX_PENDING_COUNT) {
+    if (target == null || pendingReads.getCallCount() >= MAX_PENDING_COUNT) {
       failRead(read);
       return;
     }
     CacheMessage.Get get = request.get();
-    long callId = ++lastCallId;
-    pendingReads.put(callId, read);
+    long callId = pendingReads.addCall(read);
     queueMessage(
         target,
         new CacheMessage.Get(
@@ -83,7 +84,7 @@ final class ReadForwarder implements ConnectionHandler {
 
   @Override
   public void onMessage(Connection target, Message reply) {
-    PendingRead read = pendingReads.remove(reply.callId());
+    PendingRead read = pendingReads.removeCall(reply.callId());
     if (read != null && reply instanceof CacheMessage.Hit hit) {
       hitCounter.increment();
       queueMessage(read.client(), new CacheMessage.Hit(read.callId(), hit.answer()));

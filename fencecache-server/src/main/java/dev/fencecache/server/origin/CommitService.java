@@ -182,7 +182,7 @@ final class CommitService {
   /** The attempt can still be delayed between this origin and its database. */
   private static TransactionRequest addDeadline(CommitRequest request) {
     TransactionRequest transaction = request.transaction();
-    return transaction.attempt() == null || request.deadlineNanos() == ControlMessage.Pong.NO_TIME
+    return transaction.attempt() == null || request.deadlineNanos() == CommitRequest.NO_DEADLINE
         ? transaction
         : transaction.withAttempt(transaction.attempt().withDeadline(request.deadlineNanos()));
   }

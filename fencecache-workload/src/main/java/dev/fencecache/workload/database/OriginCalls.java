@@ -3,6 +3,7 @@ package dev.fencecache.workload.database;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.RequestError;
+import dev.fencecache.core.link.CallTable;
 import dev.fencecache.core.link.PeerLink;
 import dev.fencecache.core.message.ControlMessage;
 import dev.fencecache.core.message.Message;
@@ -18,12 +19,11 @@ import java.util.function.LongFunction;
 
 /** Requests to origins and their replies. Confined to the event loop. */
 final class OriginCalls {
-  private record Call(Member origin, CompletableFuture<Message> reply, Timer timer) {}
+  private record Call(Member origin, CompletableFuture<Message> reply) {}
 
   private final NodeContext context;
   private final Map<Member, PeerLink> links = new HashMap<>();
-  private final Map<Long, Call> calls = new HashMap<>();
-  private long lastCallId;
+  private final CallTable<Call> calls = new CallTable<>();
 
   OriginCalls(NodeContext context) {
     this.context = context;
@@ -32,16 +32,17 @@ final class OriginCalls {
   /** Sends the message that {@code request} builds for a call id, and yields its reply. */
   CompletableFuture<Message> sendRequest(
       Member origin, Duration timeout, LongFunction<Message> request) {
-    long callId = ++lastCallId;
     var reply = new CompletableFuture<Message>();
+    long callId = calls.addCall(new Call(origin, reply));
     Timer timer =
         context.schedule(
             timeout.toNanos(),
             () -> failCall(callId, origin.id() + " did not answer within " + timeout));
-    calls.put(callId, new Call(origin, reply, timer));
+
     links
         .computeIfAbsent(origin, member -> new PeerLink(context, member, new ReplyHandler(member)))
         .send(request.apply(callId));
+    var _ = reply.whenComplete((_, _) -> timer.cancel());
     return reply;
   }
 
@@ -51,11 +52,11 @@ final class OriginCalls {
   }
 
   private void completeCall(Message reply) {
-    Call call = calls.remove(reply.callId());
+    Call call = calls.removeCall(reply.callId());
     if (call == null) {
       return;
     }
-    call.timer().cancel();
+
     if (reply instanceof ControlMessage.Failure failure) {
       call.reply().completeExceptionally(new RequestFailedException(failure.error()));
     } else {
@@ -77,11 +78,11 @@ final class OriginCalls {
 
     @Override
     public void onClose(Connection connection) {
-      calls.entrySet().stream()
-          .filter(entry -> entry.getValue().origin().equals(origin))
-          .map(Map.Entry::getKey)
-          .toList()
-          .forEach(callId -> failCall(callId, "the connection to " + origin.id() + " closed"));
+      var error =
+          RequestError.of(ErrorCode.UNAVAILABLE, "the connection to " + origin.id() + " closed");
+      calls.removeCalls(
+          call -> call.origin().equals(origin),
+          call -> call.reply().completeExceptionally(new RequestFailedException(error)));
     }
   }
 }

@@ -3,6 +3,7 @@ package dev.fencecache.client.engine.routing;
 import dev.fencecache.client.engine.loop.DeadlineQueue;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.link.CallTable;
 import dev.fencecache.core.link.PeerLink;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.ControlMessage;
@@ -11,14 +12,14 @@ import dev.fencecache.core.runtime.Clock;
 import dev.fencecache.core.runtime.Connection;
 import dev.fencecache.core.runtime.ConnectionHandler;
 import dev.fencecache.core.runtime.NodeContext;
+import dev.fencecache.core.runtime.RemoteClock;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.function.Predicate;
 
 /** The connection to one node, with the calls in progress on it. Confined to the event loop. */
 public final class Peer implements ConnectionHandler {
+  static final Duration CLOCK_SAMPLE_INTERVAL = Duration.ofSeconds(30);
+
   private static final long CALL_TIMEOUT_NANOS = Duration.ofSeconds(4).toNanos();
   private static final long DEFERRAL_NANOS = Duration.ofMillis(40).toNanos();
   private static final int MAX_CALL_COUNT = 131_072;
@@ -34,7 +35,7 @@ public final class Peer implements ConnectionHandler {
   private static final double SUSPICION_COST = 3;
 
   public final Member member;
-  public final PeerClock peerClock;
+  public final RemoteClock peerClock;
   private final Clock clock;
   private final DeadlineQueue deadlines;
   private final HedgeDelay hedgeDelay;
@@ -45,8 +46,8 @@ public final class Peer implements ConnectionHandler {
   private final PeerHealth health;
   private final WarmUp warmUp;
   private final DeferredMessages deferredMessages;
-  private final Map<Long, Call> calls = new LinkedHashMap<>();
-  private long lastCallId;
+  private final CallTable<Call> calls = new CallTable<>();
+
   private long repliedAtNanos;
   private long backoffEndNanos;
 
@@ -64,7 +65,7 @@ public final class Peer implements ConnectionHandler {
     this.hedgeDelay = hedgeDelay;
     this.largeHedgeDelay = new HedgeDelay(Duration.ofNanos(hedgeDelay.getDelayNanos()));
     this.clock = context.getClock();
-    this.peerClock = new PeerClock(clock);
+    this.peerClock = new RemoteClock(clock, CLOCK_SAMPLE_INTERVAL.plusSeconds(10));
     this.deadlines = deadlines;
     this.repliedAtNanos = clock.readNanos();
     this.backoffEndNanos = repliedAtNanos;
@@ -77,7 +78,7 @@ public final class Peer implements ConnectionHandler {
 
   /** Returns whether a call can be sent. */
   public boolean isConnected() {
-    return connected && calls.size() < MAX_CALL_COUNT;
+    return connected && calls.getCallCount() < MAX_CALL_COUNT;
   }
 
   /** Returns whether a call can be expected to get a reply, however slowly. */
@@ -104,7 +105,7 @@ public final class Peer implements ConnectionHandler {
       return Double.POSITIVE_INFINITY;
     }
     return health.computeRelativeLatency()
-            * Math.min(MAX_LOAD_FACTOR, 1 + LOAD_FACTOR_PER_CALL * calls.size())
+            * Math.min(MAX_LOAD_FACTOR, 1 + LOAD_FACTOR_PER_CALL * calls.getCallCount())
         + (warmUp.isWarmFor(key) ? 0 : warmUp.isCopying() ? COPYING_COST : WARM_UP_COST)
         + (health.isSuspected() ? SUSPICION_COST : 0);
   }
@@ -204,7 +205,7 @@ public final class Peer implements ConnectionHandler {
   }
 
   public int getCallCount() {
-    return calls.size();
+    return calls.getCallCount();
   }
 
   public void flushRequests() {
@@ -214,9 +215,12 @@ public final class Peer implements ConnectionHandler {
   /** Repeats {@link Call#onSlow} now for the overdue calls on which something still depends. */
   void notifyWaitingCalls() {
     long nowNanos = clock.readNanos();
-    calls.values().stream()
-        .filter(call -> call.awaited)
-        .forEach(call -> deadlines.schedule(call, nowNanos));
+    calls.forEachCall(
+        call -> {
+          if (call.awaited) {
+            deadlines.schedule(call, nowNanos);
+          }
+        });
   }
 
   void abandonLargeCalls() {
@@ -246,7 +250,7 @@ public final class Peer implements ConnectionHandler {
       }
       return;
     }
-    calls.remove(call.callId);
+    calls.removeCall(call.callId);
     if (call.large) {
       largeLink.closeIfSilentSince(call.sentAtNanos);
     }
@@ -272,14 +276,14 @@ public final class Peer implements ConnectionHandler {
     if (message instanceof ControlMessage.CacheStatus status) {
       warmUp.recordStatus(status);
     } else if (message instanceof ControlMessage.Pong pong) {
-      peerClock.recordSample(pong);
+      peerClock.recordSample(pong.clockNanos());
     }
     handleReply(message, repliedAtNanos);
   }
 
   void handleReply(Message message, long nowNanos) {
     if (message instanceof CacheMessage.StreamWait) {
-      Call waiting = calls.get(message.callId());
+      Call waiting = calls.findCall(message.callId());
       if (waiting != null) {
         waiting.measured = false;
         deadlines.schedule(
@@ -288,7 +292,7 @@ public final class Peer implements ConnectionHandler {
       }
       return;
     }
-    Call call = calls.remove(message.callId());
+    Call call = calls.removeCall(message.callId());
     if (call == null) {
       return;
     }
@@ -319,19 +323,19 @@ public final class Peer implements ConnectionHandler {
   }
 
   private void registerCall(Call call, long overdueNanos) {
-    call.callId = ++lastCallId;
+    call.callId = calls.addCall(call);
     call.sentAtNanos = clock.readNanos();
-    calls.put(call.callId, call);
+
     deadlines.schedule(call, call.sentAtNanos + overdueNanos);
   }
 
   /** Ends the calls that meet {@code condition} with {@link Call#onLoss}. */
   private void abandonCalls(Predicate<Call> condition, String cause) {
-    for (Call call : new ArrayList<>(calls.values())) {
-      if (condition.test(call) && calls.remove(call.callId) != null) {
-        deadlines.cancel(call);
-        call.onLoss("node=" + member.id() + " " + cause);
-      }
-    }
+    calls.removeCalls(
+        condition,
+        call -> {
+          deadlines.cancel(call);
+          call.onLoss("node=" + member.id() + " " + cause);
+        });
   }
 }

@@ -64,7 +64,7 @@ public final class Router {
     this.reconnector = new Reconnector(context);
     this.locator = new PrimaryLocator(context, Membership.EMPTY, this::changePrimary);
     this.clockSampleTimer =
-        context.scheduleRepeating(PeerClock.SAMPLE_INTERVAL.toNanos(), this::samplePrimaryClock);
+        context.scheduleRepeating(Peer.CLOCK_SAMPLE_INTERVAL.toNanos(), this::samplePrimaryClock);
   }
 
   public Membership getMembership() {
