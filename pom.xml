@@ -21,6 +21,7 @@
     <module>fencecache-client</module>
     <module>fencecache-server</module>
     <module>fencecache-store</module>
+    <module>fencecache-local-postgres</module>
     <module>fencecache-postgres</module>
     <module>fencecache-gateway</module>
     <module>fencecache-launcher</module>
@@ -28,6 +29,7 @@
     <module>fencecache-simulator</module>
     <module>fencecache-benchmarks</module>
     <module>fencecache-cli</module>
+    <module>fencecache-tools</module>
     <module>packaging/client</module>
     <module>packaging/launcher</module>
     <module>fencecache-spring-boot-starter</module>
@@ -142,6 +144,11 @@
       <dependency>
         <groupId>dev.fencecache</groupId>
         <artifactId>fencecache-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.fencecache</groupId>
+        <artifactId>fencecache-local-postgres</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

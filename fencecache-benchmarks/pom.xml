@@ -39,5 +39,9 @@
       <groupId>io.lettuce</groupId>
       <artifactId>lettuce-core</artifactId>
     </dependency>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-local-postgres</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -41,18 +41,6 @@
       <artifactId>fencecache-launcher-unshaded</artifactId>
     </dependency>
     <dependency>
-      <groupId>dev.fencecache</groupId>
-      <artifactId>fencecache-workload</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.fencecache</groupId>
-      <artifactId>fencecache-simulator</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.fencecache</groupId>
-      <artifactId>fencecache-benchmarks</artifactId>
-    </dependency>
-    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
@@ -66,8 +54,8 @@
       <version>1.14.1</version>
     </dependency>
     <dependency>
-      <groupId>com.tngtech.archunit</groupId>
-      <artifactId>archunit</artifactId>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-benchmarks</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>
@@ -81,6 +69,11 @@
       <artifactId>error_prone_annotations</artifactId>
       <version>2.53.0</version>
     </dependency>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-local-postgres</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>
@@ -91,16 +84,16 @@
         </configuration>
       </plugin>
       <plugin>
-        <artifactId>maven-dependency-plugin</artifactId>
+        <!-- Other modules' tests use TestCluster and CommandResult. -->
+        <artifactId>maven-jar-plugin</artifactId>
         <executions>
           <execution>
-            <phase>package</phase>
             <goals>
-              <goal>build-classpath</goal>
+              <goal>test-jar</goal>
             </goals>
             <configuration>
-              <includeScope>runtime</includeScope>
-              <outputFile>${project.build.directory}/runtime-classpath.txt</outputFile>
+              <!-- They resolve this jar even in a build without tests. -->
+              <skip>false</skip>
             </configuration>
           </execution>
         </executions>
@@ -118,7 +111,7 @@
             <version>3.8.0</version>
             <configuration>
               <descriptors>
-                <descriptor>src/assembly/distribution.xml</descriptor>
+                <descriptor>${project.parent.basedir}/packaging/archives/server.xml</descriptor>
               </descriptors>
               <finalName>fencecache-${project.version}</finalName>
               <appendAssemblyId>false</appendAssemblyId>

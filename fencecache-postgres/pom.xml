@@ -44,5 +44,10 @@
       <artifactId>slf4j-simple</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-local-postgres</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -89,6 +89,11 @@
       <artifactId>fencecache-launcher-unshaded</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-local-postgres</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -13,15 +13,15 @@ compute_source_checksum() {
 
 # Compiles the checkout and copies the jars to $1/lib.
 create_build() {
-  local target_directory=$project_directory/fencecache-cli/target staging_directory jars
+  local target_directory=$project_directory/fencecache-tools/target staging_directory jars
   echo "Building fencecache" >&2
   MAVEN_OPTS="-XX:TieredStopAtLevel=1 -XX:+UseSerialGC ${MAVEN_OPTS:-}" \
-    run_maven --quiet --threads 4 -Dmaven.test.skip=true --projects fencecache-cli --also-make \
+    run_maven --quiet --threads 4 -Dmaven.test.skip=true --projects fencecache-tools --also-make \
     package >&2 </dev/null
   mkdir -p "$1"
   staging_directory=$(mktemp -d "$1/staging.XXXXXX")
   IFS=: read -r -a jars <<<"$(<"$target_directory/runtime-classpath.txt")"
-  cp "${jars[@]}" "$target_directory"/fencecache-cli-*.jar "$staging_directory"
+  cp "${jars[@]}" "$target_directory"/fencecache-tools-*[0-9].jar "$staging_directory"
   chmod 755 "$staging_directory"
   sync "$staging_directory"/*.jar "$staging_directory"
   mv "$staging_directory" "$1/lib"

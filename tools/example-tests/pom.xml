@@ -38,5 +38,10 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>dev.fencecache</groupId>
+      <artifactId>fencecache-local-postgres</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

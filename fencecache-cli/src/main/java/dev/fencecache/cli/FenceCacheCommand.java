@@ -12,6 +12,7 @@ import dev.fencecache.cli.cluster.StartCommand;
 import dev.fencecache.cli.cluster.StatusCommand;
 import dev.fencecache.cli.cluster.StopCommand;
 import dev.fencecache.cli.cluster.UpCommand;
+import dev.fencecache.cli.common.ExitCodes;
 import dev.fencecache.cli.data.DeleteCommand;
 import dev.fencecache.cli.data.GetCommand;
 import dev.fencecache.cli.data.PutCommand;
@@ -20,9 +21,6 @@ import dev.fencecache.cli.postgres.PostgresCommand;
 import dev.fencecache.cli.store.BackupCommand;
 import dev.fencecache.cli.store.RestoreCommand;
 import dev.fencecache.cli.warming.WarmCommand;
-import dev.fencecache.cli.workload.DemoCommand;
-import dev.fencecache.cli.workload.RunCommand;
-import dev.fencecache.cli.workload.WorkloadCommand;
 import dev.fencecache.launcher.config.ByteSize;
 import dev.fencecache.server.admin.BuildInfo;
 import java.io.UncheckedIOException;
@@ -33,6 +31,8 @@ import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Objects;
+import java.util.ServiceLoader;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -66,22 +66,13 @@ import picocli.CommandLine.Command;
       MemberCommand.class,
       PostgresCommand.class,
       WarmCommand.class,
-      BenchCommand.class,
       CanaryCommand.class,
-      DemoCommand.class,
-      RunCommand.class,
-      WorkloadCommand.class,
-      SimulateCommand.class,
       CommandLine.HelpCommand.class,
     })
 public final class FenceCacheCommand {
-  public static final int EXIT_SUCCESS = 0;
-
-  /** A check failed or a request was refused. */
-  public static final int EXIT_FAILURE = 1;
-
-  /** Bad usage or input. Commands report it by throwing {@link IllegalArgumentException}. */
-  public static final int EXIT_USAGE = 2;
+  /** The commands that a {@link CommandProvider} of the tools archive adds. */
+  private static final Set<String> TOOL_NAMES =
+      Set.of("bench", "demo", "run", "workload", "simulate");
 
   /** The end of a JSON syntax error that names the parser's Java options. */
   private static final Pattern PARSER_DETAIL =
@@ -96,9 +87,9 @@ public final class FenceCacheCommand {
 
   public static void main(String[] arguments) {
     int exitCode = createCommandLine().execute(arguments);
-    if (exitCode == EXIT_SUCCESS && System.out.checkError()) {
+    if (exitCode == ExitCodes.SUCCESS && System.out.checkError()) {
       System.err.println("error: the command ran, but cannot write to standard output");
-      exitCode = EXIT_FAILURE;
+      exitCode = ExitCodes.FAILURE;
     }
     System.exit(exitCode);
   }
@@ -106,6 +97,9 @@ public final class FenceCacheCommand {
   /** Returns the configured parser. */
   public static CommandLine createCommandLine() {
     var commandLine = new CommandLine(new FenceCacheCommand());
+    for (CommandProvider provider : ServiceLoader.load(CommandProvider.class)) {
+      provider.getCommandClasses().forEach(commandLine::addSubcommand);
+    }
     CommandLine.IParameterExceptionHandler usageHandler =
         commandLine.getParameterExceptionHandler();
     return commandLine
@@ -120,6 +114,10 @@ public final class FenceCacheCommand {
         .setExecutionStrategy(FenceCacheCommand::runCommand)
         .setParameterExceptionHandler(
             (error, arguments) -> {
+              if (arguments.length > 0 && isMissingTool(commandLine, arguments[0])) {
+                commandLine.getErr().println(describeMissingTool(arguments[0]));
+                return ExitCodes.USAGE;
+              }
               String message = redactUrls(String.valueOf(error.getMessage()), List.of(arguments));
               return usageHandler.handleParseException(
                   message.equals(error.getMessage())
@@ -130,8 +128,25 @@ public final class FenceCacheCommand {
         .setExecutionExceptionHandler(FenceCacheCommand::reportError);
   }
 
+  private static boolean isMissingTool(CommandLine root, String commandName) {
+    return TOOL_NAMES.contains(commandName) && !root.getSubcommands().containsKey(commandName);
+  }
+
+  private static String describeMissingTool(String commandName) {
+    return "error: command=%s needs the tools archive; unpack fencecache-tools-%s.tar.gz in the directory where you unpacked this one"
+        .formatted(commandName, BuildInfo.VERSION);
+  }
+
   /** A key or value that is spelled like a help option must not look like a completed command. */
   private static int runCommand(CommandLine.ParseResult parsed) {
+    // With --help, picocli does not report an unknown command.
+    for (String unknownName : parsed.unmatched()) {
+      CommandLine root = parsed.commandSpec().commandLine();
+      if (isMissingTool(root, unknownName)) {
+        root.getErr().println(describeMissingTool(unknownName));
+        return ExitCodes.USAGE;
+      }
+    }
     int exitCode = new CommandLine.RunLast().execute(parsed);
     CommandLine command = parsed.asCommandLineList().getLast();
     CommandLine.ParseResult result = command.getParseResult();
@@ -142,7 +157,7 @@ public final class FenceCacheCommand {
           .getErr()
           .println(
               "error: the command did not run; put -- before an argument that starts with a dash");
-      return EXIT_USAGE;
+      return ExitCodes.USAGE;
     }
     return exitCode;
   }
@@ -198,8 +213,8 @@ public final class FenceCacheCommand {
       error.printStackTrace(command.getErr());
     }
     return error instanceof IllegalArgumentException || error instanceof FileSystemException
-        ? EXIT_USAGE
-        : EXIT_FAILURE;
+        ? ExitCodes.USAGE
+        : ExitCodes.FAILURE;
   }
 
   private static String describeError(Throwable error) {

@@ -3,6 +3,7 @@ package dev.fencecache.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.cli.common.ExitCodes;
 import dev.fencecache.launcher.process.JavaCommand;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import java.io.PrintWriter;
@@ -44,6 +45,12 @@ public record CommandResult(int exitCode, String output, String errorOutput) {
   public String assertSuccess() {
     assertThat(exitCode).as("exit code of %s", this).isZero();
     return output;
+  }
+
+  /** Asserts a usage error whose message names no Java class. */
+  public void assertUsageError(String expectedText) {
+    assertError(ExitCodes.USAGE, expectedText);
+    assertThat(errorOutput).doesNotContain("java.", "dev.fencecache", "Exception", "Feature");
   }
 
   public void assertError(int expectedExitCode, String... expectedFragments) {

@@ -2,6 +2,7 @@ package dev.fencecache.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.fencecache.cli.common.ExitCodes;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,14 +15,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UsageErrorTest {
-  private static final String RUN = "run src/test/resources/workloads/every_fault.json ";
-
   @ParameterizedTest
   @CsvSource({
     "up --cache-memory 4GB --data-dir, such as 256MiB",
     "import rows.csv --encoding ansi --data-dir, encoding=ansi is unknown",
-    RUN + "--set copy_count=NaN --output, NaN",
-    RUN + "--set gateway={ --output, expected close marker",
     "put a -half --data-dir, -half",
     "put a -V-neck --data-dir, -V-neck",
     "put a -h --data-dir, did not run",
@@ -31,18 +28,11 @@ class UsageErrorTest {
     "get caf\uFFFD --data-dir, not valid text",
     "import rows.csv --key-prefix caf\uFFFD --data-dir, not valid text",
     "init --uncached-prefix caf\uFFFD --output, not valid text",
-    RUN + "--set foo=1 --output, --set foo=1: unknown key",
-    RUN + "--set copy_count=1.5 --output, must be an integer",
-    RUN + "--set uncached_prefixes=1 --output, expected an array"
   })
   void namesTheCauseAndNoJavaClass(String arguments, String expectedText, @TempDir Path directory) {
-    CommandResult result =
-        CommandResult.runCommand(
-            Stream.concat(Stream.of(arguments.split(" ", -1)), Stream.of(directory)).toArray());
-
-    result.assertError(FenceCacheCommand.EXIT_USAGE, expectedText);
-    assertThat(result.errorOutput())
-        .doesNotContain("java.", "dev.fencecache", "Exception", "Feature");
+    CommandResult.runCommand(
+            Stream.concat(Stream.of(arguments.split(" ", -1)), Stream.of(directory)).toArray())
+        .assertUsageError(expectedText);
   }
 
   @ParameterizedTest
@@ -52,8 +42,16 @@ class UsageErrorTest {
 
     CommandResult result = CommandResult.runCommand((Object[]) command.split(" ", -1));
 
-    assertThat(result.exitCode()).isEqualTo(FenceCacheCommand.EXIT_USAGE);
+    assertThat(result.exitCode()).isEqualTo(ExitCodes.USAGE);
     assertThat(result.errorOutput()).doesNotContain("hunter2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"demo", "bench store", "run workload.json", "workload", "simulate --help"})
+  void namesTheArchiveOfAMissingTool(String command) {
+    CommandResult.runCommand((Object[]) command.split(" ", -1))
+        .assertUsageError("needs the tools archive");
   }
 
   @Test
@@ -62,6 +60,6 @@ class UsageErrorTest {
 
     CommandResult.runProcess(
             builder -> builder.redirectOutput(new File("/dev/full")), "import", "--dry-run", file)
-        .assertError(FenceCacheCommand.EXIT_FAILURE, "cannot write to standard output");
+        .assertError(ExitCodes.FAILURE, "cannot write to standard output");
   }
 }

@@ -3,7 +3,7 @@ package dev.fencecache.benchmarks.peers;
 import dev.fencecache.benchmarks.harness.CpuAffinity;
 import dev.fencecache.benchmarks.harness.Dataset;
 import dev.fencecache.launcher.config.FileOperations;
-import dev.fencecache.launcher.process.PortReservation;
+import dev.fencecache.transport.PortReservation;
 import dev.fencecache.workload.peer.PeerProgram;
 import dev.fencecache.workload.peer.PeerServer;
 import java.net.InetAddress;

@@ -7,7 +7,7 @@ import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.Topology;
-import dev.fencecache.launcher.process.PortReservation;
+import dev.fencecache.transport.PortReservation;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;

@@ -2,9 +2,9 @@ package dev.fencecache.cli.canary;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.fencecache.cli.ConfigOptions;
-import dev.fencecache.cli.Console;
-import dev.fencecache.cli.FenceCacheCommand;
+import dev.fencecache.cli.common.ConfigOptions;
+import dev.fencecache.cli.common.Console;
+import dev.fencecache.cli.common.ExitCodes;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.exception.FenceCacheException;
 import dev.fencecache.core.cluster.Membership;
@@ -105,7 +105,7 @@ public final class CanaryCommand implements Callable<Integer> {
         Polling.sleep(Duration.ofMillis(intervalMillis));
         printMeasurement(canary);
       }
-      return canary.hasFailed() ? FenceCacheCommand.EXIT_FAILURE : FenceCacheCommand.EXIT_SUCCESS;
+      return canary.hasFailed() ? ExitCodes.FAILURE : ExitCodes.SUCCESS;
     }
   }
 

@@ -1,6 +1,6 @@
 package dev.fencecache.cli.cluster;
 
-import dev.fencecache.cli.Console;
+import dev.fencecache.cli.common.Console;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.Lifetime;

@@ -1,11 +1,11 @@
 package dev.fencecache.cli.cluster;
 
-import dev.fencecache.cli.ConfigOptions;
-import dev.fencecache.cli.Console;
+import dev.fencecache.cli.common.ConfigOptions;
+import dev.fencecache.cli.common.Console;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.MemberConfig;
-import dev.fencecache.launcher.process.PortReservation;
+import dev.fencecache.transport.PortReservation;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.fencecache.cli.cluster;
 
-import dev.fencecache.cli.DataDirectoryOption;
-import dev.fencecache.cli.FenceCacheCommand;
+import dev.fencecache.cli.common.DataDirectoryOption;
+import dev.fencecache.cli.common.ExitCodes;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.ClusterDirectory;
 import dev.fencecache.launcher.JvmOptions;
@@ -69,6 +69,6 @@ public final class NodeCommand implements Callable<Integer> {
           .addAll(0, List.of("env", "CLASSPATH=" + builder.environment().get("CLASSPATH")));
       Files.writeString(Path.of(commandFile), String.join("\0", builder.command()) + "\0");
     }
-    return FenceCacheCommand.EXIT_SUCCESS;
+    return ExitCodes.SUCCESS;
   }
 }

@@ -1,8 +1,8 @@
 package dev.fencecache.cli.cluster;
 
-import dev.fencecache.cli.ConfigOptions;
-import dev.fencecache.cli.Console;
-import dev.fencecache.cli.FenceCacheCommand;
+import dev.fencecache.cli.common.ConfigOptions;
+import dev.fencecache.cli.common.Console;
+import dev.fencecache.cli.common.ExitCodes;
 import dev.fencecache.launcher.status.ClusterMonitor;
 import dev.fencecache.launcher.status.ClusterStatus;
 import dev.fencecache.launcher.status.NodeSummary;
@@ -45,7 +45,7 @@ public final class StatusCommand implements Callable<Integer> {
           check
               ? !status.warnings().isEmpty()
               : status.nodes().stream().allMatch(node -> node.pid() == null);
-      return failed ? FenceCacheCommand.EXIT_FAILURE : FenceCacheCommand.EXIT_SUCCESS;
+      return failed ? ExitCodes.FAILURE : ExitCodes.SUCCESS;
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.fencecache.cli.cluster;
 
-import dev.fencecache.cli.Console;
-import dev.fencecache.cli.DataDirectoryOption;
+import dev.fencecache.cli.common.Console;
+import dev.fencecache.cli.common.DataDirectoryOption;
 import dev.fencecache.cli.postgres.PostgresOptions;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.launcher.ClusterDirectory;

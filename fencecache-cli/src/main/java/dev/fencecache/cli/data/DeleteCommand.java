@@ -1,6 +1,6 @@
 package dev.fencecache.cli.data;
 
-import dev.fencecache.cli.Console;
+import dev.fencecache.cli.common.Console;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 

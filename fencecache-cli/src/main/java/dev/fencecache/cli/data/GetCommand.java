@@ -2,9 +2,9 @@ package dev.fencecache.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.fencecache.cli.ClientOptions;
-import dev.fencecache.cli.Console;
-import dev.fencecache.cli.FenceCacheCommand;
+import dev.fencecache.cli.common.ClientOptions;
+import dev.fencecache.cli.common.Console;
+import dev.fencecache.cli.common.ExitCodes;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.ReadOptions;
 import dev.fencecache.client.ReadResult;
@@ -62,9 +62,7 @@ public final class GetCommand implements Callable<Integer> {
       ReadResult result =
           client.get(keyBytes, primary ? ReadOptions.primary() : ReadOptions.defaults());
       printResult(result);
-      return failIfAbsent && !result.isPresent()
-          ? FenceCacheCommand.EXIT_FAILURE
-          : FenceCacheCommand.EXIT_SUCCESS;
+      return failIfAbsent && !result.isPresent() ? ExitCodes.FAILURE : ExitCodes.SUCCESS;
     }
   }
 

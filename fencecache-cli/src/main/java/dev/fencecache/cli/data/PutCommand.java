@@ -2,7 +2,7 @@ package dev.fencecache.cli.data;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.fencecache.cli.Console;
+import dev.fencecache.cli.common.Console;
 import dev.fencecache.core.data.Limits;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,7 +1,7 @@
 package dev.fencecache.cli.data;
 
-import dev.fencecache.cli.ClientOptions;
-import dev.fencecache.cli.Console;
+import dev.fencecache.cli.common.ClientOptions;
+import dev.fencecache.cli.common.Console;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.Transaction;
 import dev.fencecache.core.data.Key;

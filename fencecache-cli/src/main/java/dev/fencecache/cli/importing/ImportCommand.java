@@ -2,9 +2,9 @@ package dev.fencecache.cli.importing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.fencecache.cli.ClientOptions;
-import dev.fencecache.cli.Console;
-import dev.fencecache.cli.FenceCacheCommand;
+import dev.fencecache.cli.common.ClientOptions;
+import dev.fencecache.cli.common.Console;
+import dev.fencecache.cli.common.ExitCodes;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.Deployment;
@@ -114,7 +114,7 @@ public final class ImportCommand implements Callable<Integer> {
           "path=" + inputFile + " changed while it was read; nothing was imported");
     }
     importFile(copy);
-    return FenceCacheCommand.EXIT_SUCCESS;
+    return ExitCodes.SUCCESS;
   }
 
   private Map<String, Object> readAttributes() throws IOException {

@@ -1,8 +1,8 @@
 package dev.fencecache.cli.postgres;
 
-import dev.fencecache.cli.ConfigOptions;
-import dev.fencecache.cli.Console;
-import dev.fencecache.cli.FenceCacheCommand;
+import dev.fencecache.cli.common.ConfigOptions;
+import dev.fencecache.cli.common.Console;
+import dev.fencecache.cli.common.ExitCodes;
 import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.postgres.DeploymentCheck.Finding;
 import dev.fencecache.postgres.DeploymentCheck.Severity;
@@ -200,8 +200,8 @@ public final class PostgresCommand {
                     List.of(finding.severity().name().toLowerCase(Locale.ROOT), finding.message()))
             .toList());
     return findings.stream().anyMatch(finding -> finding.severity() == Severity.ERROR)
-        ? FenceCacheCommand.EXIT_FAILURE
-        : FenceCacheCommand.EXIT_SUCCESS;
+        ? ExitCodes.FAILURE
+        : ExitCodes.SUCCESS;
   }
 
   @Command(

@@ -1,6 +1,6 @@
 package dev.fencecache.cli.postgres;
 
-import dev.fencecache.cli.Console;
+import dev.fencecache.cli.common.Console;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.PostgresConfig;
 import dev.fencecache.launcher.config.Secrets;

@@ -1,7 +1,7 @@
 package dev.fencecache.cli.store;
 
-import dev.fencecache.cli.ConfigOptions;
-import dev.fencecache.cli.Console;
+import dev.fencecache.cli.common.ConfigOptions;
+import dev.fencecache.cli.common.Console;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.config.ClusterConfig;

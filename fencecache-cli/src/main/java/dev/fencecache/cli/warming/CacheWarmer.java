@@ -1,6 +1,6 @@
 package dev.fencecache.cli.warming;
 
-import dev.fencecache.cli.Console;
+import dev.fencecache.cli.common.Console;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.KeyResult;
 import dev.fencecache.client.exception.FenceCacheException;

@@ -1,8 +1,8 @@
 package dev.fencecache.cli.warming;
 
-import dev.fencecache.cli.ConfigOptions;
-import dev.fencecache.cli.Console;
-import dev.fencecache.cli.FenceCacheCommand;
+import dev.fencecache.cli.common.ConfigOptions;
+import dev.fencecache.cli.common.Console;
+import dev.fencecache.cli.common.ExitCodes;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.runtime.Permission;
@@ -72,7 +72,7 @@ public final class WarmCommand implements Callable<Integer> {
         for (KeyScanner scanner : scanners) {
           rejectedCount += warmer.warmKeys(scanner);
         }
-        return rejectedCount == 0 ? FenceCacheCommand.EXIT_SUCCESS : FenceCacheCommand.EXIT_FAILURE;
+        return rejectedCount == 0 ? ExitCodes.SUCCESS : ExitCodes.FAILURE;
       }
     } catch (SQLException e) {
       throw new IllegalStateException("PostgreSQL at " + url + ": " + Sql.describeFailure(e), e);

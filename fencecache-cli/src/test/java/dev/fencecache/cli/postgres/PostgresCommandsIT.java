@@ -3,11 +3,10 @@ package dev.fencecache.cli.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.fencecache.cli.CommandResult;
-import dev.fencecache.cli.FenceCacheCommand;
 import dev.fencecache.cli.TestCluster;
+import dev.fencecache.cli.common.ExitCodes;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.KeyResult;
 import dev.fencecache.client.ReadOptions;
@@ -15,8 +14,8 @@ import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.launcher.process.OwnedProcesses;
 import dev.fencecache.launcher.process.Polling;
-import dev.fencecache.launcher.process.PortReservation;
 import dev.fencecache.postgres.local.LocalServer;
+import dev.fencecache.transport.PortReservation;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -46,12 +45,11 @@ class PostgresCommandsIT {
       String url = server.getUrl();
       assertThat(runPostgres("install", url, "--dry-run").assertSuccess())
           .contains("CREATE SCHEMA");
-      assertThat(runPostgres("check", url).exitCode()).isEqualTo(FenceCacheCommand.EXIT_FAILURE);
+      assertThat(runPostgres("check", url).exitCode()).isEqualTo(ExitCodes.FAILURE);
       new TestCluster(directory)
           .runCommand("up", "--postgres-url", url, "--table", "product")
-          .assertError(FenceCacheCommand.EXIT_FAILURE, "postgres install");
-      runPostgres("install", url, "--columns", "name")
-          .assertError(FenceCacheCommand.EXIT_USAGE, "column=name");
+          .assertError(ExitCodes.FAILURE, "postgres install");
+      runPostgres("install", url, "--columns", "name").assertError(ExitCodes.USAGE, "column=name");
       runPostgres("install", url, "--columns", "title").assertSuccess();
 
       try (var cluster =
@@ -83,7 +81,7 @@ class PostgresCommandsIT {
         assertThat(readValue(cluster, "product:42")).contains("Desk");
         cluster
             .runCommand("member", "add", "replica")
-            .assertError(FenceCacheCommand.EXIT_USAGE, "--postgres-replica-url");
+            .assertError(ExitCodes.USAGE, "--postgres-replica-url");
         cluster
             .runCommand("member", "add", "replica", "--postgres-replica-url", standby.getUrl())
             .assertSuccess();
@@ -122,23 +120,6 @@ class PostgresCommandsIT {
       }
       runPostgres("uninstall", url).assertSuccess();
     }
-  }
-
-  @Test
-  void keepsPromisesAndRecoversThroughCrashAndPromotion() throws IOException {
-    CommandResult.runCommand(
-            "run",
-            "src/test/resources/workloads/postgres_failover.json",
-            "--database",
-            "postgres",
-            "--output",
-            directory)
-        .assertSuccess();
-
-    JsonNode report = new ObjectMapper().readTree(directory.resolve("report.json").toFile());
-    assertThat(report.required("violation_count").asLong()).isZero();
-    assertThat(report.required("final_row_count").asLong()).isPositive();
-    assertThat(report.requiredAt("/phases/2/on_time_share").asDouble()).isPositive();
   }
 
   private static void assertOnlyUnknownPrefixIsRejected(FenceCacheClient client) {

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.fencecache.cli.CommandResult;
-import dev.fencecache.cli.FenceCacheCommand;
 import dev.fencecache.cli.TestCluster;
+import dev.fencecache.cli.common.ExitCodes;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.ReadOptions;
 import dev.fencecache.client.exception.FreshnessUnprovenException;
@@ -36,7 +36,7 @@ class ViewCommandsIT extends DatabaseFixture {
     String url = "--url=" + server.getUrl();
     Path file = directory.resolve("views.json");
     CommandResult.runCommand("postgres", "install", url, "--views", file)
-        .assertError(FenceCacheCommand.EXIT_USAGE, "views.json");
+        .assertError(ExitCodes.USAGE, "views.json");
     Files.writeString(
         file,
         CommandResult.runCommand("postgres", "suggest", url, "--table=product").assertSuccess());

@@ -9,7 +9,7 @@ import dev.fencecache.client.ReadResult;
 import dev.fencecache.client.Session;
 import dev.fencecache.client.Transaction;
 import dev.fencecache.core.runtime.Permission;
-import dev.fencecache.launcher.process.PortReservation;
+import dev.fencecache.transport.PortReservation;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

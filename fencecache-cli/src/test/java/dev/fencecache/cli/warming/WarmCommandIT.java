@@ -3,8 +3,8 @@ package dev.fencecache.cli.warming;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.cli.CommandResult;
-import dev.fencecache.cli.FenceCacheCommand;
 import dev.fencecache.cli.TestCluster;
+import dev.fencecache.cli.common.ExitCodes;
 import dev.fencecache.cli.postgres.DatabaseFixture;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.core.runtime.Permission;
@@ -41,9 +41,9 @@ class WarmCommandIT extends DatabaseFixture {
     try (var cluster = startCluster("--postgres-writer-endpoint")) {
       cluster
           .runCommand("warm", "--view=pages")
-          .assertError(FenceCacheCommand.EXIT_USAGE, "view=pages is not installed");
+          .assertError(ExitCodes.USAGE, "view=pages is not installed");
       CommandResult oversized = cluster.runCommand("warm", "--table=manual");
-      assertThat(oversized.exitCode()).isEqualTo(FenceCacheCommand.EXIT_FAILURE);
+      assertThat(oversized.exitCode()).isEqualTo(ExitCodes.FAILURE);
       assertThat(oversized.toString())
           .contains("key=manual:1", "Warmed 1 keys", "rejected_key_count=1");
       server.runSql("DELETE FROM manual");

@@ -8,7 +8,7 @@ import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
 import dev.fencecache.launcher.config.MemberConfig;
 import dev.fencecache.launcher.config.Topology;
-import dev.fencecache.launcher.process.PortReservation;
+import dev.fencecache.transport.PortReservation;
 import java.io.InputStream;
 import java.net.ConnectException;
 import java.net.Socket;

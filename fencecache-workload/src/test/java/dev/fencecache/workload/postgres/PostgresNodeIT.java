@@ -2,8 +2,8 @@ package dev.fencecache.workload.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.fencecache.launcher.process.PortReservation;
 import dev.fencecache.postgres.local.LocalServer;
+import dev.fencecache.transport.PortReservation;
 import dev.fencecache.workload.log.RunClock;
 import java.sql.Connection;
 import java.util.List;

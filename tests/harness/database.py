@@ -1,0 +1,45 @@
+"""A PostgreSQL server."""
+
+import shutil
+import socket
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import psycopg
+
+from .cluster import Cluster
+
+
+class Database:
+    """A PostgreSQL server."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        directory.mkdir(0o700)
+        shutil.chown(directory, "postgres")
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            self.port: int = listener.getsockname()[1]
+        self.url = f"jdbc:postgresql://127.0.0.1:{self.port}/postgres?user=postgres"
+
+    def run_program(self, name: str, *arguments: object, check: bool = True) -> subprocess.CompletedProcess[str]:
+        program = max(Path("/usr/lib/postgresql").glob(f"*/bin/{name}"))
+        return subprocess.run(
+            [program, *map(str, arguments)], check=check, text=True, capture_output=True, timeout=300,
+            cwd=self.directory, user="postgres",
+            env={"PGDATA": str(self.directory), "PGHOST": "127.0.0.1", "PGPORT": str(self.port)})
+
+    def start_server(self) -> None:
+        self.run_program("pg_ctl", "start", "--log=server.log", "--options=-c unix_socket_directories=''")
+
+    def stop_server(self) -> None:
+        self.run_program("pg_ctl", "stop", "--mode=immediate")
+
+    def run_sql(self, statement: str) -> list[tuple[Any, ...]]:
+        with psycopg.connect(self.url.removeprefix("jdbc:"), autocommit=True) as connection:
+            cursor = connection.execute(statement)
+            return cursor.fetchall() if cursor.description else []
+
+    def serve_table(self, name: str, cluster: Cluster) -> None:
+        cluster.run_command("postgres", "install", "--url", self.url, "--table", name)
+        cluster.start_nodes("--postgres-url", self.url)

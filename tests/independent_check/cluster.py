@@ -1,0 +1,182 @@
+"""A local cluster, managed through the command line, and two Java application processes."""
+
+import json
+import os
+import shutil
+import signal
+import socket
+import ssl
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+from .connections import HOST, Connection, HttpConnection, JavaConnection, RespConnection
+from .record import UNCACHED_PREFIX
+
+PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
+DRIVER_SOURCE = "tools/independent-check/src/main/java/dev/fencecache/independentcheck/ClientDriver.java"
+NEAR_CACHE_BYTES = {"client-1": 32 << 20, "client-2": 0}
+DRIVERS = list(NEAR_CACHE_BYTES)
+GATEWAYS = ["gateway-1", "gateway-2", "gateway-3"]
+BUSY_GATEWAY = GATEWAYS[0]
+DEFAULT_SETTINGS = {"cache_threads": 2, "store_min_log": "8MiB"}
+
+
+def find_free_port() -> int:
+    with socket.create_server((HOST, 0)) as listener:
+        return int(listener.getsockname()[1])
+
+
+def wait_until(condition: Callable[[], object], description: str, timeout_s: float = 90) -> None:
+    """Polls `condition`, which counts as false while it raises OSError."""
+    deadline = time.monotonic() + timeout_s
+    while time.monotonic() < deadline:
+        try:
+            if condition():
+                return
+        except OSError:
+            pass
+        time.sleep(0.1)
+    raise RuntimeError(f"timeout_s={timeout_s} elapsed waiting for {description}")
+
+
+class Cluster:
+    def __init__(self, directory: Path, settings: dict[str, Any]) -> None:
+        self.directory = directory
+        self.settings = settings
+        self.checkout = PROJECT_DIRECTORY
+        # A request id lasts 10 minutes, and a resend can wait 85 s in a paused process.
+        self.max_resend_age_s = 500
+        # An early release has no views, no DB.SYNC and no session across gateways.
+        self.is_early_release = False
+        self.uses_postgres = False
+        self.tls_context: ssl.SSLContext | None = None
+        self.data_directory = directory / "cluster"
+        self.secrets_directory = self.data_directory / "secrets"
+        self.nodes: dict[str, dict[str, Any]] = {}
+        self.drivers: dict[str, subprocess.Popen[bytes]] = {}
+        self.driver_ports: dict[str, int] = {}
+
+    def get_program(self) -> str:
+        return str(self.checkout / "fencecache")
+
+    def try_command(self, *arguments: str) -> subprocess.CompletedProcess[bytes]:
+        command = [self.get_program(), *arguments, "--data-dir", str(self.data_directory)]
+        return subprocess.run(command, capture_output=True, timeout=600, check=False)
+
+    def run_command(self, *arguments: str) -> None:
+        result = self.try_command(*arguments)
+        if result.returncode != 0:
+            output = (result.stdout + result.stderr).decode()
+            raise RuntimeError(f"command={arguments} failed: {output}")
+        nodes = json.loads((self.data_directory / "cluster.json").read_text())["nodes"]
+        self.nodes = {node["id"]: node for node in nodes}
+
+    def start_nodes(self, *options: str) -> None:
+        settings = {"uncached_prefixes": [UNCACHED_PREFIX], "fault_injection": True}
+        # Only the callers that use TLS present credentials.
+        settings["authentication"] = self.settings.get("tls", False)
+        path = self.directory / "settings.json"
+        path.write_text(json.dumps(DEFAULT_SETTINGS | self.settings | settings))
+        counts = ["--relays=2", f"--gateways={len(GATEWAYS)}"]
+        self.run_command("up", "--config", str(path), *counts, *options)
+        if self.settings.get("tls"):
+            self.tls_context = ssl.create_default_context(cafile=self.secrets_directory / "ca.pem")
+
+    def read_credential(self, name: str) -> str:
+        return (self.secrets_directory / f"{name}.credential").read_text().strip()
+
+    def start_driver(self, name: str) -> None:
+        self.driver_ports[name] = find_free_port()
+        seeds = [f"{HOST}:{self.nodes[node_id]['port']}" for node_id in self.list_nodes("cache")]
+        java_home = os.environ.get("CLIENT_JAVA_HOME", os.environ["JAVA_HOME"])
+        java = [f"{java_home}/bin/java", "-Xmx256m", "-XX:+UseSerialGC"]
+        if self.tls_context:
+            java.append(f"-Dsecrets.directory={self.secrets_directory}")
+        arguments = [str(self.driver_ports[name]), name, str(NEAR_CACHE_BYTES[name]), *seeds]
+        source = self.checkout / DRIVER_SOURCE
+        with (self.data_directory / "logs" / f"{name}.log").open("ab") as log:
+            self.drivers[name] = subprocess.Popen(
+                [*java, str(source), *arguments], stdout=log, stderr=log
+            )
+        wait_until(lambda: self.open_connection("java", name), f"driver={name}")
+
+    def stop_processes(self) -> None:
+        for driver in self.drivers.values():
+            driver.kill()
+            driver.wait()
+        if (self.data_directory / "cluster.json").exists():
+            self.run_command("down")
+            shutil.rmtree(self.data_directory / "nodes", ignore_errors=True)
+
+    def list_nodes(self, role: str) -> list[str]:
+        return [node_id for node_id, node in self.nodes.items() if node["role"] == role]
+
+    def open_connection(self, interface: str, process: str) -> Connection:
+        if interface == "java":
+            return JavaConnection(process, self.driver_ports[process])
+        port = self.nodes[process][f"{interface}_port"]
+        connection = (RespConnection if interface == "resp" else HttpConnection)(process, port)
+        if self.tls_context:
+            connection.start_tls(self.tls_context)
+            connection.present_credential(self.read_credential("commit"))
+        if self.has_shared_session():
+            connection.shared_session = "gateways"
+        return connection
+
+    def has_shared_session(self) -> bool:
+        is_enabled = bool(self.settings.get("gateway", {}).get("shared_session", True))
+        return is_enabled and not self.is_early_release
+
+    def has_views(self) -> bool:
+        return self.uses_postgres and not self.is_early_release
+
+    def send_signal(self, process: str, signal_number: signal.Signals) -> None:
+        if process in self.drivers:
+            self.drivers[process].send_signal(signal_number)
+        else:
+            os.kill(self.nodes[process]["pid"], signal_number)
+
+    def request_admin(self, node_id: str, path: str, body: bytes | None = None) -> str:
+        scheme = "https" if self.tls_context else "http"
+        node = self.nodes[node_id]
+        request = urllib.request.Request(
+            f"{scheme}://{node['host']}:{node['admin_port']}{path}",
+            body,
+            {"Authorization": f"Bearer {self.read_credential('admin')}"},
+            method="PUT" if body else "GET",
+        )
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=self.tls_context)
+        )
+        with opener.open(request, timeout=30) as response:
+            return bytes(response.read()).decode()
+
+    def set_faults(self, node_id: str, **faults: object) -> None:
+        defaults = {
+            "blocked_peer_ids": [],
+            "send_delay_millis": 0,
+            "clock_offset_millis": 0,
+            "replica_lag_millis": 0,
+            "outbox_records_per_second": -1,
+        }
+        self.request_admin(node_id, "/faults", json.dumps(defaults | faults).encode())
+
+    def read_metric(self, node_id: str, name: str) -> float:
+        lines = self.request_admin(node_id, "/metrics").splitlines()
+        prefix = f"fencecache_{name}{{"
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(prefix))
+
+    def find_primary(self, excluded_id: str | None = None) -> str:
+        origins = {*self.list_nodes("primary_group"), *self.list_nodes("replica")} - {excluded_id}
+        primaries: list[str] = []
+
+        def poll_origins() -> list[str]:
+            primaries.extend(node for node in origins if self.read_metric(node, "is_primary"))
+            return primaries
+
+        wait_until(poll_origins, "a primary")
+        return primaries[0]
