@@ -1,22 +1,30 @@
 package dev.fencecache.spring;
 
 import com.fasterxml.jackson.annotation.JsonAlias;
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.PropertyName;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.introspect.Annotated;
+import com.fasterxml.jackson.databind.introspect.AnnotatedClass;
+import com.fasterxml.jackson.databind.introspect.AnnotatedField;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
 import com.fasterxml.jackson.databind.introspect.AnnotatedMethod;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
+import com.fasterxml.jackson.databind.introspect.VisibilityChecker;
 import java.io.IOException;
 import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ReflectionUtils;
 import org.springframework.util.StringUtils;
@@ -24,6 +32,7 @@ import org.springframework.util.StringUtils;
 /**
  * Fills {@code addressLine1} also from a column {@code address_line_1} or {@code "addressLine1"},
  * unless an annotation names the property's columns. Jackson expects only {@code address_line1}.
+ * Fills a JPA class as JPA does: through its fields, from the columns that {@code @Column} names.
  */
 final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
   private static final Pattern DIGIT_SEPARATOR = Pattern.compile("(?<=[a-z])_(?=[0-9])");
@@ -68,7 +77,59 @@ final class ColumnAliasIntrospector extends JacksonAnnotationIntrospector {
   }
 
   @Override
+  public VisibilityChecker<?> findAutoDetectVisibility(
+      AnnotatedClass type, VisibilityChecker<?> defaults) {
+    VisibilityChecker<?> checker = defaults;
+    if (JpaMapping.isPersistentClass(type.getRawType())) {
+      checker = defaults.with(Visibility.NONE).withFieldVisibility(Visibility.ANY);
+    } else if (hasOnlyFields(type)) {
+      checker = defaults.withFieldVisibility(Visibility.ANY);
+    }
+    return super.findAutoDetectVisibility(type, checker);
+  }
+
+  /** Jackson would leave every field of such a class unset that is not public and has no getter. */
+  private static boolean hasOnlyFields(AnnotatedClass type) {
+    return type.getRawType().getClassLoader() != null
+        && !type.getRawType().isEnum()
+        && type.getConstructors().isEmpty()
+        && StreamSupport.stream(type.memberMethods().spliterator(), false)
+            .allMatch(
+                method -> method.getParameterCount() == 0 || method.getName().equals("equals"));
+  }
+
+  /** A {@code @JsonIgnore} on a JPA column describes the application's HTTP API. */
+  @Override
+  public boolean hasIgnoreMarker(AnnotatedMember member) {
+    if (!JpaMapping.isPersistentClass(member.getDeclaringClass())) {
+      return super.hasIgnoreMarker(member);
+    }
+    return member.getMember() instanceof Field field
+        && (JpaMapping.isTransient(field)
+            || Modifier.isTransient(field.getModifiers())
+            || (super.hasIgnoreMarker(member) && !JpaMapping.isColumn(field)));
+  }
+
+  @Override
+  public @Nullable PropertyName findNameForDeserialization(Annotated member) {
+    List<String> columnNames = listJpaColumnNames(member);
+    return columnNames.isEmpty()
+        ? super.findNameForDeserialization(member)
+        : PropertyName.construct(columnNames.get(0));
+  }
+
+  private static List<String> listJpaColumnNames(Annotated member) {
+    return member instanceof AnnotatedField field
+        ? JpaMapping.listColumnNames(field.getAnnotated())
+        : List.of();
+  }
+
+  @Override
   public @Nullable List<PropertyName> findPropertyAliases(Annotated member) {
+    List<String> columnNames = listJpaColumnNames(member);
+    if (!columnNames.isEmpty()) {
+      return columnNames.stream().skip(1).map(PropertyName::construct).toList();
+    }
     PropertyName explicitName = findNameForDeserialization(member);
     if (member.hasAnnotation(JsonAlias.class)
         || (explicitName != null && explicitName.hasSimpleName())) {

@@ -65,6 +65,9 @@ final class RowDecoder {
         .addModules(moduleBeans)
         .addModule(
             new SimpleModule().setDeserializerModifier(new ShadowedAliasModifier(shadowedAliases)))
+        // A later modifier runs first, so the check sees the names that the one above has restored.
+        .addModule(
+            new SimpleModule().setDeserializerModifier(new ColumnCheckingDeserializer.Modifier()))
         .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
         .disable(
             DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,

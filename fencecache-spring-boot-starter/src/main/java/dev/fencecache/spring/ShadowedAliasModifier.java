@@ -36,7 +36,8 @@ final class ShadowedAliasModifier extends BeanDeserializerModifier {
   @Override
   public JsonDeserializer<?> modifyDeserializer(
       DeserializationConfig config, BeanDescription description, JsonDeserializer<?> deserializer) {
-    if (shadowedAliases.isEmpty() || !(deserializer instanceof BeanDeserializerBase bean)) {
+    if (shadowedAliases.isEmpty()
+        || !(deserializer.getDelegatee() instanceof BeanDeserializerBase bean)) {
       return deserializer;
     }
     Set<String> aliases =

@@ -4,9 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonProperty;
+import jakarta.persistence.AttributeOverride;
+import jakarta.persistence.Column;
+import jakarta.persistence.Convert;
+import jakarta.persistence.Entity;
+import jakarta.persistence.Id;
+import jakarta.persistence.MappedSuperclass;
+import jakarta.persistence.Transient;
 import java.io.IOException;
+import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +77,121 @@ class RowDecoderTest {
   void fillsBooleanFieldByEachNameOfFieldAndSetter(String columnName) throws IOException {
     assertThat(decodeValue("{\"" + columnName + "\":true}", Offer.class).orElseThrow().isInStock2)
         .isTrue();
+  }
+
+  @MappedSuperclass
+  static class BaseEntity {
+    @Id
+    @JsonIgnore
+    @Column(name = "PRODUCT_ID")
+    Long id;
+  }
+
+  @Entity
+  static final class ProductEntity extends BaseEntity {
+    @Column(name = "PRODUCT_SHIP")
+    private boolean productShipeable;
+
+    @Column(name = "\"ReviewAvg\"")
+    @JsonProperty("stars")
+    BigDecimal rating;
+
+    String skuCode;
+    String title;
+    @Transient String label;
+
+    @Column(name = "displayName")
+    public String getTitle() {
+      return title;
+    }
+
+    public boolean isProductShipeable() {
+      return productShipeable;
+    }
+
+    public void setProductShipeable(boolean isShipeable) {
+      productShipeable = !isShipeable;
+    }
+  }
+
+  @Entity
+  static final class ConvertedEntity {
+    @Convert String code;
+  }
+
+  @Entity
+  static final class DurationEntity {
+    Duration code;
+  }
+
+  @Entity
+  @AttributeOverride(name = "id", column = @Column(name = "code"))
+  static final class OverridingEntity extends BaseEntity {}
+
+  static final class FieldHolder {
+    long id;
+    boolean isActive;
+  }
+
+  record Item(long id, String title, @Nullable String note, Optional<String> color) {}
+
+  record Basket(String title, List<Item> items) {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"display_name", "displayname"})
+  void fillsEntityFromColumnsOfItsAnnotations(String titleColumn) throws IOException {
+    String row =
+        "{'id':9,'product_id':1,'product_ship':true,'ReviewAvg':4.50,'sku_code':'a','label':'b','%s':'c'}";
+
+    ProductEntity product =
+        decodeValue(row.formatted(titleColumn).replace('\'', '"'), ProductEntity.class)
+            .orElseThrow();
+
+    assertThat(product)
+        .extracting("id", "productShipeable", "rating", "skuCode", "title", "label")
+        .containsExactly(1L, true, new BigDecimal("4.50"), "a", "c", null);
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {ConvertedEntity.class, DurationEntity.class, OverridingEntity.class})
+  void refusesEntityThatJpaWouldFillDifferently(Class<?> type) {
+    assertThatIOException()
+        .isThrownBy(() -> decodeValue("{\"code\":1,\"product_id\":2}", type))
+        .withMessageContaining("field=");
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {ProductEntity.class, FieldHolder.class, Account.class, Item.class})
+  void refusesValueWithoutColumnForProperty(Class<?> type) {
+    assertThatIOException()
+        .isThrownBy(
+            () ->
+                decodeValue(
+                    "{\"id\":1,\"other\":{\"title\":1,\"active\":1,\"is_active\":1}}", type))
+        .withMessageContaining("lacks columns=");
+  }
+
+  @Test
+  void checksColumnsOfEachNestedObject() {
+    assertThatIOException()
+        .isThrownBy(() -> decodeValue("{\"title\":\"a\",\"items\":[{\"id\":1}]}", Basket.class))
+        .withMessageContaining("columns=[title] of type=" + Item.class.getName());
+    assertThatIOException()
+        .isThrownBy(() -> decodeValue("{\"items\":[{\"id\":1,\"title\":\"a\"}]}", Basket.class))
+        .withMessageContaining("columns=[title] of type=" + Basket.class.getName());
+  }
+
+  @Test
+  void acceptsNullColumnAndMissingOptionalColumns() throws IOException {
+    assertThat(decodeValue("{\"other\":[{}],\"id\":1,\"title\":null}", Item.class))
+        .contains(new Item(1, null, null, Optional.empty()));
+  }
+
+  @Test
+  void fillsClassThatHasOnlyFields() throws IOException {
+    assertThat(decodeValue("{\"id\":1,\"is_active\":true}", FieldHolder.class).orElseThrow())
+        .extracting("id", "isActive")
+        .containsExactly(1L, true);
   }
 
   private <T> Optional<T> decodeValue(String value, Class<T> type) throws IOException {

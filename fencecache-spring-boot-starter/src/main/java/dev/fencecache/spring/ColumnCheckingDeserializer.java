@@ -1,0 +1,186 @@
+package dev.fencecache.spring;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
+import com.fasterxml.jackson.databind.BeanDescription;
+import com.fasterxml.jackson.databind.DeserializationConfig;
+import com.fasterxml.jackson.databind.DeserializationContext;
+import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerBase;
+import com.fasterxml.jackson.databind.deser.BeanDeserializerModifier;
+import com.fasterxml.jackson.databind.deser.SettableBeanProperty;
+import com.fasterxml.jackson.databind.deser.impl.SetterlessProperty;
+import com.fasterxml.jackson.databind.deser.std.DelegatingDeserializer;
+import com.fasterxml.jackson.databind.introspect.AnnotatedMember;
+import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import com.fasterxml.jackson.databind.util.NameTransformer;
+import java.io.IOException;
+import java.lang.annotation.Annotation;
+import java.lang.reflect.AnnotatedElement;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
+import java.lang.reflect.Parameter;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses an object that has no column for one of its type's properties. Jackson would leave that
+ * property null, 0 or false, which looks like the row's value.
+ */
+final class ColumnCheckingDeserializer extends DelegatingDeserializer {
+  /** Wraps the deserializer of each class that has properties. */
+  static final class Modifier extends BeanDeserializerModifier {
+    @Override
+    public JsonDeserializer<?> modifyDeserializer(
+        DeserializationConfig config,
+        BeanDescription description,
+        JsonDeserializer<?> deserializer) {
+      if (!(deserializer instanceof BeanDeserializerBase)) {
+        return deserializer;
+      }
+      if (JpaMapping.isPersistentClass(description.getBeanClass())) {
+        description.findProperties().stream()
+            .filter(BeanPropertyDefinition::hasField)
+            .forEach(
+                property ->
+                    JpaMapping.checkSupported(
+                        description.getBeanClass(), property.getField().getAnnotated()));
+      }
+      return new ColumnCheckingDeserializer(deserializer);
+    }
+  }
+
+  // Computed at the first use, when the delegate has been resolved.
+  private volatile @Nullable List<String> requiredNames;
+
+  private ColumnCheckingDeserializer(JsonDeserializer<?> delegate) {
+    super(delegate);
+  }
+
+  @Override
+  protected JsonDeserializer<Object> newDelegatingInstance(JsonDeserializer<?> delegate) {
+    return new ColumnCheckingDeserializer(delegate);
+  }
+
+  @Override
+  public JsonDeserializer<Object> unwrappingDeserializer(NameTransformer transformer) {
+    return newDelegatingInstance(getDelegatee().unwrappingDeserializer(transformer));
+  }
+
+  @Override
+  public Object deserialize(JsonParser parser, DeserializationContext context) throws IOException {
+    boolean isObject =
+        parser.hasToken(JsonToken.START_OBJECT)
+            || parser.hasToken(JsonToken.FIELD_NAME)
+            || parser.hasToken(JsonToken.END_OBJECT);
+    if (!isObject
+        || !(getDelegatee() instanceof BeanDeserializerBase bean)
+        || bean.getValueInstantiator().canCreateUsingDelegate()) {
+      return super.deserialize(parser, context);
+    }
+    var recorder = new NameRecordingParser(parser);
+    Object value = super.deserialize(recorder, context);
+    var missingNames = new LinkedHashSet<>(getRequiredNames(bean));
+    for (String columnName : recorder.names) {
+      SettableBeanProperty property = bean.findProperty(columnName);
+      if (property != null) {
+        missingNames.remove(property.getName());
+      }
+    }
+    if (!missingNames.isEmpty()) {
+      throw JsonMappingException.from(
+          parser,
+          "the value lacks columns=%s of type=%s; add them to the view, or declare their properties @Nullable or Optional"
+              .formatted(missingNames, handledType().getName()));
+    }
+    return value;
+  }
+
+  private List<String> getRequiredNames(BeanDeserializerBase bean) {
+    List<String> names = requiredNames;
+    if (names == null) {
+      var properties = new ArrayList<SettableBeanProperty>();
+      bean.properties().forEachRemaining(properties::add);
+      names =
+          properties.stream()
+              .filter(ColumnCheckingDeserializer::isRequired)
+              .map(SettableBeanProperty::getName)
+              .toList();
+      requiredNames = names;
+    }
+    return names;
+  }
+
+  private static boolean isRequired(SettableBeanProperty property) {
+    return !(property instanceof SetterlessProperty)
+        && !property.isIgnorable()
+        && property.getInjectableValueId() == null
+        && !property.getType().hasRawClass(Optional.class)
+        && listAnnotations(property.getMember())
+            .noneMatch(
+                annotation -> annotation.annotationType().getSimpleName().equals("Nullable"));
+  }
+
+  /** Returns the annotations of a field or parameter, and those of its type, as JSpecify's are. */
+  private static Stream<Annotation> listAnnotations(@Nullable AnnotatedMember member) {
+    List<AnnotatedElement> elements = List.of();
+    if (member != null && member.getMember() instanceof Field field) {
+      elements = List.of(field, field.getAnnotatedType());
+    } else if (member != null && member.getMember() instanceof Executable executable) {
+      Parameter parameter =
+          executable
+              .getParameters()[
+              member instanceof AnnotatedParameter creator ? creator.getIndex() : 0];
+      elements = List.of(executable, parameter, parameter.getAnnotatedType());
+    }
+    return elements.stream().flatMap(element -> Stream.of(element.getAnnotations()));
+  }
+
+  /** Records the field names of the object that the delegate is in. */
+  private static final class NameRecordingParser extends JsonParserDelegate {
+    final Set<String> names = new LinkedHashSet<>();
+    private int depth;
+
+    NameRecordingParser(JsonParser delegate) throws IOException {
+      super(delegate);
+      if (hasToken(JsonToken.FIELD_NAME)) {
+        names.add(delegate.currentName());
+      }
+    }
+
+    @Override
+    public JsonToken nextToken() throws IOException {
+      JsonToken token = delegate.nextToken();
+      if (token == JsonToken.FIELD_NAME && depth == 0) {
+        names.add(delegate.currentName());
+      } else if (token != null && token.isStructStart()) {
+        depth++;
+      } else if (token != null && token.isStructEnd()) {
+        depth--;
+      }
+      return token;
+    }
+
+    @Override
+    public JsonToken nextValue() throws IOException {
+      JsonToken token = nextToken();
+      return token == JsonToken.FIELD_NAME ? nextToken() : token;
+    }
+
+    @Override
+    public JsonParser skipChildren() throws IOException {
+      if (hasToken(JsonToken.START_OBJECT) || hasToken(JsonToken.START_ARRAY)) {
+        depth--;
+      }
+      return super.skipChildren();
+    }
+  }
+}
