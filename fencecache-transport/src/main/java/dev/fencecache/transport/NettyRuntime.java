@@ -92,6 +92,11 @@ public final class NettyRuntime implements ServerContext, Clock, AutoCloseable {
     connections = new ConnectionSet(settings.maxBufferedBytes());
   }
 
+  /** Creates a runtime without leaving Netty's thread-locals on the calling thread. */
+  public static NettyRuntime createForApplication(String nodeId, TransportSettings settings) {
+    return NettyDefaults.callOnNewThread(() -> new NettyRuntime(nodeId, settings));
+  }
+
   /**
    * Returns a context that spreads one state machine's connections over {@code loopCount} event
    * loops: this one, and new ones that share its faults and limits and close with it. Call it once,

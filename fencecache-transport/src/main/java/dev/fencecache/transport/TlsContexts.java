@@ -5,7 +5,6 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -13,9 +12,6 @@ import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
@@ -90,16 +86,7 @@ public final class TlsContexts {
       this.files = files;
       this.builderFactory = builderFactory;
       this.fileStamps = readFileStamps();
-      // A thread that has used the native TLS library keeps the class loader alive, and crashes if
-      // it
-      // exits after the library was unloaded. So it must not be a thread of the application.
-      Executor newThread =
-          task -> new DefaultThreadFactory("fencecache-tls").newThread(task).start();
-      try {
-        this.context = CompletableFuture.supplyAsync(this::buildContext, newThread).join();
-      } catch (CompletionException e) {
-        throw e.getCause() instanceof IllegalArgumentException cause ? cause : e;
-      }
+      this.context = NettyDefaults.callOnNewThread(this::buildContext);
     }
 
     synchronized SslContext getContext() {
