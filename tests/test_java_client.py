@@ -1,7 +1,7 @@
 import subprocess
 from pathlib import Path
 
-from harness import FENCECACHE, Cluster, expect_failure
+from harness import FENCECACHE, Cluster
 
 LAUNCH_SCRIPT = """
 set -e
@@ -19,7 +19,6 @@ def wait_for_line(process: subprocess.Popen[str], expected: str) -> None:
         raise RuntimeError(f"the client exited without printing expected={expected}")
 
 
-@expect_failure("the client cannot see that a handler of another future has received the error")
 def test_session_recovers_after_fallback_of_composed_future(directory: Path, cluster: Cluster) -> None:
     cluster.start_nodes("--replicas=0")
     cluster.run_command("backup", directory / "store.backup")

@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from harness import FENCECACHE, Cluster, Database, expect_failure
+from harness import FENCECACHE, Cluster, Database
 
 LAUNCH_SCRIPT = """
 set -e; project_directory=$PWD; source scripts/lib/java.sh; select_java
@@ -18,7 +18,7 @@ PORT_MESSAGE = "Tomcat started on port "
 
 
 @contextlib.contextmanager
-def run_shop(class_name: str, directory: Path, database: Database, cluster: Cluster) -> Iterator[str]:
+def run_shop(class_name: str, directory: Path, database: Database, cluster: Cluster, *options: str) -> Iterator[str]:
     """Runs the application class_name on the libraries of the example shop, and yields its URL."""
     with zipfile.ZipFile(FENCECACHE.parent / "examples/catalog/target/catalog.jar") as archive:
         archive.extractall(directory / "shop")
@@ -26,7 +26,7 @@ def run_shop(class_name: str, directory: Path, database: Database, cluster: Clus
         "bash", "-c", LAUNCH_SCRIPT, str(directory / "shop"), class_name, "--server.address=127.0.0.1", "--server.port=0",
         f"--spring.datasource.url={database.url}", f"--fencecache.seeds=127.0.0.1:{cluster.list_nodes('cache')[0]['port']}",
         f"--fencecache.credential={cluster.read_credential('read')}", "--fencecache.timeout=60s",
-        "--fencecache.connect-timeout=60s"]
+        "--fencecache.connect-timeout=60s", *options]
     with subprocess.Popen(command, cwd=FENCECACHE.parent, stdout=subprocess.PIPE, text=True) as server:
         try:
             yield f"http://127.0.0.1:{read_port(server)}"
@@ -75,8 +75,7 @@ def open_browser(shop_url: str, cluster: Cluster) -> Browser:
     return browser
 
 
-@expect_failure("the response has no cookie, and only its end is delayed", is_race=True)
-def test_user_sees_edit_before_end_of_cacheable_response(browser: Browser) -> None:
+def test_user_sees_edit_before_end_of_response_marked_as_writing(browser: Browser) -> None:
     with browser.open_response("/edit") as edit_response:
         if edit_response.read(1) != b"1":
             raise RuntimeError("the edit changed no row")

@@ -7,6 +7,7 @@ import dev.fencecache.client.exception.FreshnessUnprovenException;
 /** Commits, reads with a fallback once a line arrives, and prints the last read's outcome. */
 void main(String[] seeds) throws Exception {
   var builder = FenceCacheClient.builder().seeds(seeds).timeout(Duration.ofSeconds(60));
+  builder.historyChangeListener(Session::acknowledgeHistoryChange);
   try (var client = builder.connectTimeout(Duration.ofSeconds(60)).build()) {
     client.commitValue("product:1", "Lamp", Codec.UTF_8);
     IO.println("committed");

@@ -29,6 +29,7 @@ record StreamingShop(FenceCacheTemplate cache, JdbcTemplate jdbc) {
 
   @GetMapping("/edit")
   void commitEditAfterHeaders(HttpServletResponse response) throws IOException {
+    cache.markRequestWriting();
     response.setHeader("Cache-Control", "public");
     response.flushBuffer();
     response.getWriter().print(jdbc.update("UPDATE product SET edit_count = edit_count + 1"));

@@ -38,7 +38,7 @@ final class ClientWarmUp {
     client.guard.checkBlockingAllowed();
     engine = client.engine;
     state = engine.openSession();
-    session = new Session(engine, client.guard, state);
+    session = new Session(engine, client.guard, state, Session::acknowledgeHistoryChange);
     deadlineNanos = System.nanoTime() + timeout.toNanos();
   }
 

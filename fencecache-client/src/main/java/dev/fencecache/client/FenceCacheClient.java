@@ -9,6 +9,7 @@ import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.InvalidTokenException;
 import dev.fencecache.client.exception.RequestRejectedException;
 import dev.fencecache.client.exception.UnavailableException;
+import dev.fencecache.client.internal.ClientInternals;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Membership;
 import dev.fencecache.core.cluster.Role;
@@ -28,6 +29,8 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -49,15 +52,24 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
 
   private static final long CONNECT_POLL_MILLIS = 50;
 
+  static {
+    ClientInternals.setAccessor(new ClientAccessor());
+  }
+
   final NodeContext context;
   private final @Nullable NettyRuntime ownedRuntime;
+  private final Consumer<Session> historyChangeListener;
+  private volatile @Nullable Supplier<Session> sessionSelector;
 
   private FenceCacheClient(
       ClientEngine engine,
       NodeContext context,
       Duration timeout,
-      @Nullable NettyRuntime ownedRuntime) {
-    super(engine, new EventLoopGuard(context, timeout), engine.openSession());
+      @Nullable NettyRuntime ownedRuntime,
+      Consumer<Session> historyChangeListener) {
+    super(
+        engine, new EventLoopGuard(context, timeout), engine.openSession(), historyChangeListener);
+    this.historyChangeListener = historyChangeListener;
     this.context = context;
     this.ownedRuntime = ownedRuntime;
   }
@@ -72,14 +84,13 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
    * later writes of other sessions, this client's included, it has only the five-second bound.
    */
   public Session openSession() {
-    return new Session(engine, guard, engine.openSession());
+    return new Session(engine, guard, engine.openSession(), historyChangeListener);
   }
 
   /**
    * Continues the session that exported {@code token}, without I/O. The token may come from an
    * untrusted source. If it is forged, the session's calls throw {@link InvalidTokenException}; if
-   * it is from an earlier history of the database, the first throws {@link
-   * HistoryChangedException}.
+   * it is from an earlier history of the database, they throw {@link HistoryChangedException}.
    *
    * @param token from {@link Session#exportToken}, or null or empty to open a new session
    * @throws InvalidTokenException if the token is malformed
@@ -87,7 +98,7 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
   public Session resumeSession(@Nullable String token) {
     return token == null || token.isEmpty()
         ? openSession()
-        : new Session(engine, guard, engine.resumeSession(token));
+        : new Session(engine, guard, engine.resumeSession(token), historyChangeListener);
   }
 
   /** Returns the counts of all sessions of this client. */
@@ -103,13 +114,34 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
         counters.failedCommits.getCount());
   }
 
-  /** Returns every counter and gauge, for monitoring. */
-  public Metrics getMetrics() {
+  /**
+   * Replaces the default session, for a framework that keeps a session for each user. Each call of
+   * this object then runs in the session that {@code selector} returns on the calling thread.
+   *
+   * @param selector returns a session that this client has opened or resumed, without blocking
+   */
+  public void setSessionSelector(Supplier<Session> selector) {
+    sessionSelector = selector;
+  }
+
+  @Override
+  Session selectSession() {
+    Supplier<Session> selector = sessionSelector;
+    if (selector == null) {
+      return this;
+    }
+    Session session = selector.get();
+    if (!session.engine.equals(engine)) {
+      throw new IllegalStateException("the session selector returned a session of another client");
+    }
+    return session;
+  }
+
+  Metrics getMetrics() {
     return context.getMetrics();
   }
 
-  /** Returns the engine, for tools. Unlike this class, it shares its arrays with its callers. */
-  public ClientEngine getEngine() {
+  ClientEngine getEngine() {
     return engine;
   }
 
@@ -175,6 +207,7 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
     private @Nullable Duration warmUpTimeout;
     private @Nullable String clientId;
     private @Nullable NodeContext runtime;
+    private Consumer<Session> historyChangeListener = session -> {};
 
     private Builder() {}
 
@@ -193,7 +226,7 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
     }
 
     /** Uses the members of {@code membership} as seeds. */
-    public Builder seeds(Membership membership) {
+    Builder seeds(Membership membership) {
       seeds = membership.members();
       return this;
     }
@@ -273,10 +306,17 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
     }
 
     /**
-     * Runs the client on an existing event loop, which supplies the client id, transport settings,
-     * clock and metrics. The caller closes it, after the client.
+     * Sets a listener that receives a session before each of its calls fails with {@link
+     * HistoryChangedException}. It runs on the event loop, so it must not block. An application
+     * that keeps no versions can pass {@code Session::acknowledgeHistoryChange}: the call still
+     * fails, and the session continues. By default, a session fails until its user acknowledges.
      */
-    public Builder runtime(NodeContext runtime) {
+    public Builder historyChangeListener(Consumer<Session> listener) {
+      historyChangeListener = Objects.requireNonNull(listener, "listener");
+      return this;
+    }
+
+    Builder runtime(NodeContext runtime) {
       this.runtime = runtime;
       return this;
     }
@@ -299,7 +339,7 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
           seeds.forEach(Builder::checkLoopbackSeed);
         }
         String id = clientId == null ? "client-" + UUID.randomUUID() : clientId;
-        ownedRuntime = new NettyRuntime(id, transport);
+        ownedRuntime = NettyRuntime.createForApplication(id, transport);
         if (isLoopbackOnly) {
           ownedRuntime.setConnectionGuard(member -> describeExposure("member", member));
         }
@@ -310,7 +350,8 @@ public final class FenceCacheClient extends Session implements AutoCloseable {
               new ClientEngine(context, seeds, settings),
               context,
               settings.timeout(),
-              ownedRuntime);
+              ownedRuntime,
+              historyChangeListener);
       client.engine.start();
       try {
         if (!connectTimeout.isZero()) {

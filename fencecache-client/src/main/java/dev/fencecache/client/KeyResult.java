@@ -2,7 +2,6 @@ package dev.fencecache.client;
 
 import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.FenceCacheException;
-import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.view.ViewOutcome;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +37,6 @@ public final class KeyResult {
 
   /** Returns why the key has no result, or null if it has one. */
   public @Nullable FenceCacheException getError() {
-    if (error instanceof HistoryChangedException historyError) {
-      historyError.acknowledgeReceipt();
-    }
     return error;
   }
 

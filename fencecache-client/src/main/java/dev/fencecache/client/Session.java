@@ -7,19 +7,25 @@ import dev.fencecache.client.engine.freshness.ReadRequirement;
 import dev.fencecache.client.engine.freshness.SessionState;
 import dev.fencecache.client.engine.operation.ResultCallback;
 import dev.fencecache.client.engine.read.ReadCallback;
+import dev.fencecache.client.engine.read.ReadOutcome;
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.HistoryChangedException;
 import dev.fencecache.client.exception.InvalidTokenException;
 import dev.fencecache.core.data.Key;
+import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads and commits with read-your-writes and monotonic reads: once a call has returned a version
@@ -39,14 +45,22 @@ public sealed class Session permits FenceCacheClient {
   final EventLoopGuard guard;
   private final SessionState state;
   private final SessionReader reader;
-  private volatile @Nullable CallerContext callerContext;
+  private final AtomicLong recordedCommitCount = new AtomicLong();
 
-  Session(ClientEngine engine, EventLoopGuard guard, SessionState state) {
+  // Invariant: the floors reflect the first observedCommitCount calls of recordDatabaseCommit().
+  private final AtomicLong observedCommitCount = new AtomicLong();
+  private volatile boolean hasStartedCommit;
+
+  Session(
+      ClientEngine engine,
+      EventLoopGuard guard,
+      SessionState state,
+      Consumer<Session> historyChangeListener) {
     this.engine = engine;
     this.guard = guard;
     this.state = state;
-    state.requireAcknowledgement();
     this.reader = new SessionReader(engine, state);
+    state.requireAcknowledgement(() -> reportHistoryChange(historyChangeListener));
   }
 
   /** Reads one row, at most five seconds stale. */
@@ -228,11 +242,9 @@ public sealed class Session permits FenceCacheClient {
    */
   public ReadOptions observeDatabaseCommits(ReadOptions options) {
     guard.checkBlockingAllowed();
-    long timeoutNanos = guard.resolveTimeoutNanos(options.requirement.timeoutNanos());
-    long deadlineNanos = guard.clock.readNanos() + timeoutNanos;
-    startObservation(timeoutNanos).await();
-    return options.withTimeout(
-        Duration.ofNanos(Math.max(1, deadlineNanos - guard.clock.readNanos())));
+    long deadlineNanos = computeDeadlineNanos(options.requirement);
+    startObservation(options.requirement.timeoutNanos()).await();
+    return options.withTimeout(Duration.ofNanos(computeRemainingNanos(deadlineNanos)));
   }
 
   /** The asynchronous form of {@link #observeDatabaseCommits()}. */
@@ -246,7 +258,7 @@ public sealed class Session permits FenceCacheClient {
    * and holds log positions and hashes of recently used keys.
    */
   public String exportToken() {
-    return engine.exportToken(state);
+    return engine.exportToken(selectSession().state);
   }
 
   /**
@@ -254,23 +266,109 @@ public sealed class Session permits FenceCacheClient {
    * received that error. Open a new session then.
    */
   public boolean hasInvalidToken() {
-    return state.isTokenRefused();
+    return selectSession().state.isTokenRefused();
   }
 
   /**
-   * Makes this session reflect the commits of each calling user, and report its own. Other sessions
-   * are unaffected.
+   * Like {@link #observeDatabaseCommits()}, without I/O: the next read probes the primary first. A
+   * token covers those writes only once {@link #hasUnobservedCommits} is false.
    */
-  public void setCallerContext(CallerContext caller) {
-    callerContext = caller;
+  public void recordDatabaseCommit() {
+    selectSession().recordedCommitCount.incrementAndGet();
   }
 
-  private ReadRequirement selectRequirement(ReadOptions options) {
-    ReadRequirement requirement = options.requirement;
-    CallerContext caller = callerContext;
-    return caller != null && caller.hasRecentCommit()
-        ? new ReadRequirement(0, requirement.primaryOnly(), requirement.timeoutNanos(), null)
-        : requirement;
+  /** Returns whether the probe for a call of {@link #recordDatabaseCommit} has yet to succeed. */
+  public boolean hasUnobservedCommits() {
+    return selectSession().needsObservation();
+  }
+
+  /** Returns whether a commit has been called on this object, whatever its outcome. */
+  public boolean hasStartedCommit() {
+    return selectSession().hasStartedCommit;
+  }
+
+  /**
+   * Lets the session continue after a {@link HistoryChangedException}. Its reads can then return
+   * older versions than before, so first discard the versions and tokens that you have kept. Does
+   * nothing unless a call has failed with that error since the last acknowledgement. Does no I/O.
+   *
+   * @return whether there was a change to acknowledge
+   */
+  public boolean acknowledgeHistoryChange() {
+    return selectSession().state.acknowledgeHistoryChange();
+  }
+
+  /** Returns the session whose floors the calling thread's call uses. */
+  Session selectSession() {
+    return this;
+  }
+
+  private void reportHistoryChange(Consumer<Session> listener) {
+    try {
+      listener.accept(this);
+    } catch (RuntimeException e) {
+      LoggerFactory.getLogger(Session.class).error("the historyChangeListener failed", e);
+    }
+  }
+
+  private boolean needsObservation() {
+    return observedCommitCount.get() < recordedCommitCount.get();
+  }
+
+  /**
+   * Probes the primary, and then passes {@code read} the {@code requirement} with the rest of its
+   * timeout.
+   */
+  private void observeAndRead(
+      ReadRequirement requirement,
+      Consumer<ReadRequirement> read,
+      Consumer<FenceCacheException> failureHandler) {
+    long deadlineNanos = computeDeadlineNanos(requirement);
+    observeCommits(
+        requirement.timeoutNanos(),
+        new ResultCallback<>() {
+          @Override
+          public void onResult(LogPosition result) {
+            read.accept(
+                new ReadRequirement(
+                    requirement.maxStalenessNanos(),
+                    requirement.primaryOnly(),
+                    computeRemainingNanos(deadlineNanos),
+                    null));
+          }
+
+          @Override
+          public void onFailure(FenceCacheException error) {
+            failureHandler.accept(error);
+          }
+        });
+  }
+
+  private void observeCommits(long timeoutNanos, ResultCallback<LogPosition> callback) {
+    long coveredCount = recordedCommitCount.get();
+    engine.observeCommits(
+        state,
+        timeoutNanos,
+        new ResultCallback<>() {
+          @Override
+          public void onResult(LogPosition result) {
+            observedCommitCount.accumulateAndGet(coveredCount, Math::max);
+            callback.onResult(result);
+          }
+
+          @Override
+          public void onFailure(FenceCacheException error) {
+            callback.onFailure(error);
+          }
+        });
+  }
+
+  private long computeDeadlineNanos(ReadRequirement requirement) {
+    return guard.clock.readNanos() + guard.resolveTimeoutNanos(requirement.timeoutNanos());
+  }
+
+  private long computeRemainingNanos(long deadlineNanos) {
+    return Math.max(1, deadlineNanos - guard.clock.readNanos());
   }
 
   private ReadResult awaitRead(Key key, ReadOptions options) {
@@ -279,9 +377,17 @@ public sealed class Session permits FenceCacheClient {
   }
 
   private ClientFuture<ReadResult> startRead(Key key, ReadOptions options) {
-    ReadRequirement requirement = selectRequirement(options);
-    var future = new ReadFuture(key, requirement);
-    engine.read(state, key, requirement, future);
+    Session session = selectSession();
+    ReadRequirement requirement = options.requirement;
+    var future = session.new ReadFuture(key, requirement);
+    if (session.needsObservation()) {
+      session.observeAndRead(
+          requirement,
+          remaining -> engine.read(session.state, key, remaining, future),
+          future::failCall);
+    } else {
+      engine.read(session.state, key, requirement, future);
+    }
     return guard.enforceTimeout(future, requirement.timeoutNanos(), null);
   }
 
@@ -292,18 +398,27 @@ public sealed class Session permits FenceCacheClient {
       convertedKeys.add(keyConverter.apply(key));
     }
     var future = new ClientFuture<List<KeyResult>>(guard);
-    ReadRequirement requirement = selectRequirement(options);
-    engine.readAll(
-        state,
-        convertedKeys,
-        requirement,
-        outcomes -> reader.completeBatch(convertedKeys, requirement, outcomes, future));
+    Session session = selectSession();
+    ReadRequirement requirement = options.requirement;
+    Consumer<List<ReadOutcome>> callback =
+        outcomes -> session.reader.completeBatch(convertedKeys, requirement, outcomes, future);
+    if (session.needsObservation() && !convertedKeys.isEmpty()) {
+      Limits.checkRange("read_key_count", convertedKeys.size(), 0, Limits.MAX_READ_KEY_COUNT);
+      session.observeAndRead(
+          requirement,
+          remaining -> engine.readAll(session.state, convertedKeys, remaining, callback),
+          error ->
+              callback.accept(
+                  Collections.nCopies(convertedKeys.size(), new ReadOutcome(null, error))));
+    } else {
+      engine.readAll(session.state, convertedKeys, requirement, callback);
+    }
     return guard.enforceTimeout(future, requirement.timeoutNanos(), null);
   }
 
   private ClientFuture<Void> startObservation(long timeoutNanos) {
     var future = new ResultFuture<LogPosition, Void>(guard, position -> null);
-    engine.observeCommits(state, timeoutNanos, future);
+    selectSession().observeCommits(timeoutNanos, future);
     return guard.enforceTimeout(future, timeoutNanos, null);
   }
 
@@ -322,16 +437,14 @@ public sealed class Session permits FenceCacheClient {
   }
 
   private ClientFuture<CommitResult> startCommit(Transaction transaction, boolean blocking) {
-    CallerContext caller = callerContext;
-    if (caller != null) {
-      caller.recordCommitStart(Duration.ofNanos(guard.resolveTimeoutNanos(0)));
-    }
+    Session session = selectSession();
+    session.hasStartedCommit = true;
     var future = new ResultFuture<Receipt, CommitResult>(guard, CommitResult::new);
     CommitOptions options =
         blocking
             ? new CommitOptions(/* ordersKeys= */ false, null, future::isDone)
             : CommitOptions.ORDERED;
-    engine.commit(state, transaction.registerCall(future), options, future);
+    engine.commit(session.state, transaction.registerCall(future), options, future);
     return guard.enforceTimeout(future, 0, transaction.getRequestId());
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Named.named;
 
 import dev.fencecache.client.exception.HistoryChangedException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -92,14 +93,15 @@ class HistoryErrorTest {
 
   @ParameterizedTest
   @MethodSource("listReceivers")
-  void continuesOnceErrorIsReceived(Function<CompletableFuture<?>, Throwable> receiver) {
+  void keepsErrorPendingAfterItIsReceived(Function<CompletableFuture<?>, Throwable> receiver) {
     CompletableFuture<?> future = session.getAsync("a");
     cluster.advanceMillis(100);
 
-    assertThat(receiver.apply(future)).isInstanceOf(HistoryChangedException.class);
-
-    assertThat(cluster.readText(client.resumeSession(session.exportToken()), "a")).isNull();
-    assertThat(cluster.readText(session, "a")).isNull();
+    assertThat(receiver.apply(future))
+        .hasMessageContaining("acknowledgeHistoryChange()")
+        .isInstanceOfSatisfying(
+            HistoryChangedException.class, error -> assertThat(error.isRetrySafe()).isFalse());
+    assertErrorIsPending();
   }
 
   @Test
@@ -113,24 +115,55 @@ class HistoryErrorTest {
   }
 
   @Test
-  void continuesAfterFallbackInsideComposition() {
-    var unused =
+  void continuesAfterFallbackOfComposedFutureAcknowledges() {
+    CompletableFuture<Boolean> fallback =
         CompletableFuture.completedFuture("a")
-            .thenCompose(key -> session.getAsync(key).exceptionally(error -> null));
-    cluster.advanceMillis(100);
+            .thenCompose(session::getAsync)
+            .handle((result, error) -> session.acknowledgeHistoryChange());
 
+    assertThat(cluster.awaitResult(fallback)).isTrue();
+    assertThat(cluster.readText(client.resumeSession(session.exportToken()), "a")).isNull();
     assertThat(cluster.readText(session, "a")).isNull();
   }
 
   @Test
-  void continuesOnceErrorIsReceivedBySecondWait() {
-    CompletableFuture<?> future = session.getAsync("a");
-    expireWait(future);
+  void continuesDefaultSessionWhoseListenerAcknowledges() {
+    var affectedSessions = new ArrayList<Session>();
+    FenceCacheClient listeningClient =
+        startClientAndLoseCommit(
+            affected -> {
+              affectedSessions.add(affected);
+              affected.acknowledgeHistoryChange();
+            });
 
-    assertThatThrownBy(() -> cluster.awaitResult(future))
-        .hasCauseInstanceOf(HistoryChangedException.class);
+    assertThat(cluster.awaitFailure(listeningClient.getAsync("a")))
+        .isInstanceOfSatisfying(
+            HistoryChangedException.class, error -> assertThat(error.isRetrySafe()).isTrue());
+    assertThat(cluster.readText(listeningClient, "a")).isNull();
+    assertThat(affectedSessions).containsExactly(listeningClient);
+  }
 
-    assertThat(cluster.readText(session, "a")).isNull();
+  @Test
+  void keepsErrorPendingIfListenerThrows() {
+    FenceCacheClient listeningClient =
+        startClientAndLoseCommit(
+            affected -> {
+              throw new IllegalStateException("cannot discard the versions");
+            });
+
+    for (int callCount = 0; callCount < 2; callCount++) {
+      assertThat(cluster.awaitFailure(listeningClient.getAsync("a")))
+          .isInstanceOf(HistoryChangedException.class);
+    }
+  }
+
+  private FenceCacheClient startClientAndLoseCommit(Consumer<Session> listener) {
+    FenceCacheClient listeningClient =
+        cluster.startClient(FenceCacheClient.builder().historyChangeListener(listener));
+    cluster.commitText(listeningClient, "a", "lost");
+    cluster.database.restoreEmptyBackup();
+    cluster.advanceMillis(500);
+    return listeningClient;
   }
 
   @Test
@@ -160,17 +193,16 @@ class HistoryErrorTest {
         .extracting(KeyResult::getError)
         .allMatch(HistoryChangedException.class::isInstance);
 
-    assertThat(cluster.readText(session, "a")).isNull();
+    assertErrorIsPending();
   }
 
   @Test
-  void keepsErrorPendingWhenErrorOfEarlierLossIsReceived() {
-    CompletableFuture<?> earlier = session.getAsync("a");
+  void ignoresAcknowledgementOfLossThatNoCallHasReported() {
+    assertThat(session.acknowledgeHistoryChange()).isFalse();
     assertErrorIsPending();
     loseCommit();
 
-    assertThat(cluster.awaitFailure(earlier)).isInstanceOf(HistoryChangedException.class);
-
+    assertThat(session.acknowledgeHistoryChange()).isFalse();
     assertErrorIsPending();
   }
 
@@ -178,6 +210,7 @@ class HistoryErrorTest {
     for (Session affected : List.of(client.resumeSession(session.exportToken()), session)) {
       assertThat(cluster.awaitFailure(affected.getAsync("a")))
           .isInstanceOf(HistoryChangedException.class);
+      assertThat(affected.acknowledgeHistoryChange()).isTrue();
       assertThat(cluster.readText(affected, "a")).isNull();
     }
   }

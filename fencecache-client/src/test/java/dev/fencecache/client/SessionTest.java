@@ -49,6 +49,53 @@ class SessionTest {
     assertThat(cluster.readText(otherClient.resumeSession(token), "a")).isEqualTo("new");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void observesRecordedCommitBeforeNextRead(boolean isBatch) {
+    Session writer = client.openSession();
+    cluster.database.putRow("a", "new");
+    revertCachesAndReplicas();
+    writer.recordDatabaseCommit();
+    assertThat(writer.hasUnobservedCommits()).isTrue();
+
+    ReadResult result =
+        isBatch
+            ? cluster.awaitResult(writer.getAllAsync(List.of("a"))).get(0).getResult()
+            : cluster.awaitResult(writer.getAsync("a"));
+
+    assertThat(result.decode(Codec.UTF_8)).isEqualTo("new");
+    assertThat(writer.hasUnobservedCommits()).isFalse();
+    revertCachesAndReplicas();
+    assertThat(cluster.readText(otherClient.resumeSession(writer.exportToken()), "a"))
+        .isEqualTo("new");
+  }
+
+  @Test
+  void leavesCommitUnobservedIfItIsRecordedDuringProbe() {
+    client.recordDatabaseCommit();
+    var read = client.getAsync("a");
+    client.recordDatabaseCommit();
+    cluster.awaitResult(read);
+
+    assertThat(client.hasUnobservedCommits()).isTrue();
+  }
+
+  @Test
+  void runsCallsOfClientInSelectedSession() {
+    Session writer = client.openSession();
+    Session reader = client.openSession();
+    client.setSessionSelector(() -> writer);
+    cluster.commitText(client, "a", "new");
+    revertCachesAndReplicas();
+
+    assertThat(cluster.readText(reader, "a")).isEqualTo("old");
+    assertThat(client.exportToken()).isEqualTo(writer.exportToken());
+    assertThat(cluster.readText(writer, "a")).isEqualTo("new");
+
+    client.setSessionSelector(otherClient::openSession);
+    assertThatThrownBy(() -> client.getAsync("a")).hasMessageContaining("another client");
+  }
+
   @Test
   void doesNotReturnToValueAfterSeeingItsDelete() {
     cluster.awaitResult(otherClient.commitDeleteAsync("a"));
@@ -108,6 +155,7 @@ class SessionTest {
 
     assertThat(cluster.awaitFailure(forged.getAsync("a")))
         .isInstanceOf(HistoryChangedException.class);
+    forged.acknowledgeHistoryChange();
     assertThat(cluster.readText(forged, "a")).isEqualTo("old");
     assertThat(cluster.readText(client, "a")).isEqualTo("old");
   }
@@ -127,7 +175,7 @@ class SessionTest {
   }
 
   @Test
-  void failsEachSessionOnceAfterRestore() {
+  void failsEachSessionAfterRestore() {
     Session session = client.openSession();
     cluster.commitText(session, "a", "lost");
     cluster.readText(client, "a");
@@ -137,6 +185,7 @@ class SessionTest {
     for (Session affected : List.of(session, client)) {
       assertThat(cluster.awaitFailure(affected.getAsync("a")))
           .isInstanceOf(HistoryChangedException.class);
+      affected.acknowledgeHistoryChange();
       assertThat(cluster.readText(affected, "a")).isNull();
     }
   }
@@ -169,6 +218,7 @@ class SessionTest {
         .hasCauseInstanceOf(HistoryChangedException.class);
     assertThat(cluster.awaitFailure(client.commitAsync(transaction)))
         .isInstanceOf(HistoryChangedException.class);
+    client.acknowledgeHistoryChange();
     assertThat(cluster.awaitResult(client.commitAsync(transaction)).getHistoryId()).isEqualTo(2);
     assertThat(cluster.readText(client, "a")).isEqualTo("new");
   }

@@ -11,10 +11,6 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
-import java.io.InterruptedIOException;
-import java.io.UncheckedIOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Extends the session and the cookies of a request to its {@link AsyncContext}. */
@@ -68,13 +64,11 @@ final class CookieWritingRequest extends HttpServletRequestWrapper {
 
     @Override
     public void onTimeout(AsyncEvent event) throws IOException {
-      context.isEnding = true;
       target.onTimeout(replaceContext(event));
     }
 
     @Override
     public void onError(AsyncEvent event) throws IOException {
-      context.isEnding = true;
       target.onError(replaceContext(event));
     }
 
@@ -92,9 +86,6 @@ final class CookieWritingRequest extends HttpServletRequestWrapper {
   private final class CookieWritingContext implements AsyncContext {
     private final AsyncContext target;
 
-    // After a timeout or an error, the container ends the response once its listeners return.
-    private volatile boolean isEnding;
-
     CookieWritingContext(AsyncContext target) {
       this.target = target;
     }
@@ -103,35 +94,6 @@ final class CookieWritingRequest extends HttpServletRequestWrapper {
     public void complete() {
       try {
         cookieWriter.run();
-      } finally {
-        long delayNanos = cookies.getBarrier().computeDelayNanos();
-        if (isEnding || delayNanos == 0) {
-          completeAfterDelay();
-        } else {
-          disableTimeout();
-          // The caller can be a shared thread, such as the client's event loop.
-          var unused =
-              CompletableFuture.runAsync(
-                  this::completeAfterDelay,
-                  CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS));
-        }
-      }
-    }
-
-    /** A timeout within the delay would abort a response that the application has completed. */
-    private void disableTimeout() {
-      try {
-        target.setTimeout(0);
-      } catch (IllegalStateException e) {
-        // Unlike Tomcat, a container may refuse this once the request's dispatch has returned.
-      }
-    }
-
-    private void completeAfterDelay() {
-      try {
-        cookies.getBarrier().awaitVisibility();
-      } catch (InterruptedIOException e) {
-        throw new UncheckedIOException(e);
       } finally {
         target.complete();
       }

@@ -7,14 +7,10 @@ import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
-import java.nio.charset.Charset;
 import org.jspecify.annotations.Nullable;
 import org.springframework.http.HttpHeaders;
 
-/**
- * Runs {@code cookieWriter} before each call after which the headers may be sent, and reports all
- * output to the {@link CommitBarrier}.
- */
+/** Runs {@code cookieWriter} before each call after which the headers may be sent. */
 final class CookieWritingResponse extends HttpServletResponseWrapper {
   private final Runnable cookieWriter;
   private final SessionCookies cookies;
@@ -78,17 +74,6 @@ final class CookieWritingResponse extends HttpServletResponseWrapper {
     super.sendError(statusCode, message);
   }
 
-  private void prepareOutput(long maxByteCount) throws IOException {
-    cookieWriter.run();
-    cookies.prepareOutput(maxByteCount);
-  }
-
-  /** The two halves of a split surrogate pair are each encoded here as one byte instead of two. */
-  private long computeMaxByteCount(String text) throws IOException {
-    boolean splitsPair = !text.isEmpty() && Character.isLowSurrogate(text.charAt(0));
-    return text.getBytes(Charset.forName(getCharacterEncoding())).length + (splitsPair ? 2L : 0L);
-  }
-
   private final class CookieWritingStream extends ServletOutputStream {
     private final ServletOutputStream target;
 
@@ -108,19 +93,19 @@ final class CookieWritingResponse extends HttpServletResponseWrapper {
 
     @Override
     public void write(int value) throws IOException {
-      prepareOutput(1);
+      cookieWriter.run();
       target.write(value);
     }
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-      prepareOutput(length);
+      cookieWriter.run();
       target.write(bytes, offset, length);
     }
 
     @Override
     public void print(String text) throws IOException {
-      prepareOutput(computeMaxByteCount(String.valueOf(text)));
+      cookieWriter.run();
       target.print(text);
     }
 
@@ -133,7 +118,6 @@ final class CookieWritingResponse extends HttpServletResponseWrapper {
     @Override
     public void close() throws IOException {
       cookieWriter.run();
-      cookies.getBarrier().awaitVisibility();
       target.close();
     }
   }
@@ -147,7 +131,7 @@ final class CookieWritingResponse extends HttpServletResponseWrapper {
 
     @Override
     public void write(char[] characters, int offset, int length) throws IOException {
-      prepareOutput(computeMaxByteCount(new String(characters, offset, length)));
+      cookieWriter.run();
       target.write(characters, offset, length);
     }
 
@@ -160,7 +144,6 @@ final class CookieWritingResponse extends HttpServletResponseWrapper {
     @Override
     public void close() throws IOException {
       cookieWriter.run();
-      cookies.getBarrier().awaitVisibility();
       target.close();
     }
   }

@@ -34,8 +34,7 @@ final class EarlySessionFilter extends OncePerRequestFilter {
   }
 
   /**
-   * Leaves the cookies to the caller, so that {@link CommitBarrier} counts each byte once, except
-   * in an include, which cannot set headers.
+   * Leaves the cookies to the caller, except in an include, which cannot set headers.
    *
    * @return the response on which to set cookies. During an include, Tomcat ignores headers that
    *     are set through any wrapper.
@@ -65,18 +64,17 @@ final class EarlySessionFilter extends OncePerRequestFilter {
       HttpServletRequest request, HttpServletResponse response, FilterChain chain)
       throws ServletException, IOException {
     SessionCookies cookies = cookieFilter.getOrCreateCookies(request);
-    cookies.getBarrier().setResponse(response);
     var wrapper = new EarlyResponse(response, cookies);
     request.setAttribute(ATTRIBUTE_NAME, wrapper);
     try (var binding = SessionLocator.bindSession(cookies.getSession())) {
       chain.doFilter(request, wrapper);
+    } catch (ServletException | RuntimeException e) {
+      cookies.getSession().acknowledgeHistoryChange(e);
+      throw e;
     } finally {
       if (wrapper.writesCookies && !request.isAsyncStarted()) {
         cookies.writeCookies(response);
       }
-    }
-    if (wrapper.writesCookies && !request.isAsyncStarted()) {
-      cookies.getBarrier().awaitVisibility();
     }
   }
 

@@ -77,12 +77,14 @@ public final class FenceCacheAutoConfiguration {
   }
 
   @Bean
-  static BeanPostProcessor fenceCacheCallerContextSetter(ObjectProvider<SessionLocator> sessions) {
+  static BeanPostProcessor fenceCacheSessionSelectorSetter(
+      ObjectProvider<SessionLocator> sessions) {
     return new BeanPostProcessor() {
       @Override
       public Object postProcessAfterInitialization(Object bean, String beanName) {
         if (bean instanceof FenceCacheClient client) {
-          client.setCallerContext(sessions.getObject());
+          SessionLocator locator = sessions.getObject();
+          client.setSessionSelector(() -> locator.getCurrentSession().selectSession(client));
         }
         return bean;
       }
@@ -137,13 +139,8 @@ public final class FenceCacheAutoConfiguration {
     }
 
     @Bean
-    CommitBarrierInterceptor fenceCacheCommitBarrierInterceptor() {
-      return new CommitBarrierInterceptor();
-    }
-
-    @Bean
-    static InterceptorRegistrar fenceCacheInterceptorRegistrar() {
-      return new InterceptorRegistrar();
+    HistoryChangeResolver fenceCacheHistoryChangeResolver() {
+      return new HistoryChangeResolver();
     }
   }
 

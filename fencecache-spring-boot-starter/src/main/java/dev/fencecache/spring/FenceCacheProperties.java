@@ -46,8 +46,20 @@ public record FenceCacheProperties(
    * @param prefix Start of the cookies' names. Applications that share a domain but not a cluster
    *     need different ones.
    * @param domain Domain of the cookies. By default, the request's host.
+   * @param mode Which visitors get a session that continues across requests.
    */
-  public record Cookie(@DefaultValue("fencecache") String prefix, @Nullable String domain) {}
+  public record Cookie(
+      @DefaultValue("fencecache") String prefix,
+      @Nullable String domain,
+      @DefaultValue("writers-only") CookieMode mode) {}
+
+  /** The request with which a visitor's cookies begin. */
+  public enum CookieMode {
+    /** The first that writes. A shared HTTP cache can store the responses before it. */
+    WRITERS_ONLY,
+    /** The first that writes or reads, so that no visitor sees a version go backward. */
+    ALL_READERS
+  }
 
   /** Omits the credential. */
   @Override

@@ -15,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.springframework.dao.TypeMismatchDataAccessException;
 
@@ -56,10 +55,7 @@ public final class FenceCacheTemplate {
   public <T> Map<String, T> getAll(Collection<String> keys, Class<T> type) {
     List<String> keyList = List.copyOf(keys);
     Iterator<ReadResult> results =
-        runRead(
-                ReadOptions.defaults(),
-                (session, remaining) ->
-                    session.getAll(keyList, remaining).stream().map(KeyResult::getResult).toList())
+        runRead(session -> session.getAll(keyList).stream().map(KeyResult::getResult).toList())
             .iterator();
     var values = new LinkedHashMap<String, T>();
     for (String key : keyList) {
@@ -73,7 +69,14 @@ public final class FenceCacheTemplate {
   public <T> T execute(Function<Session, T> action) {
     return sessions
         .getCurrentSession()
-        .execute(ReadOptions.defaults(), (session, remaining) -> action.apply(session));
+        .execute(
+            session -> {
+              // A token that the action exports must cover the user's commits.
+              if (session.hasUnobservedCommits()) {
+                session.observeDatabaseCommits();
+              }
+              return action.apply(session);
+            });
   }
 
   /**
@@ -84,17 +87,26 @@ public final class FenceCacheTemplate {
     sessions.getCurrentSession().recordCommit();
   }
 
-  private ReadResult readRow(String key, ReadOptions options) {
-    return runRead(options, (session, remaining) -> session.get(key, remaining));
+  /**
+   * Treats the current request like a POST: it can write at any time, undetected. Call it before
+   * the response's headers are sent, so that the user's session also covers what the request reads
+   * and writes in the 25 s after them. Does no I/O, and nothing outside a request.
+   */
+  public void markRequestWriting() {
+    sessions.markUserWriting();
   }
 
-  private <T> T runRead(ReadOptions options, BiFunction<Session, ReadOptions, T> read) {
+  private ReadResult readRow(String key, ReadOptions options) {
+    return runRead(session -> session.get(key, options));
+  }
+
+  private <T> T runRead(Function<Session, T> read) {
     UserSession session = sessions.getCurrentSession();
     try {
-      return session.execute(options, read);
+      return session.execute(read);
     } catch (InvalidTokenException e) {
       // The next call replaces the session.
-      return session.execute(options, read);
+      return session.execute(read);
     }
   }
 

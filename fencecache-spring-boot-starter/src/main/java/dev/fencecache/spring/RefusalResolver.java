@@ -1,6 +1,8 @@
 package dev.fencecache.spring;
 
 import dev.fencecache.client.exception.FenceCacheException;
+import dev.fencecache.client.exception.HistoryChangedException;
+import dev.fencecache.client.exception.InvalidTokenException;
 import dev.fencecache.client.exception.OverloadedException;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -19,12 +21,13 @@ final class RefusalResolver implements HandlerExceptionResolver {
       HttpServletResponse response,
       @Nullable Object handler,
       Exception error) {
-    Throwable cause = error;
-    while (!(cause instanceof FenceCacheException) && cause.getCause() != null) {
-      cause = cause.getCause();
-    }
-    if (!(cause instanceof FenceCacheException refusal && refusal.isRetrySafe())
-        || response.isCommitted()) {
+    FenceCacheException refusal = Refusals.findRefusal(error);
+    // After the last two, the response's cookie has a session that can continue.
+    boolean canRetry =
+        (refusal != null && refusal.isRetrySafe())
+            || refusal instanceof HistoryChangedException
+            || refusal instanceof InvalidTokenException;
+    if (!canRetry || response.isCommitted()) {
       return null;
     }
     long delaySeconds =

@@ -7,8 +7,6 @@ import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.springframework.boot.web.servlet.filter.OrderedFilter;
 import org.springframework.web.context.request.RequestContextHolder;
 import org.springframework.web.context.request.ServletRequestAttributes;
@@ -24,7 +22,6 @@ final class SessionCookieFilter extends OncePerRequestFilter implements OrderedF
   private final FenceCacheClient client;
   private final FenceCacheProperties.Cookie properties;
   private final MarkerLimiter markerLimiter = new MarkerLimiter();
-  private final Set<Object> delayedHandlerKeys = ConcurrentHashMap.newKeySet();
 
   SessionCookieFilter(FenceCacheClient client, FenceCacheProperties.Cookie properties) {
     this.client = client;
@@ -72,31 +69,27 @@ final class SessionCookieFilter extends OncePerRequestFilter implements OrderedF
       throws ServletException, IOException {
     SessionCookies cookies = getOrCreateCookies(request);
     cookies.setSecure(request.isSecure());
-    cookies.getBarrier().setResponse(response);
     HttpServletResponse cookieTarget = EarlySessionFilter.removeResponseWrapper(request, response);
     Runnable cookieWriter = () -> cookies.writeCookies(cookieTarget);
-    cookies.writeKnownCookies(cookieTarget);
+    cookieWriter.run();
     try (var binding = SessionLocator.bindSession(cookies.getSession())) {
       chain.doFilter(
           new CookieWritingRequest(request, cookieWriter, cookies),
           new CookieWritingResponse(response, cookieWriter, cookies));
+    } catch (ServletException | RuntimeException e) {
+      cookies.getSession().acknowledgeHistoryChange(e);
+      throw e;
     } finally {
       if (!request.isAsyncStarted()) {
         cookieWriter.run();
       }
-    }
-    if (!request.isAsyncStarted()) {
-      cookies.getBarrier().awaitVisibility();
     }
   }
 
   SessionCookies getOrCreateCookies(HttpServletRequest request) {
     SessionCookies cookies =
         findCookies(request)
-            .orElseGet(
-                () ->
-                    new SessionCookies(
-                        client, properties, markerLimiter, delayedHandlerKeys, request));
+            .orElseGet(() -> new SessionCookies(client, properties, markerLimiter, request));
     request.setAttribute(ATTRIBUTE_NAME, cookies);
     return cookies;
   }

@@ -1,9 +1,9 @@
 package dev.fencecache.spring;
 
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.Session;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
-import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,12 +25,13 @@ import org.springframework.util.function.SingletonSupplier;
  * Carries a {@link UserSession} through one request.
  *
  * <pre>
- * PREFIX_commit   a random id, replaced by each writing request
+ * PREFIX_commit   a random id, replaced by each request that writes outside the session
  * PREFIX_writing  present for a short time after each writing request, which may still be running
- * PREFIX_stream   the same for a handler that has read or written after its headers before
  * PREFIX_session  ID.TOKEN, where TOKEN has observed the commits behind that ID
  * PREFIX_HASH     a marker: the hash of a recent token that no later one is known to cover
  * </pre>
+ *
+ * <p>By default a visitor without cookies gets none until a request writes.
  *
  * <p>A slow response can replace a token with an older one. The two ids then differ, or the lost
  * token's marker remains, and the next read observes all commits. Thread-safe.
@@ -42,8 +43,6 @@ final class SessionCookies {
   private static final Pattern MARKER_SYNTAX = Pattern.compile("[0-9a-f]{" + MARKER_LENGTH + "}");
   private static final Set<String> SAFE_METHODS = Set.of("GET", "HEAD", "OPTIONS", "TRACE");
   private static final Duration WRITING_MAX_AGE = Duration.ofSeconds(30);
-  private static final Pattern SHARED_CACHE_CONTROL =
-      Pattern.compile("(?i)(?!.*private).*(public|(max-age|s-maxage)=[1-9]).*");
 
   // Bounds the size of the response's headers. The other markers expire.
   private static final int MAX_DELETED_MARKER_COUNT = 8;
@@ -61,18 +60,11 @@ final class SessionCookies {
   private final List<String> markers;
   private final boolean hasLostToken;
   private final UserSession session;
-  private final CommitBarrier barrier =
-      new CommitBarrier(System::nanoTime, this::recordDelayedHandler);
+  private final boolean tracksReads;
   private final SingletonSupplier<Boolean> mayAddMarker;
 
-  // Shared by all requests. A handler whose response was once delayed gets cookies from then on.
-  private final Set<Object> delayedHandlerKeys;
-
-  private volatile Object handlerKey;
   private volatile boolean secure;
-  private volatile boolean streamingHandler;
   private List<String> commitHeaders = List.of();
-  private List<String> streamHeaders = List.of();
   private List<String> sessionHeaders = List.of();
   private String encodedSessionValue = "";
   private List<String> writtenPairs = List.of();
@@ -81,10 +73,7 @@ final class SessionCookies {
       FenceCacheClient client,
       FenceCacheProperties.Cookie properties,
       MarkerLimiter limiter,
-      Set<Object> delayedHandlerKeys,
       HttpServletRequest request) {
-    this.delayedHandlerKeys = delayedHandlerKeys;
-    handlerKey = String.valueOf(request.getHttpServletMapping().getServletName());
     namePrefix = properties.prefix() + "_";
     domain = properties.domain();
     secure = request.isSecure();
@@ -104,21 +93,20 @@ final class SessionCookies {
     hasLostToken =
         sessionValues.size() > 1
             || markers.stream().anyMatch(marker -> !marker.equals(computeMarker(token)));
+    tracksReads =
+        !cookies.isEmpty() || properties.mode() == FenceCacheProperties.CookieMode.ALL_READERS;
+    // What a running request writes after this one began is concurrent with it, so one probe
+    // suffices.
+    boolean followsWritingRequest = !findValues(cookies, "writing").isEmpty();
     session =
         new UserSession(
             () -> client,
             token,
-            hasLostToken || !observedId.equals(commitId),
-            barrier::recordCommit,
-            barrier::recordAccess);
+            hasLostToken || followsWritingRequest || !observedId.equals(commitId));
     int requestHash = MarkerLimiter.hashRequest(request);
     mayAddMarker = SingletonSupplier.of(() -> limiter.tryAcquire(requestHash));
     if (!SAFE_METHODS.contains(request.getMethod())) {
       session.markWriting();
-    } else if (!findValues(cookies, "writing").isEmpty()) {
-      session.observeBeforeEachCall();
-    } else if (!findValues(cookies, "stream").isEmpty()) {
-      session.observeBeforeFirstCall();
     }
   }
 
@@ -142,61 +130,24 @@ final class SessionCookies {
     return session;
   }
 
-  CommitBarrier getBarrier() {
-    return barrier;
-  }
-
-  /** Sets whether a handler is running that can still read or write after the headers. */
-  void setStreamingHandler(boolean streamingHandler) {
-    this.streamingHandler = streamingHandler;
-  }
-
-  void setHandlerKey(Object handlerKey) {
-    this.handlerKey = handlerKey;
-  }
-
-  /** Precedes a write of at most {@code maxByteCount} bytes to the body, and can block. */
-  void prepareOutput(long maxByteCount) throws InterruptedIOException {
-    if (session.hasUnreportedResults()) {
-      barrier.recordAccess();
-    }
-    barrier.prepareOutput(maxByteCount);
-  }
-
-  private void recordDelayedHandler() {
-    delayedHandlerKeys.add(handlerKey);
-  }
-
   /** Sets the cookies that have changed since the request, in place of those of an earlier call. */
   synchronized void writeCookies(HttpServletResponse response) {
-    if (streamHeaders.isEmpty() && delayedHandlerKeys.contains(handlerKey)) {
-      streamHeaders = formatHeaders(List.of(createCookie("stream", "1").maxAge(WRITING_MAX_AGE)));
-    }
-    writeKnownCookies(response);
-  }
-
-  /** Like {@link #writeCookies}, for a request whose handler is not yet known. */
-  synchronized void writeKnownCookies(HttpServletResponse response) {
     if (response.isCommitted()) {
       return;
     }
-    if (commitHeaders.isEmpty()
-        && (session.hasRecordedCommits() || (streamingHandler && !isPubliclyCacheable(response)))) {
+    if (commitHeaders.isEmpty() && session.hasRecordedCommits()) {
       commitHeaders =
           formatHeaders(
               List.of(
                   createCookie("commit", UUID.randomUUID().toString()),
                   createCookie("writing", "1").maxAge(WRITING_MAX_AGE)));
     }
-    if (!commitHeaders.isEmpty() || !streamHeaders.isEmpty()) {
-      barrier.recordCookie(WRITING_MAX_AGE);
-    }
-    if (session.isUsed()) {
-      session.removeCompletedFutures();
-      updateSessionHeaders();
+    Session used = session.findUsedSession();
+    if (used != null && (tracksReads || !commitHeaders.isEmpty() || used.hasStartedCommit())) {
+      updateSessionHeaders(used);
     }
     List<String> ownHeaders =
-        Stream.of(commitHeaders, streamHeaders, sessionHeaders).flatMap(List::stream).toList();
+        Stream.of(commitHeaders, sessionHeaders).flatMap(List::stream).toList();
     // The application can have removed them, with reset() or setHeader().
     var headers = new ArrayList<>(response.getHeaders(HttpHeaders.SET_COOKIE));
     List<String> ownPairs = ownHeaders.stream().map(SessionCookies::stripAttributes).toList();
@@ -218,23 +169,15 @@ final class SessionCookies {
     return writtenPairs.contains(stripAttributes(header));
   }
 
-  /** A cookie would keep such a response out of most shared HTTP caches. */
-  private static boolean isPubliclyCacheable(HttpServletResponse response) {
-    return SHARED_CACHE_CONTROL
-        .matcher(String.join(",", response.getHeaders(HttpHeaders.CACHE_CONTROL)))
-        .matches();
-  }
-
   /** Returns NAME=VALUE. The application's filters can change the attributes. */
   private static String stripAttributes(String header) {
     return header.split(";", 2)[0];
   }
 
-  private void updateSessionHeaders() {
-    session.replaceSessionIfTokenIsInvalid();
+  private void updateSessionHeaders(Session used) {
     // Read before the token, which must cover the observation.
-    boolean hasObserved = session.hasObservedEarlierCommits();
-    String token = session.exportToken();
+    boolean hasObserved = !used.hasUnobservedCommits();
+    String token = used.exportToken();
     String value = (hasObserved ? commitId : NO_OBSERVED_ID) + "." + token;
     if (value.equals(encodedSessionValue) || (!hasLostToken && sessionValues.contains(value))) {
       return;

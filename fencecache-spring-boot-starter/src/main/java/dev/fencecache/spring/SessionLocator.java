@@ -1,17 +1,16 @@
 package dev.fencecache.spring;
 
-import dev.fencecache.client.CallerContext;
 import dev.fencecache.client.FenceCacheClient;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.springframework.util.function.SingletonSupplier;
 
 /**
  * Finds the session of the calling thread. A web request shares its session with the tasks that it
  * submits, and all other threads share one.
  */
-final class SessionLocator implements CallerContext {
+final class SessionLocator {
   private static final ThreadLocal<@Nullable UserSession> TASK_SESSION = new ThreadLocal<>();
 
   private final UserSession sharedSession;
@@ -25,22 +24,13 @@ final class SessionLocator implements CallerContext {
 
   SessionLocator(
       Supplier<FenceCacheClient> client, Supplier<Optional<UserSession>> requestSession) {
-    this.sharedSession = UserSession.createShared(client);
+    this.sharedSession =
+        new UserSession(SingletonSupplier.of(client), null, /* hasUnobservedCommits= */ false);
     this.requestSession = requestSession;
   }
 
   UserSession getCurrentSession() {
     return findUserSession().orElse(sharedSession);
-  }
-
-  @Override
-  public boolean hasRecentCommit() {
-    return getCurrentSession().hasRecentCommit();
-  }
-
-  @Override
-  public void recordCommitStart(Duration timeout) {
-    getCurrentSession().recordClientCommitStart(timeout);
   }
 
   /** Assumes that the calling thread's request, if any, can commit without a report. */

@@ -43,9 +43,9 @@ class MvcConfigurationIT {
 
     @GetMapping("/edit")
     void commitEditAfterHeaders(HttpServletResponse response) throws IOException {
+      cache.markRequestWriting();
       response.flushBuffer();
       writer.run();
-      cache.recordDatabaseCommit();
     }
   }
 

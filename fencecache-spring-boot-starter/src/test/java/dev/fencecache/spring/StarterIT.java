@@ -15,6 +15,7 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import dev.fencecache.client.Codec;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.ReadOptions;
+import dev.fencecache.client.ReadResult;
 import dev.fencecache.client.Session;
 import dev.fencecache.client.engine.ClientEngine;
 import dev.fencecache.client.engine.freshness.SessionToken;
@@ -23,8 +24,6 @@ import dev.fencecache.launcher.node.InProcessServer;
 import dev.fencecache.postgres.local.LocalServer;
 import dev.fencecache.transport.PortReservation;
 import jakarta.servlet.AsyncContext;
-import jakarta.servlet.AsyncEvent;
-import jakarta.servlet.AsyncListener;
 import jakarta.servlet.Filter;
 import jakarta.servlet.GenericServlet;
 import jakarta.servlet.ServletOutputStream;
@@ -48,6 +47,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.AbstractCollection;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -55,11 +55,11 @@ import java.util.TimeZone;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import javax.sql.DataSource;
 import org.aopalliance.intercept.MethodInterceptor;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,13 +107,13 @@ import org.springframework.web.context.annotation.RequestScope;
 import org.springframework.web.context.request.RequestContextHolder;
 import org.springframework.web.context.request.ServletRequestAttributes;
 import org.springframework.web.filter.ForwardedHeaderFilter;
-import org.springframework.web.servlet.ModelAndView;
 import org.springframework.web.servlet.mvc.method.annotation.SseEmitter;
 import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
 
 /** A second client stands in for SQL: the application's own client learns of its writes late. */
 class StarterIT {
   private static final int EDIT_COUNT = 20;
+  private static final String ALL_READERS = "fencecache.cookie.mode=all-readers";
 
   record Product(BigDecimal listPrice, Instant updatedAt) {}
 
@@ -168,18 +168,20 @@ class StarterIT {
 
   @Test
   void showsEditAfterSlowResponseRestoresOlderToken() {
-    webRunner.run(
-        context -> {
-          var browser = new Browser(context);
-          for (int count = 1; count <= EDIT_COUNT; count++) {
-            browser.readCount();
-            Cookie olderToken = browser.cookies.get("fencecache_session");
-            browser.sendRequest("/edit");
-            browser.cookies.put(olderToken.getName(), olderToken);
+    webRunner
+        .withPropertyValues(ALL_READERS)
+        .run(
+            context -> {
+              var browser = new Browser(context);
+              for (int count = 1; count <= EDIT_COUNT; count++) {
+                browser.readCount();
+                Cookie olderToken = browser.cookies.get("fencecache_session");
+                browser.sendRequest("/edit");
+                browser.cookies.put(olderToken.getName(), olderToken);
 
-            assertThat(browser.readCount()).isEqualTo(count);
-          }
-        });
+                assertThat(browser.readCount()).isEqualTo(count);
+              }
+            });
   }
 
   @Test
@@ -213,119 +215,85 @@ class StarterIT {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void endsResponseOnlyOnceEditWithoutCookieIsVisibleToAll(boolean closesBody) {
+  @ValueSource(strings = {"/count", "/count-from-client", "/download", "/events", "/redirect"})
+  void setsNoCookieForAnonymousRead(String path) {
+    writer.commitValue("count", "7", Codec.UTF_8);
     webRunner.run(
         context -> {
-          var browser = new Browser(context);
-          long startNanos = System.nanoTime();
-          browser.sendRequest("/edit-after-headers?closesBody=" + closesBody);
+          MockHttpServletResponse response = new Browser(context).sendRequest(path);
 
-          assertStalenessBoundHasPassed(startNanos);
+          assertThat(response.getStatus()).isIn(200, 302);
+          assertThat(response.getHeaders("Set-Cookie")).isEmpty();
         });
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"/edit-with-content-length", "/read-after-headers", "/read-in-view"})
-  void delaysResponseWithoutCookieAndSetsCookieForNextOfItsHandler(String path) {
+  @ValueSource(strings = {"/commit-in-session?count=1", "/commit-with-client?count=1", "/edit"})
+  void startsSessionWithFirstWrite(String path) {
     webRunner.run(
         context -> {
-          long startNanos = System.nanoTime();
-          new Browser(context).sendRequest(path);
-          assertStalenessBoundHasPassed(startNanos);
-
           var browser = new Browser(context);
-          browser.sendRequest("/export?cacheControl=public");
-          assertThat(browser.cookies).isEmpty();
           browser.sendRequest(path);
-          assertThat(browser.cookies)
-              .containsKey("fencecache_stream")
-              .doesNotContainKey("fencecache_writing");
-          // As if that response were still streaming its commits.
-          for (int count = 100; count < 100 + EDIT_COUNT; count++) {
-            writer.commitValue("count", Integer.toString(count), Codec.UTF_8);
-            assertThat(browser.readCount()).isEqualTo(count);
-          }
+
+          assertThat(browser.readCount()).isOne();
+          assertThat(browser.cookies).containsKey("fencecache_session");
         });
   }
 
-  @Test
-  void setsNoCookieForHandlerAfterDelayedResponseOfFilter() {
+  @ParameterizedTest
+  @ValueSource(strings = {"/count", "/count-from-client"})
+  void probesOnlyForFirstReadOfRequestAfterEdit(String path) {
     var registration = new FilterRegistrationBean<Filter>();
+    var unobservedAtEachRead = new ArrayList<Boolean>();
     webRunner
         .withBean(FilterRegistrationBean.class, () -> registration)
         .run(
             context -> {
-              CounterController counter = context.getBean(CounterController.class);
+              FenceCacheClient client = context.getBean(FenceCacheClient.class);
               registration.setFilter(
                   (request, response, chain) -> {
-                    if (request.getParameter("cacheControl") == null) {
-                      counter.readCountAfterHeaders((HttpServletResponse) response);
-                    } else {
-                      chain.doFilter(request, response);
-                    }
+                    unobservedAtEachRead.add(client.hasUnobservedCommits());
+                    chain.doFilter(request, response);
+                    unobservedAtEachRead.add(client.hasUnobservedCommits());
                   });
               var browser = new Browser(context);
-              browser.sendRequest("/");
+              browser.sendRequest("/edit");
+              unobservedAtEachRead.clear();
 
-              assertThat(browser.sendRequest("/export?cacheControl=public").getCookies()).isEmpty();
-              assertThat(browser.sendRequest("/").getCookie("fencecache_stream")).isNotNull();
+              assertThat(browser.readNumber(path)).isOne();
+              assertThat(unobservedAtEachRead).containsExactly(true, false);
             });
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void delaysResponseOnlyIfFutureIsPendingAtItsHeaders(boolean isPending) {
-    webRunner.run(
-        context -> {
-          var browser = new Browser(context);
-          browser.sendRequest("/future?isPending=" + isPending);
-          browser.sendRequest("/future?isPending=" + isPending);
-
-          assertThat(browser.cookies.containsKey("fencecache_stream")).isEqualTo(isPending);
-        });
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "/export?cacheControl=no-store, true",
-    "'/export?cacheControl=private,max-age=60', true",
-    "/export?cacheControl=max-age=0, true",
-    "/export?cacheControl=max-age=60, false",
-    "/download?cacheControl=no-store, true",
-    "/download?cacheControl=public, false",
-    "/events, true",
-    "/redirect, true",
-    "/count, false"
-  })
-  void setsWritingCookieForStreamingHandlerUnlessResponseIsShared(String path, boolean expected) {
-    webRunner.run(
-        context -> {
-          var browser = new Browser(context);
-
-          assertThat(browser.sendRequest(path).getStatus()).isIn(200, 302);
-          assertThat(browser.cookies.containsKey("fencecache_writing")).isEqualTo(expected);
-        });
+  @Test
+  void returnsNoOlderVersionFromClientBeanThanFromTemplate() {
+    webRunner
+        .withPropertyValues(ALL_READERS)
+        .run(
+            context -> {
+              var browser = new Browser(context);
+              for (int count = 1; count <= EDIT_COUNT; count++) {
+                assertThat(browser.readNumber("/read-new-count")).isEqualTo(count);
+                for (int index = 0; index < 5; index++) {
+                  assertThat(browser.readNumber("/count-from-client")).isEqualTo(count);
+                }
+              }
+            });
   }
 
   @Test
-  void showsEditThatFollowsHeadersOfSafeRequest() {
+  void showsEditThatFollowsHeadersOfRequestMarkedAsWriting() {
     webRunner.run(
         context -> {
           for (int count = 1; count <= EDIT_COUNT; count++) {
             var browser = new Browser(context);
-            browser.sendRequest("/export?cacheControl=no-store");
+            browser.sendRequest("/export");
             browser.readCount();
             context.getBean(CountingTransactionManager.class).incrementCount();
 
             assertThat(browser.readCount()).isEqualTo(count);
           }
         });
-  }
-
-  private static void assertStalenessBoundHasPassed(long startNanos) {
-    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
-        .isGreaterThanOrEqualTo(Duration.ofSeconds(5));
   }
 
   @ParameterizedTest
@@ -340,43 +308,48 @@ class StarterIT {
   @ParameterizedTest
   @ValueSource(strings = {"/commit-in-session?count=", "/read-new-count?count="})
   void keepsFloorOfResponseThatASlowOneOverwrites(String path) {
-    webRunner.run(
-        context -> {
-          var browser = new Browser(context);
-          for (int count = 1; count <= EDIT_COUNT; count++) {
-            browser.readCount();
-            writer.commitValue("other", "1", Codec.UTF_8);
-            MockHttpServletResponse slowResponse = browser.fetchResponse(HttpMethod.GET, "/other");
-            browser.sendRequest(path + count);
-            String floor = browser.cookies.get("fencecache_session").getValue();
-            browser.storeCookies(slowResponse);
+    webRunner
+        .withPropertyValues(ALL_READERS)
+        .run(
+            context -> {
+              var browser = new Browser(context);
+              for (int count = 1; count <= EDIT_COUNT; count++) {
+                browser.readCount();
+                writer.commitValue("other", "1", Codec.UTF_8);
+                MockHttpServletResponse slowResponse =
+                    browser.fetchResponse(HttpMethod.GET, "/other");
+                browser.sendRequest(path + count);
+                String floor = browser.cookies.get("fencecache_session").getValue();
+                browser.storeCookies(slowResponse);
 
-            assertThat(getHighestFloor(browser.sendRequest("/token").getContentAsString()))
-                .isGreaterThanOrEqualTo(getHighestFloor(floor));
-            assertThat(browser.cookies).hasSize(2);
-          }
-        });
+                assertThat(getHighestFloor(browser.sendRequest("/token").getContentAsString()))
+                    .isGreaterThanOrEqualTo(getHighestFloor(floor));
+                assertThat(browser.cookies).hasSize(2);
+              }
+            });
   }
 
   @ParameterizedTest
   @CsvSource({"24, 8", "200, 1"})
   void boundsMarkersOfConcurrentResponsesAndKeepsTheirFloors(int requestCount, int roundCount) {
-    webRunner.run(
-        context -> {
-          var browser = new Browser(context);
-          for (int round = 0; round < roundCount; round++) {
-            var responses = new ArrayDeque<MockHttpServletResponse>();
-            for (int index = 0; index < requestCount; index++) {
-              responses.push(browser.fetchResponse(HttpMethod.GET, "/read-new-count"));
-            }
-            String floor = responses.getFirst().getCookie("fencecache_session").getValue();
-            responses.forEach(browser::storeCookies);
+    webRunner
+        .withPropertyValues(ALL_READERS)
+        .run(
+            context -> {
+              var browser = new Browser(context);
+              for (int round = 0; round < roundCount; round++) {
+                var responses = new ArrayDeque<MockHttpServletResponse>();
+                for (int index = 0; index < requestCount; index++) {
+                  responses.push(browser.fetchResponse(HttpMethod.GET, "/read-new-count"));
+                }
+                String floor = responses.getFirst().getCookie("fencecache_session").getValue();
+                responses.forEach(browser::storeCookies);
 
-            assertThat(browser.cookies).hasSizeLessThan(48);
-            assertThat(getHighestFloor(browser.sendRequest("/token").getContentAsString()))
-                .isGreaterThanOrEqualTo(getHighestFloor(floor));
-          }
-        });
+                assertThat(browser.cookies).hasSizeLessThan(48);
+                assertThat(getHighestFloor(browser.sendRequest("/token").getContentAsString()))
+                    .isGreaterThanOrEqualTo(getHighestFloor(floor));
+              }
+            });
   }
 
   @Test
@@ -493,49 +466,6 @@ class StarterIT {
   }
 
   @Test
-  void delaysCompletionOfAsyncContextWithoutBlockingCaller() {
-    var request = new MockHttpServletRequest("GET", "/");
-    request.setAsyncSupported(true);
-    webRunner.run(
-        context -> {
-          var asyncContext = new CompletableFuture<AsyncContext>();
-          runServlet(
-              context,
-              request,
-              (wrapper, response) -> asyncContext.complete(wrapper.startAsync(wrapper, response)));
-          var completingThread = new CompletableFuture<Thread>();
-          request.getAsyncContext().addListener(new CompletionListener(completingThread));
-          asyncContext.join().getResponse().flushBuffer();
-          long startNanos = System.nanoTime();
-          asyncContext.join().start(context.getBean(CounterController.class)::commitEdit);
-          asyncContext.join().getResponse().getOutputStream().write(1);
-
-          asyncContext.join().complete();
-
-          assertThat(request.getAsyncContext().getTimeout()).isZero();
-          assertThat(completingThread.get(30, TimeUnit.SECONDS))
-              .isNotSameAs(Thread.currentThread());
-          assertStalenessBoundHasPassed(startNanos);
-        });
-  }
-
-  private record CompletionListener(CompletableFuture<Thread> thread) implements AsyncListener {
-    @Override
-    public void onComplete(AsyncEvent event) {
-      thread.complete(Thread.currentThread());
-    }
-
-    @Override
-    public void onTimeout(AsyncEvent event) {}
-
-    @Override
-    public void onError(AsyncEvent event) {}
-
-    @Override
-    public void onStartAsync(AsyncEvent event) {}
-  }
-
-  @Test
   void deletesHostOnlyTokenIfContainerReturnsOneCookiePerName() {
     var request = new MockHttpServletRequest("GET", "/");
     request.setCookies(new Cookie("fencecache_session", "first"));
@@ -647,7 +577,7 @@ class StarterIT {
 
   @Test
   void decodesAliasThatIsShadowedOnlyInAnotherObject() {
-    record Address(String line1, Map<String, String> metadata) {}
+    record Address(String line1, @Nullable Map<String, String> metadata) {}
     @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "type")
     @JsonTypeName("parcel")
     record Parcel(String line1, BigDecimal price, byte count) {}
@@ -1028,7 +958,7 @@ class StarterIT {
       this.postCode = postCode;
     }
 
-    public void setCity(String city) {
+    public void setCity(@Nullable String city) {
       this.city = city;
     }
   }
@@ -1047,20 +977,24 @@ class StarterIT {
         });
   }
 
-  @Test
-  void refusesTokenOfLostHistoryOnce() {
+  @ParameterizedTest
+  @ValueSource(strings = {"/count", "/count-from-client", "/count-from-future"})
+  void refusesEachUserOfLostHistoryOnce(String path) {
     String token = ClientEngine.formatToken(new LogPosition(12345, 1));
+    writer.commitValue("count", "1", Codec.UTF_8);
     webRunner.run(
         context -> {
-          var browser = new Browser(context);
-          browser.sendRequest("/edit");
-          browser.cookies.put("fencecache_session", new Cookie("fencecache_session", "." + token));
+          for (int userIndex = 0; userIndex < 2; userIndex++) {
+            var browser = new Browser(context);
+            browser.cookies.put(
+                "fencecache_session", new Cookie("fencecache_session", "." + token));
 
-          MockHttpServletResponse refusal = browser.sendRequest("/count");
+            MockHttpServletResponse refusal = browser.sendRequest(path);
 
-          assertThat(refusal.getStatus()).isEqualTo(503);
-          assertThat(refusal.getHeader("Retry-After")).isEqualTo("1");
-          assertThat(browser.readCount()).isEqualTo(1);
+            assertThat(refusal.getStatus()).isEqualTo(503);
+            assertThat(refusal.getHeader("Retry-After")).isEqualTo("1");
+            assertThat(browser.readNumber(path)).isEqualTo(1);
+          }
         });
   }
 
@@ -1419,63 +1353,26 @@ class StarterIT {
           .handle((row, error) -> row != null);
     }
 
-    @GetMapping("/edit-after-headers")
-    void commitEditAfterHeaders(boolean closesBody, HttpServletResponse response)
-        throws IOException {
+    @GetMapping("/export")
+    void exportRows(HttpServletResponse response) throws IOException {
+      cache.markRequestWriting();
       response.setHeader("Cache-Control", "public");
       response.flushBuffer();
-      long startNanos = System.nanoTime();
-      response.getWriter().print(commitEdit());
-      if (closesBody) {
-        response.getWriter().close();
-        assertStalenessBoundHasPassed(startNanos);
-      }
     }
 
-    @GetMapping("/edit-with-content-length")
-    void commitEditBeforeLastByte(HttpServletResponse response) throws IOException {
-      response.setCharacterEncoding("UTF-8");
-      response.setContentLength(3);
-      exportRows("public", response);
-      long startNanos = System.nanoTime();
-      commitEdit();
-      response.getWriter().print("€");
-      if (!response.containsHeader("Set-Cookie")) {
-        assertStalenessBoundHasPassed(startNanos);
-      }
+    @GetMapping("/commit-with-client")
+    void commitWithClient(String count) {
+      client.commitValue("count", count, Codec.UTF_8);
     }
 
-    @GetMapping("/read-after-headers")
-    void readCountAfterHeaders(HttpServletResponse response) throws IOException {
-      exportRows("public", response);
-      response.getOutputStream().print(readCount());
-    }
-
-    @GetMapping("/future")
-    void printResultOfFuture(boolean isPending, HttpServletResponse response) throws IOException {
-      CompletableFuture<String> future = cache.execute(session -> new CompletableFuture<String>());
-      if (!isPending) {
-        future.complete("early");
-      }
-      exportRows("public", response);
-      future.complete("late");
-      response.getOutputStream().print(future.join());
-    }
-
-    @GetMapping("/read-in-view")
-    ModelAndView readCountInView() {
-      return new ModelAndView((model, request, response) -> readCountAfterHeaders(response));
-    }
-
-    @GetMapping("/export")
-    void exportRows(String cacheControl, HttpServletResponse response) throws IOException {
-      response.setHeader("Cache-Control", cacheControl);
-      response.flushBuffer();
+    @GetMapping("/count-from-future")
+    CompletableFuture<byte[]> readCountFromFuture() {
+      return client.getAsync("count").thenApply(ReadResult::getValue);
     }
 
     @GetMapping("/download")
-    ResponseEntity<StreamingResponseBody> downloadFile(String cacheControl) {
-      return ResponseEntity.ok().header("Cache-Control", cacheControl).body(body -> body.write(1));
+    ResponseEntity<StreamingResponseBody> downloadFile() {
+      return ResponseEntity.ok().body(body -> body.write(1));
     }
 
     @GetMapping("/events")

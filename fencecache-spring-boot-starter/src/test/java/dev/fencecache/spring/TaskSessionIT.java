@@ -67,9 +67,7 @@ class TaskSessionIT {
   private static void assertOnlyTaskOfUserHasSession(ApplicationContext context) throws Exception {
     var executor = context.getBean(AsyncTaskExecutor.class);
     Callable<Optional<UserSession>> task = context.getBean(SessionLocator.class)::findUserSession;
-    var session =
-        new UserSession(
-            () -> context.getBean(FenceCacheClient.class), null, false, () -> {}, () -> {});
+    var session = new UserSession(() -> context.getBean(FenceCacheClient.class), null, false);
 
     try (var binding = SessionLocator.bindSession(session)) {
       assertThat(executor.submit(task).get(1, TimeUnit.MINUTES)).containsSame(session);

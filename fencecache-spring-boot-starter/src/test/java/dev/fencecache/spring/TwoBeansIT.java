@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.client.Codec;
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.ReadOptions;
 import dev.fencecache.launcher.node.InProcessServer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -29,11 +31,12 @@ class TwoBeansIT {
     runApplication(
         context ->
             assertReadsReflectCommits(
-                () -> context.getBean(FenceCacheClient.class).commitValue("row", "1", Codec.UTF_8),
+                count ->
+                    context.getBean(FenceCacheClient.class).commitValue("row", count, Codec.UTF_8),
                 () ->
                     context
                         .getBean(FenceCacheTemplate.class)
-                        .get("view", String.class)
+                        .get("row", String.class)
                         .orElseThrow()));
   }
 
@@ -46,9 +49,7 @@ class TwoBeansIT {
   void clientReflectsCommitOfTemplateInSessionOfUser() {
     runApplication(
         context -> {
-          var session =
-              new UserSession(
-                  () -> context.getBean(FenceCacheClient.class), null, false, () -> {}, () -> {});
+          var session = new UserSession(() -> context.getBean(FenceCacheClient.class), null, false);
           SessionLocator.bindTask(() -> assertClientReflectsCommitsOfTemplate(context), session)
               .run();
         });
@@ -56,29 +57,62 @@ class TwoBeansIT {
 
   private void assertClientReflectsCommitsOfTemplate(ApplicationContext context) {
     assertReadsReflectCommits(
-        () ->
+        count ->
             context
                 .getBean(FenceCacheTemplate.class)
-                .execute(session -> session.commitValue("row", "1", Codec.UTF_8)),
-        () -> context.getBean(FenceCacheClient.class).get("view").decode(Codec.UTF_8));
+                .execute(session -> session.commitValue("row", count, Codec.UTF_8)),
+        () -> context.getBean(FenceCacheClient.class).get("row").decode(Codec.UTF_8));
   }
 
-  /** The store has no views, so another client writes the key that a commit would change. */
-  private void assertReadsReflectCommits(Runnable commit, Supplier<String> readView) {
-    for (int count = 1; count <= 20; count++) {
-      writer.commitValue("view", Integer.toString(count), Codec.UTF_8);
-      commit.run();
+  @Test
+  void reflectsCommitsBetweenTwoClientBeans() {
+    createRunner()
+        .withBean(
+            "primary", FenceCacheClient.class, server::createClient, bean -> bean.setPrimary(true))
+        .withBean("secondary", FenceCacheClient.class, server::createClient)
+        .run(
+            context -> {
+              FenceCacheClient secondary = context.getBean("secondary", FenceCacheClient.class);
+              FenceCacheTemplate cache = context.getBean(FenceCacheTemplate.class);
+              assertReadsReflectCommits(
+                  count -> secondary.commitValue("row", count, Codec.UTF_8),
+                  () -> cache.get("row", String.class).orElseThrow());
+              assertReadsReflectCommits(
+                  count -> cache.execute(session -> session.commitValue("row", count, Codec.UTF_8)),
+                  () -> secondary.get("row").decode(Codec.UTF_8));
+            });
+  }
 
+  @Test
+  void clientReturnsNoOlderVersionThanTemplate() {
+    runApplication(
+        context ->
+            assertReadsReflectCommits(
+                count -> {
+                  writer.commitValue("row", count, Codec.UTF_8);
+                  context
+                      .getBean(FenceCacheTemplate.class)
+                      .get("row", String.class, ReadOptions.primary());
+                },
+                () -> context.getBean(FenceCacheClient.class).get("row").decode(Codec.UTF_8)));
+  }
+
+  private void assertReadsReflectCommits(Consumer<String> commit, Supplier<String> read) {
+    for (int count = 1; count <= 20; count++) {
+      commit.accept(Integer.toString(count));
       for (int index = 0; index < 5; index++) {
-        assertThat(readView.get()).isEqualTo(Integer.toString(count));
+        assertThat(read.get()).isEqualTo(Integer.toString(count));
       }
     }
   }
 
   private void runApplication(ContextConsumer<ApplicationContext> consumer) {
-    new ApplicationContextRunner()
+    createRunner().run(consumer);
+  }
+
+  private ApplicationContextRunner createRunner() {
+    return new ApplicationContextRunner()
         .withConfiguration(AutoConfigurations.of(FenceCacheAutoConfiguration.class))
-        .withPropertyValues("fencecache.seeds=" + String.join(",", server.getSeeds()))
-        .run(consumer);
+        .withPropertyValues("fencecache.seeds=" + String.join(",", server.getSeeds()));
   }
 }

@@ -4,6 +4,7 @@ import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.KeyResult;
 import dev.fencecache.client.Transaction;
 import dev.fencecache.client.exception.OverloadedException;
+import dev.fencecache.client.internal.ClientInternals;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Write;
@@ -139,7 +140,7 @@ public final class BenchmarkCluster implements AutoCloseable {
             ids.forEach(id -> transaction.put(rows.encodeKey(id), rows.createValue(id, 0)));
             return client.commitAsync(transaction.build());
           });
-      return client.getEngine().getHistoryId();
+      return ClientInternals.getEngine(client).getHistoryId();
     }
   }
 

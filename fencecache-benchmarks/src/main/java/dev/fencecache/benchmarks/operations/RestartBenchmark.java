@@ -5,6 +5,7 @@ import dev.fencecache.benchmarks.harness.CpuLayout;
 import dev.fencecache.benchmarks.harness.Dataset;
 import dev.fencecache.benchmarks.harness.InFlightWindow;
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.internal.ClientInternals;
 import dev.fencecache.core.cluster.Member;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.message.CacheMessage;
@@ -80,14 +81,13 @@ public final class RestartBenchmark {
                 "client-benchmark",
                 cluster.getDeployment().createTransportSettings(Permission.COMMIT));
         FenceCacheClient client =
-            cluster
-                .getDeployment()
-                .createClientBuilder(Permission.COMMIT)
-                .runtime(new ObservedContext(runtime, this::recordMessage))
+            ClientInternals.setRuntime(
+                    cluster.getDeployment().createClientBuilder(Permission.COMMIT),
+                    new ObservedContext(runtime, this::recordMessage))
                 .timeout(BenchmarkCluster.TIMEOUT)
                 .nearCacheBytes(0)
                 .build()) {
-      usedHitCounter = client.getEngine().getCounters().cacheHits::getCount;
+      usedHitCounter = ClientInternals.getEngine(client).getCounters().cacheHits::getCount;
       cluster.commitRows(rows);
       cluster.fillCache(rows);
       List<String> nodeIds = cluster.getLocalCluster().getNodeIds(Role.CACHE);

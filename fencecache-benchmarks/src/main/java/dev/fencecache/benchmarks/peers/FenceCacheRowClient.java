@@ -4,6 +4,7 @@ import dev.fencecache.benchmarks.harness.BenchmarkCluster;
 import dev.fencecache.benchmarks.harness.Dataset;
 import dev.fencecache.client.FenceCacheClient;
 import dev.fencecache.client.ReadResult;
+import dev.fencecache.client.internal.ClientInternals;
 import dev.fencecache.core.metrics.MetricId;
 import dev.fencecache.launcher.config.Deployment;
 import java.nio.ByteBuffer;
@@ -52,7 +53,9 @@ final class FenceCacheRowClient implements RowClient<ReadResult> {
   public long getLocalEntryCount() {
     return (long)
         Objects.requireNonNull(
-                reader.getMetrics().getGauges().get(new MetricId("near_cache_entries", List.of())))
+                ClientInternals.getMetrics(reader)
+                    .getGauges()
+                    .get(new MetricId("near_cache_entries", List.of())))
             .getAsDouble();
   }
 

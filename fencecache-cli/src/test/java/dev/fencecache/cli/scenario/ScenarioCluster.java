@@ -3,6 +3,7 @@ package dev.fencecache.cli.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.internal.ClientInternals;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.data.Answer;
 import dev.fencecache.core.runtime.InjectedFaults;
@@ -97,7 +98,8 @@ final class ScenarioCluster implements AutoCloseable {
             "client-" + closeActions.size(),
             nodes.getDeployment().createTransportSettings(Permission.COMMIT));
     closeActions.push(runtime::close);
-    return openClient(createClientBuilder().runtime(interceptor.wrapContext(runtime)));
+    return openClient(
+        ClientInternals.setRuntime(createClientBuilder(), interceptor.wrapContext(runtime)));
   }
 
   private CheckedClient openClient(FenceCacheClient.Builder builder) {

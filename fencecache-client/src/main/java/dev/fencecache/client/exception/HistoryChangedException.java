@@ -1,29 +1,18 @@
 package dev.fencecache.client.exception;
 
-import org.jspecify.annotations.Nullable;
-
 /**
  * The database was restored, or failed over in a way that can lose commits, since this session last
  * used it. Versions that the session wrote or read may no longer exist. The session's calls fail
- * until a caller has received this error. It then continues in the new history, so a retry is safe.
+ * until {@code Session.acknowledgeHistoryChange()} is called.
  */
 public final class HistoryChangedException extends FenceCacheException {
-  private final transient @Nullable Runnable acknowledgement;
-
+  /** Creates the error of a session that already continues in the new history. */
   public HistoryChangedException(String message) {
-    this(message, null);
+    this(message, /* retrySafe= */ true);
   }
 
-  /** {@code acknowledgement} moves the session to the new history, and must be idempotent. */
-  public HistoryChangedException(String message, @Nullable Runnable acknowledgement) {
-    super(message, /* retrySafe= */ true);
-    this.acknowledgement = acknowledgement;
-  }
-
-  /** Lets the session continue. The client calls this when a caller receives the error. */
-  public void acknowledgeReceipt() {
-    if (acknowledgement != null) {
-      acknowledgement.run();
-    }
+  /** {@code retrySafe} is false while the session awaits an acknowledgement. */
+  public HistoryChangedException(String message, boolean retrySafe) {
+    super(message, retrySafe);
   }
 }

@@ -2,6 +2,7 @@ package dev.fencecache.client.micrometer;
 
 import dev.fencecache.client.ClientStatistics;
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.internal.ClientInternals;
 import dev.fencecache.core.metrics.MetricId;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -59,8 +60,7 @@ public final class FenceCacheMetrics implements MeterBinder {
   }
 
   private static double readNearCacheSize(FenceCacheClient client) {
-    return client
-        .getMetrics()
+    return ClientInternals.getMetrics(client)
         .getGauges()
         .getOrDefault(new MetricId("near_cache_entries", List.of()), () -> 0)
         .getAsDouble();

@@ -1,6 +1,8 @@
 package dev.fencecache.launcher.config;
 
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.Session;
+import dev.fencecache.client.internal.ClientInternals;
 import dev.fencecache.core.cluster.Role;
 import dev.fencecache.core.runtime.Permission;
 import dev.fencecache.server.admin.AdminAuthorizer;
@@ -93,8 +95,8 @@ public record Deployment(Path configFile, ClusterConfig config, Secrets secrets)
    * warm-up.
    */
   public FenceCacheClient.Builder createClientBuilder(Permission permission) {
-    return FenceCacheClient.builder()
-        .seeds(config.toMembership())
+    return ClientInternals.createBuilder(config.toMembership())
+        .historyChangeListener(Session::acknowledgeHistoryChange)
         .warmUpTimeout(Duration.ZERO)
         .transport(createTransportSettings(permission));
   }

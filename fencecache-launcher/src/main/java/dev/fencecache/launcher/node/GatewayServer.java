@@ -3,6 +3,7 @@ package dev.fencecache.launcher.node;
 import static java.util.Objects.requireNonNull;
 
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.internal.ClientInternals;
 import dev.fencecache.core.data.LogPosition;
 import dev.fencecache.gateway.EngineClient;
 import dev.fencecache.gateway.Gateway;
@@ -51,13 +52,13 @@ final class GatewayServer implements RoleServer {
     GatewayConfig config = environment.getConfig().gateway();
     TransportSettings transport = environment.deployment().createNodeTransportSettings(member.id());
     client =
-        FenceCacheClient.builder()
-            .seeds(environment.getConfig().toMembership())
-            .runtime(environment.runtime())
+        ClientInternals.setRuntime(
+                ClientInternals.createBuilder(environment.getConfig().toMembership()),
+                environment.runtime())
             .nearCacheBytes(config.nearCacheMemory().byteCount())
             .connectTimeout(Duration.ZERO)
             .build();
-    var local = new EngineClient(client.getEngine());
+    var local = new EngineClient(ClientInternals.getEngine(client));
     if (config.sharedSession()) {
       sharedSession =
           new SharedSession(
@@ -101,7 +102,7 @@ final class GatewayServer implements RoleServer {
 
   private boolean isClientReady() {
     return sharedSession == null
-        ? client.getEngine().getHistoryId() != LogPosition.NO_HISTORY
+        ? ClientInternals.getEngine(client).getHistoryId() != LogPosition.NO_HISTORY
         : sharedSession.isReady();
   }
 

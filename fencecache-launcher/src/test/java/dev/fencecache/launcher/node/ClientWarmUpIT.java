@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.fencecache.client.ClientStatistics;
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.internal.ClientInternals;
 import dev.fencecache.core.metrics.Counter;
 import dev.fencecache.launcher.process.Polling;
 import java.time.Duration;
@@ -29,7 +30,7 @@ class ClientWarmUpIT {
     try (var server = InProcessServer.start();
         var runningClient = server.createClient()) {
       Counter pushedCounter =
-          runningClient.getMetrics().getCounter("near_cache_pushed_entries_total");
+          ClientInternals.getMetrics(runningClient).getCounter("near_cache_pushed_entries_total");
       boolean hasHotKeys =
           Polling.waitUntil(
               Duration.ofSeconds(60),

@@ -1,6 +1,8 @@
 package dev.fencecache.workload.system;
 
 import dev.fencecache.client.FenceCacheClient;
+import dev.fencecache.client.Session;
+import dev.fencecache.client.internal.ClientInternals;
 import dev.fencecache.launcher.config.Topology;
 import dev.fencecache.workload.format.Workload;
 import dev.fencecache.workload.generator.SystemClient;
@@ -29,12 +31,13 @@ final class FenceCacheSystem implements SystemUnderTest {
   public SystemClient connectClient(ClientEnvironment environment) {
     Workload workload = environment.workload();
     FenceCacheClient client =
-        FenceCacheClient.builder()
-            .seeds(environment.deployment().config().toMembership())
-            .runtime(environment.runtime())
+        ClientInternals.setRuntime(
+                ClientInternals.createBuilder(environment.deployment().config().toMembership()),
+                environment.runtime())
             .nearCacheBytes(environment.memory().clientBytes())
             .timeout(workload.getTimeout())
             .connectTimeout(environment.restarted() ? Duration.ZERO : CONNECT_TIMEOUT)
+            .historyChangeListener(Session::acknowledgeHistoryChange)
             .warmUpTimeout(FenceCacheClient.DEFAULT_WARM_UP_TIMEOUT)
             .build();
     return new FenceCacheSystemClient(client, environment);

@@ -47,7 +47,7 @@ class ShadedJarsIT {
       List<String> classFiles =
           Stream.concat(client.stream(), launcher.stream())
               .map(ZipEntry::getName)
-              .filter(name -> name.endsWith(".class"))
+              .filter(name -> name.endsWith(".class") && !name.endsWith("module-info.class"))
               .toList();
 
       assertThat(classFiles.stream().filter(name -> !name.startsWith("dev/fencecache/"))).isEmpty();

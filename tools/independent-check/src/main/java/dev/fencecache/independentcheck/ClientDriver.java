@@ -50,6 +50,7 @@ public final class ClientDriver {
                 .seeds(List.of(arguments).subList(3, arguments.length))
                 .transport(createTransportSettings())
                 .connectTimeout(Duration.ZERO)
+                .historyChangeListener(Session::acknowledgeHistoryChange)
                 .build();
         var listener =
             new ServerSocket(Integer.parseInt(arguments[0]), 0, InetAddress.getLoopbackAddress())) {

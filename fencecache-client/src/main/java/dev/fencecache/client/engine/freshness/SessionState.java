@@ -16,7 +16,12 @@ public final class SessionState {
   private final int maxKeyCount;
 
   private volatile long historyId;
-  private boolean acknowledgementRequired;
+
+  // Null if the session's owner acknowledges each loss by receiving its error.
+  private volatile @Nullable Runnable lossListener;
+
+  // The history that lacks one of the floors, from the first call that fails for it.
+  private @Nullable ProbeWindow pendingHistory;
   // Volatile, so that an optimistic reader never sees a partly constructed object.
   private volatile KeyFloors floors;
 
@@ -148,38 +153,61 @@ public final class SessionState {
     }
   }
 
-  /** Keeps lost floors, which fail every call, until their loss is acknowledged. */
-  public void requireAcknowledgement() {
-    acknowledgementRequired = true;
+  /**
+   * Keeps lost floors, which fail every call, until {@link #acknowledgeHistoryChange}. {@code
+   * listener} runs on the event loop before each such failure, and must not throw.
+   */
+  public void requireAcknowledgement(Runnable listener) {
+    lossListener = listener;
   }
 
   /**
-   * Moves the session to the history of {@code window} and returns null, if that has all its
-   * floors. Otherwise the caller must report the loss, and the result is the action that discards
-   * the floors. Without {@link #requireAcknowledgement}, it has already run.
+   * Moves the session to the history of {@code window} and returns false, if that has all its
+   * floors. Otherwise the caller must report the loss. Without {@link #requireAcknowledgement}, the
+   * floors have then been discarded.
    */
-  public @Nullable Runnable detectHistoryChange(ProbeWindow window) {
-    long endedHistoryId = historyId;
-    if (tryEnterHistory(window)) {
-      return null;
+  public boolean detectHistoryChange(ProbeWindow window) {
+    if (historyId == window.historyId) {
+      return false;
     }
-    Runnable acknowledgement = () -> discardFloors(endedHistoryId, window);
-    if (!acknowledgementRequired) {
-      acknowledgement.run();
-    }
-    return acknowledgement;
-  }
-
-  private void discardFloors(long endedHistoryId, ProbeWindow window) {
     long stamp = lock.writeLock();
     try {
-      if (historyId == endedHistoryId) {
-        floors = new KeyFloors(window.adoptionPosition, maxKeyCount);
-        historyId = window.historyId;
+      if (tryEnterHistoryLocked(window)) {
+        return false;
       }
+      pendingHistory = window;
     } finally {
       lock.unlockWrite(stamp);
     }
+    Runnable listener = lossListener;
+    if (listener == null) {
+      acknowledgeHistoryChange();
+    } else {
+      listener.run();
+    }
+    return true;
+  }
+
+  /** Discards the floors if a call has failed for their loss, and returns whether it did. */
+  public boolean acknowledgeHistoryChange() {
+    long stamp = lock.writeLock();
+    try {
+      ProbeWindow window = pendingHistory;
+      if (window == null) {
+        return false;
+      }
+      floors = new KeyFloors(window.adoptionPosition, maxKeyCount);
+      historyId = window.historyId;
+      pendingHistory = null;
+      return true;
+    } finally {
+      lock.unlockWrite(stamp);
+    }
+  }
+
+  /** Returns whether the session's floors are those of the history of {@code window}. */
+  public boolean isInHistory(ProbeWindow window) {
+    return historyId == window.historyId;
   }
 
   /** Moves the session to the history of {@code window}, unless that lacks one of its floors. */
@@ -189,15 +217,20 @@ public final class SessionState {
     }
     long stamp = lock.writeLock();
     try {
-      if (!haveFloorsSurvived(window)) {
-        return false;
-      }
-      historyId = window.historyId;
-      floors.raiseBaseFloor(window.openingPosition);
-      return true;
+      return tryEnterHistoryLocked(window);
     } finally {
       lock.unlockWrite(stamp);
     }
+  }
+
+  private boolean tryEnterHistoryLocked(ProbeWindow window) {
+    if (!haveFloorsSurvived(window)) {
+      return false;
+    }
+    historyId = window.historyId;
+    pendingHistory = null;
+    floors.raiseBaseFloor(window.openingPosition);
+    return true;
   }
 
   public SessionToken createToken(ProbeWindow window, @Nullable LogPosition minimum) {

@@ -34,7 +34,6 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
   private final long timeoutNanos;
   private String waitReason = "no reply arrived";
   private @Nullable FenceCacheException delayedFailure;
-  private @Nullable Runnable historyAcknowledgement;
   private int probeCount;
   private boolean finished;
 
@@ -56,8 +55,7 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
 
   /** Returns whether the operation must fail because a floor of its session was lost. */
   protected boolean detectHistoryChange(ProbeWindow window) {
-    historyAcknowledgement = session.detectHistoryChange(window);
-    return historyAcknowledgement != null;
+    return session.detectHistoryChange(window);
   }
 
   /** Runs on the event loop before the first attempt, in the order of submission. */
@@ -171,12 +169,14 @@ public abstract class Operation extends DeadlineQueue.Entry implements Prober.Wa
   }
 
   public final void failWithHistoryChange(ProbeWindow window) {
+    boolean retrySafe = session.isInHistory(window);
     fail(
         new HistoryChangedException(
             "the database moved to history_id="
                 + window.historyId
-                + "; versions that this session wrote or read may have been lost",
-            historyAcknowledgement));
+                + "; versions that this session wrote or read may have been lost"
+                + (retrySafe ? "" : ". Its calls fail until you call acknowledgeHistoryChange()"),
+            retrySafe));
   }
 
   @Override
