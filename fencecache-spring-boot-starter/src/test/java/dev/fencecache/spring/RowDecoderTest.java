@@ -141,11 +141,10 @@ class RowDecoderTest {
   @ValueSource(strings = {"display_name", "displayname"})
   void fillsEntityFromColumnsOfItsAnnotations(String titleColumn) throws IOException {
     String row =
-        "{'id':9,'product_id':1,'product_ship':true,'ReviewAvg':4.50,'sku_code':'a','label':'b','%s':'c'}";
+        "{'id':9,'product_id':1,'product_ship':true,'ReviewAvg':4.50,'sku_code':'a','label':'b','%s':'c'}"
+            .formatted(titleColumn);
 
-    ProductEntity product =
-        decodeValue(row.formatted(titleColumn).replace('\'', '"'), ProductEntity.class)
-            .orElseThrow();
+    ProductEntity product = decodeValue(row.replace('\'', '"'), ProductEntity.class).orElseThrow();
 
     assertThat(product)
         .extracting("id", "productShipeable", "rating", "skuCode", "title", "label")
