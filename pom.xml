@@ -236,6 +236,11 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <groupId>org.junit.platform</groupId>
+      <artifactId>junit-platform-console</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
       <version>3.27.7</version>
@@ -368,6 +373,33 @@
 
   <profiles>
     <profile>
+      <!-- Compiles the tests and writes their class path, so that scripts/test can run all modules' at once. -->
+      <id>external-tests</id>
+      <properties>
+        <skipTests>true</skipTests>
+        <skipITs>true</skipITs>
+      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>test-classpath</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/test-classpath.txt</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+    <profile>
       <!-- Spotless and Error Prone on all code, NullAway on the source. Warnings fail the build. -->
       <id>lint</id>
       <build>
@@ -429,7 +461,7 @@
       </build>
     </profile>
     <profile>
-      <!-- Source and Javadoc jars, and the distribution archive. See scripts/package. -->
+      <!-- Source and Javadoc jars, and the server and tools archives. See scripts/package. -->
       <id>release</id>
       <build>
         <plugins>

@@ -10,11 +10,6 @@
   <artifactId>fencecache-cli</artifactId>
   <description>Commands</description>
 
-  <properties>
-    <!-- How many integration test classes run at once. scripts/test derives it from the machine. -->
-    <cluster.test.fork.count>1</cluster.test.fork.count>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.fencecache</groupId>
@@ -77,12 +72,6 @@
   </dependencies>
   <build>
     <plugins>
-      <plugin>
-        <artifactId>maven-failsafe-plugin</artifactId>
-        <configuration>
-          <forkCount>${cluster.test.fork.count}</forkCount>
-        </configuration>
-      </plugin>
       <plugin>
         <!-- Other modules' tests use TestCluster and CommandResult. -->
         <artifactId>maven-jar-plugin</artifactId>

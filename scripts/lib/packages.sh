@@ -12,6 +12,50 @@ require_model_checker() {
   require_command spin spin && require_command gcc gcc libc6-dev
 }
 
+require_linters() {
+  require_command shellcheck shellcheck
+  require_command flake8 flake8
+  require_command mypy mypy
+  require_npm_packages tools/eslint
+}
+
+require_test_programs() {
+  local entry
+  # Each entry is COMMAND:PACKAGE.
+  for entry in mvn:maven memcached:memcached openssl:openssl chromium:chromium curl:curl \
+    redis-cli:redis-tools ip:iproute2 nft:nftables strace:strace; do
+    PATH=$PATH:/usr/sbin require_command "${entry%:*}" "${entry#*:}"
+  done
+  compgen -G '/usr/lib/postgresql/*/bin/initdb' >/dev/null || require_command initdb postgresql
+  [[ -x /usr/sbin/pgbouncer ]] || require_command pgbouncer pgbouncer
+  /usr/bin/python3 -c 'import psycopg, pytest, redis' 2>/dev/null ||
+    install_packages python3-psycopg python3-pytest python3-redis
+  require_valkey
+  require_npm_packages fencecache-cli/src/test/redis-clients
+  require_npm_packages tools/example-tests/src/test/recipes
+}
+
+# The peer benchmark would install it, but has no network in a test. Debian 12 has no package of it.
+require_valkey() {
+  local prefix=${project_directory:?}/.tools/valkey-server
+  if command -v valkey-server >/dev/null || [[ -x $prefix/bin/valkey-server ]]; then
+    return
+  elif command -v micromamba >/dev/null; then
+    micromamba create -q -y -p "$prefix" -c conda-forge valkey-server >&2
+  else
+    install_packages valkey-server
+  fi
+}
+
+# Installs the dependencies of the package.json in the project's directory $1, if it has changed.
+require_npm_packages() {
+  local directory=${project_directory:?}/$1
+  [[ $directory/node_modules -nt $directory/package.json ]] && return
+  require_command npm npm
+  npm install --silent --no-package-lock --prefix "$directory"
+  touch "$directory/node_modules"
+}
+
 # Installs Debian packages, through sudo if necessary. Returns 1 if this user cannot.
 install_packages() {
   local apt_get=(env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=300)

@@ -1,0 +1,1 @@
+"""Runs the tests and linters concurrently. See docs/testing.md."""
