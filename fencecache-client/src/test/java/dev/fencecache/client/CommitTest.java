@@ -15,6 +15,7 @@ import dev.fencecache.core.data.Limits;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.RequestId;
+import dev.fencecache.core.data.RequestKind;
 import dev.fencecache.core.message.CacheMessage;
 import dev.fencecache.core.message.Message;
 import dev.fencecache.core.message.OriginMessage;
@@ -71,14 +72,6 @@ class CommitTest {
   }
 
   @Test
-  void marksOnlyRequestIdsThatTheCallerChose() {
-    Transaction.Builder builder = Transaction.builder().delete("a");
-
-    assertThat(builder.build().request.callerChosenId()).isFalse();
-    assertThat(builder.requestId("order-1").build().request.callerChosenId()).isTrue();
-  }
-
-  @Test
   void marksRepeatOfGeneratedIdUnlessEarlierCallsWereRefused() {
     Transaction transaction = Transaction.builder().delete("a").build();
     var refused = new ClientFuture<>(client.guard);
@@ -87,18 +80,10 @@ class CommitTest {
     unknown.failCall(new CommitOutcomeUnknownException("no reply", transaction.getRequestId()));
 
     assertThat(List.of(refused, unknown, refused, refused))
-        .map(call -> transaction.registerCall(call).callerChosenId())
+        .map(call -> transaction.registerCall(call).kind() == RequestKind.OUTCOME_QUERY)
         .containsExactly(false, false, true, true);
     assertThat(transaction.request.requestId().getGeneratedSecond())
         .isBetween(System.currentTimeMillis() / 1000 - 3600, System.currentTimeMillis() / 1000);
-  }
-
-  @Test
-  void takesTextOfUuidAsThatRequestId() {
-    UUID id = UUID.randomUUID();
-
-    assertThat(Transaction.builder().delete("a").requestId(id.toString()).build().getRequestId())
-        .isEqualTo(id);
   }
 
   @Test
@@ -221,13 +206,14 @@ class CommitTest {
   void reportsUnknownOutcomeWithRequestIdForSafeRetry() {
     cluster.getPrimary().replyFilter =
         reply -> reply instanceof OriginMessage.CommitReply ? null : reply;
+    Transaction transaction = Transaction.builder().put("a", VALUE).build();
     var error =
-        (CommitOutcomeUnknownException) cluster.awaitFailure(client.commitValueAsync("a", VALUE));
+        (CommitOutcomeUnknownException) cluster.awaitFailure(client.commitAsync(transaction));
     cluster.getPrimary().replyFilter = reply -> reply;
 
-    cluster.awaitResult(
-        client.commitAsync(
-            Transaction.builder().put("a", VALUE).requestId(error.getRequestId()).build()));
+    cluster.awaitResult(client.commitAsync(transaction));
+
+    assertThat(error.getRequestId()).isEqualTo(transaction.getRequestId());
 
     assertThat(error.isRetrySafe()).isFalse();
     assertThat(cluster.database.outbox).hasSize(1);

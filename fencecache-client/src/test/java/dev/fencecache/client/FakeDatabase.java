@@ -17,6 +17,7 @@ import java.util.TreeMap;
 final class FakeDatabase {
   long historyId = 1;
   long position = 1;
+  long lastPermitNumber;
 
   /** How far receipts exceed the position that the database has reached. */
   long receiptOffset;

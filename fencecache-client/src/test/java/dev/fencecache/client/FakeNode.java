@@ -6,6 +6,7 @@ import dev.fencecache.core.data.ErrorCode;
 import dev.fencecache.core.data.Key;
 import dev.fencecache.core.data.Lineage;
 import dev.fencecache.core.data.LogPosition;
+import dev.fencecache.core.data.Permit;
 import dev.fencecache.core.data.Receipt;
 import dev.fencecache.core.data.RequestError;
 import dev.fencecache.core.data.Signature;
@@ -131,6 +132,9 @@ final class FakeNode implements ConnectionHandler {
       return createFailure(callId, ErrorCode.NOT_PRIMARY);
     } else if (message instanceof OriginMessage.ReadRequest read) {
       return serveRead(read);
+    } else if (message instanceof OriginMessage.PermitRequest) {
+      return new OriginMessage.PermitReply(
+          callId, List.of(new Permit(database.historyId, ++database.lastPermitNumber)));
     } else if (message instanceof OriginMessage.CommitRequest commit) {
       if (database.lacksPredecessor(commit.transaction())) {
         return new ControlMessage.Failure(callId, CommitRefusals.MISSING_PREDECESSOR);

@@ -220,10 +220,10 @@ public final class MembershipAdmin {
   private static ClusterConfig addRestoredPrefixes(
       ClusterConfig config, MembershipRow row, Secrets secrets) {
     boolean isRestored =
-        row.membership().members().isEmpty() || row.isForeign(computeClusterHash(secrets));
-    if (!isRestored
-        || row.membership().version() > config.publishedVersion()
-        || config.toReadPolicy().includes(row.readPolicy())) {
+        row.membership().members().isEmpty()
+            || (row.isForeign(computeClusterHash(secrets))
+                && row.membership().version() <= config.publishedVersion());
+    if (!isRestored || config.toReadPolicy().includes(row.readPolicy())) {
       return config;
     }
     return config.toBuilder()

@@ -150,7 +150,7 @@ class BackupIT {
         .runCommand("restore", Files.write(directory.resolve("invalid"), bytes))
         .assertError(2, expectedMessage);
     assertThat(cluster.directory().resolve("nodes/primary-1").toFile().list())
-        .containsExactlyInAnyOrder("lock", "raft", "uncached-prefixes.json");
+        .containsExactlyInAnyOrder("lock", "raft");
   }
 
   private static void assertHasSavedData(FenceCacheClient client) {
