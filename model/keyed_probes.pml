@@ -1,0 +1,112 @@
+/*
+ * A probe that names a key, so that a near-cache entry stays a hit after a commit in SQL. This is a
+ * design that the product does not have yet; journal/keyed-probes.md explains it.
+ *
+ * Properties: an entry whose validThrough the reply extends reflects every write through the new
+ * position. The session's later reads reflect the commit, whichever keys the probe named.
+ *
+ * The origin's memory has the records of (truncated_through, loaded_through]. A large batch is
+ * loaded page by page, so a probe's position can exceed that range. A promotion can replace the
+ * positions after any fork.
+ */
+
+mtype = { OTHER_KEY, THIS_KEY, WHOLE_PREFIX };
+
+mtype records[LAST_POSITION + 1] = OTHER_KEY;
+byte position, truncated_through, loaded_through, history;
+
+byte entry_through, entry_history, session_floor;
+bool has_entry;
+
+/* The checker's record: the first position whose write the entry lacks, and the last probe. */
+#define NO_POSITION 255
+byte outdated_at = NO_POSITION, probed_position;
+
+byte index;
+bool is_unwritten;
+
+inline append_record(record) {
+  position++;
+  records[position] = record;
+  if
+  :: record != OTHER_KEY && has_entry && outdated_at == NO_POSITION -> outdated_at = position
+  :: else
+  fi
+}
+
+inline promote_standby() {
+  history++;
+  do
+  :: position > truncated_through -> records[position] = OTHER_KEY; position--
+  :: break
+  od;
+  loaded_through = (loaded_through < position -> loaded_through : position);
+  outdated_at = (outdated_at > position -> NO_POSITION : outdated_at);
+  session_floor = 0;
+  probed_position = 0
+}
+
+inline search_records() {
+  is_unwritten = true;
+#ifndef MUTANT_UNWRITTEN_ACROSS_HISTORIES
+  is_unwritten = is_unwritten && entry_history == history;
+#endif
+#ifndef MUTANT_UNWRITTEN_BEFORE_RANGE
+  is_unwritten = is_unwritten && entry_through >= truncated_through;
+#endif
+#ifndef MUTANT_UNWRITTEN_AFTER_RANGE
+  is_unwritten = is_unwritten && loaded_through == position;
+#endif
+  for (index : truncated_through + 1 .. loaded_through) {
+    if
+#ifdef MUTANT_UNWRITTEN_DESPITE_PREFIX
+    :: index > entry_through && records[index] == THIS_KEY -> is_unwritten = false
+#else
+    :: index > entry_through && records[index] != OTHER_KEY -> is_unwritten = false
+#endif
+    :: else
+    fi
+  }
+  index = 0
+}
+
+active proctype probe_keys() {
+end:
+  do
+  :: atomic { position < LAST_POSITION -> append_record(OTHER_KEY) }
+  :: atomic { position < LAST_POSITION -> append_record(THIS_KEY) }
+  :: atomic { position < LAST_POSITION -> append_record(WHOLE_PREFIX) }
+  :: atomic { loaded_through < position -> loaded_through++ }
+  :: atomic { truncated_through < loaded_through -> truncated_through++ }
+  :: atomic { history == 0 -> promote_standby() }
+  :: atomic {
+       has_entry = true;
+       entry_through = position;
+       entry_history = history;
+       outdated_at = NO_POSITION
+     }
+  /* A probe that names the key. */
+  :: atomic {
+       has_entry ->
+       search_records();
+       if
+       :: is_unwritten -> entry_through = position; entry_history = history
+       :: else
+       fi;
+       is_unwritten = false;
+       session_floor = position;
+       probed_position = position
+     }
+  /* A probe that names only other keys. */
+  :: atomic {
+       probed_position = position;
+#ifndef MUTANT_FLOOR_OF_NAMED_KEYS_ONLY
+       session_floor = position
+#endif
+     }
+  :: atomic {
+       has_entry && entry_history == history && entry_through >= session_floor ->
+       assert(outdated_at > entry_through && outdated_at > probed_position)
+     }
+  od
+}
