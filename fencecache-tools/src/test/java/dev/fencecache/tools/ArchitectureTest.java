@@ -41,7 +41,7 @@ class ArchitectureTest {
           List.of("core"));
 
   /** The layers whose own packages may still form cycles. */
-  private static final List<String> CYCLIC_LAYERS = List.of("core", "store", "workload");
+  private static final List<String> CYCLIC_LAYERS = List.of("core", "store");
 
   /** The packages whose classes the simulator runs. */
   private static final List<String> STATE_MACHINE_PACKAGES =

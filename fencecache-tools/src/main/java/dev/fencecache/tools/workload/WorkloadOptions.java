@@ -1,8 +1,8 @@
 package dev.fencecache.tools.workload;
 
-import dev.fencecache.workload.database.DatabaseKind;
 import dev.fencecache.workload.format.Overrides;
 import dev.fencecache.workload.format.WorkloadParser;
+import dev.fencecache.workload.plan.DatabaseKind;
 import dev.fencecache.workload.plan.RunOptions;
 import dev.fencecache.workload.system.SystemKind;
 import java.nio.file.Path;

@@ -1,7 +1,6 @@
 package dev.fencecache.workload.plan;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.fencecache.workload.database.DatabaseKind;
 import dev.fencecache.workload.format.InvalidWorkloadException;
 import dev.fencecache.workload.format.Overrides;
 import dev.fencecache.workload.format.Workload;

@@ -1,7 +1,7 @@
 package dev.fencecache.workload.scenario;
 
-import dev.fencecache.workload.database.DatabaseKind;
 import dev.fencecache.workload.format.Overrides;
+import dev.fencecache.workload.plan.DatabaseKind;
 import dev.fencecache.workload.plan.RunOptions;
 import dev.fencecache.workload.system.SystemKind;
 import java.util.Map;

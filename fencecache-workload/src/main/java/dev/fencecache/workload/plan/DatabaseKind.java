@@ -1,9 +1,11 @@
-package dev.fencecache.workload.database;
+package dev.fencecache.workload.plan;
 
 import dev.fencecache.launcher.Lifetime;
 import dev.fencecache.launcher.LocalCluster;
 import dev.fencecache.launcher.config.ClusterConfig;
 import dev.fencecache.launcher.config.Deployment;
+import dev.fencecache.workload.database.DatabaseServers;
+import dev.fencecache.workload.database.WorkloadDatabase;
 import dev.fencecache.workload.format.EnumNames;
 import dev.fencecache.workload.format.Fault;
 import dev.fencecache.workload.format.InvalidWorkloadException;
