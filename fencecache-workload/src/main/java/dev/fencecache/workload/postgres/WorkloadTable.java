@@ -33,6 +33,7 @@ final class WorkloadTable implements WorkloadSchema {
 
   // For the checker only. It has no row between a crash or promotion and the new history's start.
   // The placeholder is a relation "written" of full keys, numbered by "ordinality".
+  @SuppressWarnings("InlineFormatString")
   private static final String VERSION_QUERY =
       """
       SELECT found.history_id, found.version FROM %s, LATERAL (
